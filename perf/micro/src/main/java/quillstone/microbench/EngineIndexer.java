@@ -6,9 +6,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,15 +20,23 @@ import quillstone.index.buffer.WriteBuffer;
 import quillstone.index.format.DocOrder;
 import quillstone.index.format.MappedSegment;
 import quillstone.index.format.SegmentWriter;
+import quillstone.index.io.BlockPool;
+import quillstone.index.io.ByteSource.Route;
+import quillstone.index.io.FileSource;
+import quillstone.index.io.OwnedSections;
+import quillstone.index.io.Section;
+import quillstone.index.io.SectionFile;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
+import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.Mapping;
 
 /** Writes the workload's documents as segments of given sizes, each merged from several flushes. */
 final class EngineIndexer {
   private static final int FLUSHED_DOCUMENTS = 8192;
 
+  private final OwnedSections kept = new OwnedSections(BlockPool.ofProcess());
   private final Workload workload;
   private final Mapping mapping;
   private final DocumentAnalyzer analyzer;
@@ -55,13 +60,13 @@ final class EngineIndexer {
       starts[i] = starts[i - 1] + (int) (written * shares.get(i - 1) / whole);
     }
     starts[shares.size()] = written;
-    List<MappedSegment> mapped =
+    List<MappedSegment> opened =
         IntStream.range(0, shares.size())
             .parallel()
             .mapToObj(i -> segment(starts[i], starts[i + 1]))
             .toList();
-    long bytes = mapped.stream().mapToLong(each -> each.section().memory().byteSize()).sum();
-    var segments = new ArrayList<Segment>(mapped);
+    long bytes = opened.stream().mapToLong(each -> each.section().size()).sum();
+    var segments = new ArrayList<Segment>(opened);
     out.printf("%d documents take %d bytes each%n", written, bytes / written);
     if (flushing.micros() > 0) {
       out.printf(
@@ -87,21 +92,23 @@ final class EngineIndexer {
   private MappedSegment segment(int from, int to) {
     Path file = workload.folder().resolve("%d-%d-in-%d".formatted(from, to, workload.shards()));
     if (Files.exists(file)) {
-      return map(file);
+      return read(file, kept);
     }
-    List<Segment> flushed =
-        IntStream.range(0, Math.ceilDiv(to - from, FLUSHED_DOCUMENTS))
-            .parallel()
-            .map(i -> from + i * FLUSHED_DOCUMENTS)
-            .mapToObj(start -> flush(start, Math.min(to, start + FLUSHED_DOCUMENTS)))
-            .toList();
-    return merging.get(() -> write(flushed, file));
+    try (var flushes = new OwnedSections(BlockPool.ofProcess())) {
+      List<Segment> flushed =
+          IntStream.range(0, Math.ceilDiv(to - from, FLUSHED_DOCUMENTS))
+              .parallel()
+              .map(i -> from + i * FLUSHED_DOCUMENTS)
+              .mapToObj(start -> flush(start, Math.min(to, start + FLUSHED_DOCUMENTS), flushes))
+              .toList();
+      return merging.get(() -> write(flushed, file, kept));
+    }
   }
 
-  private Segment flush(int from, int to) {
+  private Segment flush(int from, int to, OwnedSections sections) {
     Segment buffer = buffer(from, to, null);
     Path file = workload.folder().resolve("flush-" + from);
-    Segment segment = flushing.get(() -> write(List.of(buffer), file));
+    Segment segment = flushing.get(() -> write(List.of(buffer), file, sections));
     try {
       Files.delete(file);
     } catch (IOException e) {
@@ -120,26 +127,25 @@ final class EngineIndexer {
     return buffer.snapshot();
   }
 
-  private MappedSegment write(List<Segment> sources, Path file) {
+  private MappedSegment write(List<Segment> sources, Path file, OwnedSections sections) {
     Path unfinished = Path.of(file + ".tmp");
     try {
       try (OutputStream out = Files.newOutputStream(unfinished)) {
         SegmentWriter.write(mapping, new DocOrder(views(sources), _ -> true), out);
       }
-      return map(Files.move(unfinished, file));
+      return read(Files.move(unfinished, file), sections);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private MappedSegment map(Path file) {
-    try (var channel = FileChannel.open(file)) {
-      MemorySegment memory =
-          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
-      var segment = new MappedSegment(mapping, memory);
-      // Otherwise page faults and first checks would count as searching.
-      segment.section().checkFrom(0);
-      return segment;
+  /** All of it is in memory, as on a node that has room, and stays so without a lease. */
+  private MappedSegment read(Path file, OwnedSections sections) {
+    try (var source = new FileSource(file, DiskGate.OPEN)) {
+      Section section = sections.shared(SectionFile.read(source, 0, source.size(), Route.CACHED));
+      section.wantFrom(0);
+      section.pin(0, section.size());
+      return new MappedSegment(mapping, section);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

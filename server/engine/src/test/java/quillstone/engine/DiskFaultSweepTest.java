@@ -132,7 +132,9 @@ class DiskFaultSweepTest {
     node.erase();
 
     assertThat(DecodedFiles.text(folder)).doesNotContain("xqsecret");
-    LoneNode.assertHolds(node.store, node.acknowledged);
+    // Bodies are read by calls, which the spell may fail like any other.
+    assertThat(LoneNode.describe(LoneNode.untilDone(() -> LoneNode.contentsOf(node.store))))
+        .isEqualTo(LoneNode.describe(LoneNode.latestOf(node.acknowledged)));
     Path cut = Path.of(folder + "-cut");
     disk.copyAfterPowerCut(cut, new Random(1));
     assertThat(DecodedFiles.text(cut)).doesNotContain("xqsecret");

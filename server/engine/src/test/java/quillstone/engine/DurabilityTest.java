@@ -159,13 +159,14 @@ class DurabilityTest {
     assertThat(await(heldAtLoss)).containsExactly(ShardSet.of(0), ShardSet.of(1));
   }
 
-  /** The pages of a file that is cut short fault just as those of a bad sector do. */
+  /** The last rows of a file share their block with its directory, and never leave memory. */
   @ParameterizedTest(name = "unreadable: {0}")
   @ValueSource(booleans = {true, false})
   void aTakedownFailsWhereItsRowsAreUnreadableOrZerosAndTheShardIsGivenUp(boolean unreadable)
       throws IOException {
-    List<Change> puts = changes.puts(20, "sealed");
+    List<Change> puts = changes.puts(5000, "sealed");
     checkpointApart(puts);
+    while (!ChurningPool.SHARED.shrink()) {}
     var lost = new CompletableFuture<ShardSet>();
     index.store().onLoss(lost::complete);
     Key key = puts.stream().map(Change::key).filter(k -> k.shard() == 0).findAny().orElseThrow();
@@ -175,8 +176,7 @@ class DurabilityTest {
 
     assertThatThrownBy(() -> index.apply(List.of(changes.takedown(key.id()))))
         .cause()
-        .isInstanceOfAny(
-            InternalError.class, CorruptSectionException.class, NotHeldException.class);
+        .isInstanceOfAny(CorruptSectionException.class, NotHeldException.class);
     assertThat(await(lost)).isEqualTo(ShardSet.of(0));
   }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.index.io.BlockPool;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.runtime.DiskGate;
@@ -69,7 +70,7 @@ class LoneDictionaryTest {
       byte[] file = sound.clone();
       file[at] ^= 1;
       Files.write(folder.resolve(SEGMENT), file);
-      SegmentRemains.read(files, entry, found::add);
+      SegmentRemains.read(files, BlockPool.ofProcess(), entry, found::add);
     }
 
     assertThat(LoneNode.describe(found)).isNotEmpty().isSubsetOf(LoneNode.describe(STORED));

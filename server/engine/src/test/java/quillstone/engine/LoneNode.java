@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import quillstone.index.io.BlockPool;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
@@ -31,7 +32,16 @@ final class LoneNode implements AutoCloseable {
   static final Duration BAD_SECTOR_AGE = Duration.ofMillis(300);
 
   private static final StoreSettings SETTINGS =
-      new StoreSettings(1, 1, 1, 1, 64 << 20, 64 << 20, Duration.ofDays(1), BAD_SECTOR_AGE);
+      new StoreSettings(
+          1,
+          1,
+          1,
+          1,
+          64 << 20,
+          64 << 20,
+          Duration.ofDays(1),
+          BAD_SECTOR_AGE,
+          BlockPool.ofProcess());
   private static final int MAX_TRIES = 100;
 
   final List<Change> acknowledged = new CopyOnWriteArrayList<>();

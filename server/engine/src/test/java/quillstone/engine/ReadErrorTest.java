@@ -127,8 +127,7 @@ class ReadErrorTest {
 
   /** Replication stops the node for an {@link Error}, and makes any other call again. */
   @Test
-  void aMappedPageThatIsNotDeliveredFailsAWriteAsAnyReadErrorDoes(@TempDir Path real)
-      throws IOException {
+  void aFileThatIsCutShortFailsAWriteAsAnyReadErrorDoes(@TempDir Path real) throws IOException {
     try (var plain = new LoneNode(real, changes.collection)) {
       plain.create();
       plain.write(changes.puts(20, "sealed"));

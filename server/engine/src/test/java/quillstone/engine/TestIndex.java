@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import quillstone.index.io.BlockPool;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
@@ -31,7 +32,7 @@ import quillstone.model.store.ShardStore;
 import quillstone.store.StoreSettings;
 import quillstone.testkit.search.BruteForce;
 
-/** An index in a folder, with calls that wait for their results. */
+/** An index in a folder, with calls that wait for their results. It uses a {@link ChurningPool}. */
 final class TestIndex implements Closeable {
   static final long ROOMY = 64 << 20;
 
@@ -68,7 +69,12 @@ final class TestIndex implements Closeable {
 
   static IndexSettings settings(int searchThreads, long recentBytes, Duration deadTextAge) {
     var store = new StoreSettings(2, 2, 1, 0.8, 2 * recentBytes, ROOMY, deadTextAge);
-    return new IndexSettings(searchThreads, searchThreads / 4.0, store);
+    return in(ChurningPool.SHARED, new IndexSettings(searchThreads, searchThreads / 4.0, store));
+  }
+
+  static IndexSettings in(BlockPool pool, IndexSettings settings) {
+    return new IndexSettings(
+        settings.searchThreads(), settings.costlySearchCores(), settings.store().withPool(pool));
   }
 
   static <T> T await(CompletableFuture<T> future) {

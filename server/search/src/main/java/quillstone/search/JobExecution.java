@@ -1,5 +1,7 @@
 package quillstone.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -7,8 +9,8 @@ import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quillstone.index.io.BlockUses;
-import quillstone.index.io.CheckingThread;
+import quillstone.index.io.BlockUnavailableException;
+import quillstone.index.io.Lease;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Finding;
@@ -38,10 +40,15 @@ final class JobExecution implements ScheduledWork {
   private final Snapshot snapshot;
   private final SearchKind kind;
   private final CpuBudget budget = new CpuBudget();
-  private final BlockUses uses = new BlockUses();
+
   private final ComputeMeter meter;
   private @Nullable SteppedTask task;
   private SearchAccount account;
+
+  /** Taken with the task, whose postings it keeps in memory. */
+  private @Nullable Lease lease;
+
+  private boolean wasRecalled;
   private boolean isPart;
   private int overruns;
   private boolean overran;
@@ -84,41 +91,45 @@ final class JobExecution implements ScheduledWork {
   public Progress runFor(long nanos) {
     Finding finding = null;
     spentNanos -= System.nanoTime();
-    CheckingThread.noteIn(uses);
+
     meter.startTurn();
     try {
-      context.source().awaitDisk();
+
       budget.startTurn(nanos);
+      resume();
       boolean wanted = !isUnwanted();
       while (wanted && finding == null) {
         finding = task().step();
         if (finding == null && budget.hasRunLong()) {
           meter.poll();
           if (budget.isSpent()) {
+            requireNonNull(lease).pause();
             return Progress.UNFINISHED;
           }
           wanted = !isUnwanted();
         }
       }
-      if (finding != null) {
-        uses.verify();
-      }
+
     } catch (TooMuchWorkException e) {
       finding = new Finding.Rejected(String.valueOf(e.getMessage()));
     } catch (TooComplexToDeterminizeException _) {
       finding = new Finding.Rejected("a wildcard pattern is too complex");
     } catch (SearchStoppedException _) {
       if (overran) {
+        overran = false;
+        overruns++;
         startAfresh();
         return Progress.UNFINISHED;
       }
       // Abandoned in the middle of a step, or left no memory.
+    } catch (BlockUnavailableException _) {
+      // Another replica may have it.
     } catch (RuntimeException | Error e) {
       finding = null;
       LOG.warn("A search of shards {} failed", shards, e);
       context.source().suspect(shards);
     } finally {
-      CheckingThread.noteIn(null);
+
       spentNanos += System.nanoTime();
       meter.endTurn();
     }
@@ -167,7 +178,15 @@ final class JobExecution implements ScheduledWork {
   }
 
   private boolean isUnwanted() {
-    return job.abandoned() || snapshot.isRecalled();
+    return job.abandoned() || snapshot.isRecalled() || (lease != null && lease.isRecalled());
+  }
+
+  /** One that was recalled while it waited for its turn starts again, once. */
+  private void resume() {
+    if (lease != null && !lease.resume() && !wasRecalled) {
+      wasRecalled = true;
+      startAfresh();
+    }
   }
 
   /**
@@ -189,15 +208,15 @@ final class JobExecution implements ScheduledWork {
   }
 
   private void startAfresh() {
-    overran = false;
-    overruns++;
     task = null;
+    endLease();
     account.close();
     account = new SearchAccount(context.heap(), this::mustStop);
   }
 
   private SteppedTask task() {
     if (task == null) {
+      lease = context.source().lease();
       Mapping mapping = context.collection().mapping();
       task =
           switch (job.task()) {
@@ -211,7 +230,15 @@ final class JobExecution implements ScheduledWork {
     return task;
   }
 
+  private void endLease() {
+    if (lease != null) {
+      lease.close();
+      lease = null;
+    }
+  }
+
   private void release() {
+    endLease();
     snapshot.close();
     account.close();
   }

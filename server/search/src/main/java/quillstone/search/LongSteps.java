@@ -4,7 +4,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import quillstone.index.io.CheckingThread;
 import quillstone.search.ScheduledWork.Progress;
 
 /**
@@ -27,7 +26,7 @@ final class LongSteps implements AutoCloseable {
             10,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(MAX_WAITING),
-            CheckingThread.named("index-search-long-"));
+            Thread.ofPlatform().daemon().name("index-search-long-", 1).factory());
     pool.allowCoreThreadTimeOut(true);
   }
 

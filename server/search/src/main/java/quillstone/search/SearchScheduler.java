@@ -10,7 +10,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import quillstone.index.io.CheckingThread;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.index.io.ReadWatcher;
 import quillstone.search.ScheduledWork.Progress;
 
 /**
@@ -21,8 +23,13 @@ import quillstone.search.ScheduledWork.Progress;
  *
  * <p>On a node with little else to do, a search that is still far from done after a short trial is
  * split between half of the threads. That costs more processor time, and less waiting.
+ *
+ * <p>A thread that waits for the disk does not count as running, and a <i>spare</i> one may be
+ * started in its place.
  */
 final class SearchScheduler implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SearchScheduler.class);
+
   /** Far more than a node can answer within a deadline. Later searches are declined. */
   private static final int MAX_WAITING = 20_000;
 
@@ -56,6 +63,9 @@ final class SearchScheduler implements AutoCloseable {
   /** A node is quiet while its threads have lately worked less than this share of their time. */
   private static final double QUIET_SHARE = 0.1;
 
+  private static final long SPARE_IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final DiskWaits waits = new DiskWaits(this::standIn);
   private final RecentLoad load = new RecentLoad();
   private final int threads;
   private final int parallelism;
@@ -73,6 +83,7 @@ final class SearchScheduler implements AutoCloseable {
   private final Counter demoted;
   private final Counter shed;
   private final Counter refused;
+  private int spares;
   private int freshRunning;
   private long startedNanos;
   private long lastTurnNanos;
@@ -91,9 +102,11 @@ final class SearchScheduler implements AutoCloseable {
     demoted = meters.counter("quillstone.index.searches.costly");
     shed = meters.counter("quillstone.index.searches.costly.shed");
     refused = meters.counter("quillstone.index.searches.refused");
-    workers = Executors.newThreadPerTaskExecutor(CheckingThread.named("index-search-"));
+    workers =
+        Executors.newThreadPerTaskExecutor(
+            Thread.ofPlatform().daemon().name("index-search-", 1).factory());
     for (int i = 0; i < threads; i++) {
-      workers.execute(this::serve);
+      workers.execute(() -> serve(/* spare= */ false));
     }
   }
 
@@ -109,7 +122,7 @@ final class SearchScheduler implements AutoCloseable {
       if (!closed && fresh.size() + backlog.size() < MAX_WAITING) {
         batches++;
         batch.forEach(fresh::add);
-        if (freshRunning == 0
+        if (freshWorking() == 0
             || needsHelp()
             || System.nanoTime() - startedNanos > WORTH_WAKING_NANOS) {
           wakeOne();
@@ -140,44 +153,92 @@ final class SearchScheduler implements AutoCloseable {
     backlog.close();
   }
 
-  private void serve() {
-    Condition workCame = lock.newCondition();
+  private void serve(boolean spare) {
+    DiskWaits.Watcher watcher = waits.new Watcher();
     lock.lock();
     try {
-      while (!closed) {
-        boolean costlyWaits = backlog.hasWaiting() && costlyRunning < maxCostlyRunning;
-        long dueForNanos = costlyWaits ? System.nanoTime() - nextCostlyNanos : -1;
-        if (dueForNanos >= (fresh.isEmpty() ? 0 : MAX_NEGLECT_NANOS)) {
-          runCostly(backlog.next());
-        } else if (!fresh.isEmpty()) {
-          runFreshOrSplit(fresh.remove());
-        } else {
-          idle.push(workCame);
-          if (costlyWaits) {
-            var _ = workCame.awaitNanos(-dueForNanos);
-          } else {
-            workCame.await();
-          }
-          idle.remove(workCame);
-        }
-      }
+      ScopedValue.where(ReadWatcher.OF_THREAD, watcher)
+          .call(
+              () -> {
+                takeTurns(watcher, spare);
+                return watcher;
+              });
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    } finally {
+      spares -= spare ? 1 : 0;
+      lock.unlock();
+    }
+  }
+
+  private void takeTurns(DiskWaits.Watcher watcher, boolean spare) throws InterruptedException {
+    Condition workCame = lock.newCondition();
+    for (boolean needed = true; needed && !closed; ) {
+      boolean mayRun = hasFreePlace();
+      boolean costlyWaits = mayRun && costlyMayRun();
+      long dueForNanos = costlyWaits ? System.nanoTime() - nextCostlyNanos : -1;
+      watcher.costly = dueForNanos >= (fresh.isEmpty() ? 0 : MAX_NEGLECT_NANOS);
+      if (watcher.costly) {
+        runCostly(backlog.next());
+      } else if (mayRun && !fresh.isEmpty()) {
+        runFreshOrSplit(fresh.remove());
+      } else {
+        idle.push(workCame);
+        if (costlyWaits) {
+          var _ = workCame.awaitNanos(-dueForNanos);
+        } else if (spare) {
+          var _ = workCame.awaitNanos(SPARE_IDLE_NANOS);
+        } else {
+          workCame.await();
+        }
+        boolean woken = !idle.remove(workCame);
+        needed = woken || costlyWaits || !spare;
+      }
+    }
+  }
+
+  /** A thread is about to wait for the disk. */
+  private void standIn() {
+    lock.lock();
+    try {
+      if (needsHelp() || costlyMayRun()) {
+        wakeOne();
+      }
     } finally {
       lock.unlock();
     }
   }
 
+  /** Those in a first turn that do not wait for the disk. */
+  private int freshWorking() {
+    return freshRunning - waits.fresh();
+  }
+
+  private boolean hasFreePlace() {
+    return freshWorking() + costlyRunning - waits.costly() < threads;
+  }
+
+  private boolean costlyMayRun() {
+    return backlog.hasWaiting() && costlyRunning - waits.costly() < maxCostlyRunning;
+  }
+
   private void wakeOne() {
+    if (closed || !hasFreePlace()) {
+      return;
+    }
     if (!idle.isEmpty()) {
       idle.pop().signal();
+    } else if (spares < waits.fresh() + waits.costly()) {
+      spares++;
+      workers.execute(() -> serve(/* spare= */ true));
     }
   }
 
   private boolean needsHelp() {
     double patience = Math.min(1 + load.lastBusyThreads(), MAX_PATIENCE);
-    return freshRunning < parallelism
-        && (double) (fresh.size() * meanNanos) > freshRunning * patience * WORTH_WAKING_NANOS;
+    int working = freshWorking();
+    return working < parallelism
+        && (double) (fresh.size() * meanNanos) > working * patience * WORTH_WAKING_NANOS;
   }
 
   private long firstTurnNanos() {
@@ -259,7 +320,7 @@ final class SearchScheduler implements AutoCloseable {
       refuse(entry.work);
     } else {
       costlyRunning++;
-      if (!fresh.isEmpty() || (costlyRunning < maxCostlyRunning && backlog.hasWaiting())) {
+      if (!fresh.isEmpty() || costlyMayRun()) {
         wakeOne();
       }
       progress = runUnlocked(entry.work, TURN_NANOS);
@@ -282,6 +343,10 @@ final class SearchScheduler implements AutoCloseable {
         return Progress.DROPPED;
       }
       return progress;
+    } catch (RuntimeException | Error e) {
+      // A search changes nothing, so no failure of one is a reason to stop the node.
+      LOG.error("A search failed, and could not be declined", e);
+      return Progress.DROPPED;
     } finally {
       long end = System.nanoTime();
       lock.lock();

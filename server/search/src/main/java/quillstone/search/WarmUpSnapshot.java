@@ -5,8 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import quillstone.index.buffer.WriteBuffer;
 import quillstone.index.format.DocOrder;
 import quillstone.index.format.MappedSegment;
 import quillstone.index.format.SegmentWriter;
+import quillstone.index.io.Section;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
@@ -59,8 +59,8 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource {
     var bytes = new ByteArrayOutputStream();
     var order = new DocOrder(List.of(buffer(count, sources)), _ -> true);
     SegmentWriter.write(collection.mapping(), order, bytes);
-    var memory = Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes.toByteArray());
-    var written = new SegmentView(new MappedSegment(collection.mapping(), memory), Deletions.NONE);
+    var section = Section.of(MemorySegment.ofArray(bytes.toByteArray()));
+    var written = new SegmentView(new MappedSegment(collection.mapping(), section), Deletions.NONE);
     for (int doc = 0; doc < count; doc += DELETED_ONE_IN) {
       written = written.without(doc);
     }
@@ -101,9 +101,6 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource {
 
   @Override
   public void suspect(ShardSet shards) {}
-
-  @Override
-  public void awaitDisk() {}
 
   @Override
   public void close() {}

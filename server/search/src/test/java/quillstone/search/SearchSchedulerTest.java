@@ -14,7 +14,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quillstone.model.search.Task;
-import quillstone.testkit.KnownBug;
 
 class SearchSchedulerTest {
   private final AtomicInteger givenUp = new AtomicInteger();
@@ -77,9 +76,7 @@ class SearchSchedulerTest {
     assertThat(givenUp).hasValue(0);
   }
 
-  /** The JVM reports such a page late, so a search may have left its own handler by then. */
   @Test
-  @KnownBug("one-failed-page-read-in-a-write-stops-the-node")
   void aLateReportOfAnUnreadablePageDoesNotStopTheNode() {
     var uncaught = new CompletableFuture<Optional<Throwable>>();
     try (var scheduler = new SearchScheduler(1, 1, new SimpleMeterRegistry())) {

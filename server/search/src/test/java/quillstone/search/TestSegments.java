@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +15,14 @@ import quillstone.index.buffer.WriteBuffer;
 import quillstone.index.format.DocOrder;
 import quillstone.index.format.MappedSegment;
 import quillstone.index.format.SegmentWriter;
+import quillstone.index.io.AnonymousPages;
+import quillstone.index.io.BlockPool;
+import quillstone.index.io.ByteSource;
+import quillstone.index.io.ByteSource.Route;
+import quillstone.index.io.Lease;
+import quillstone.index.io.OwnedSections;
+import quillstone.index.io.Section;
+import quillstone.index.io.SectionFile;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
@@ -40,6 +46,10 @@ public final class TestSegments {
   /** The last is the write buffer's. */
   private final List<SegmentView> views = new ArrayList<>();
 
+  /** It has no room, so each block goes as soon as the lease allows. */
+  private final BlockPool pool = new BlockPool(0, 0, new AnonymousPages());
+
+  private Lease lease = pool.lease();
   private WriteBuffer buffer;
   private int flushes;
 
@@ -57,7 +67,7 @@ public final class TestSegments {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes.toByteArray());
+    return MemorySegment.ofArray(bytes.toByteArray());
   }
 
   /** The best hits of all shards, each as its id and score. */
@@ -79,7 +89,11 @@ public final class TestSegments {
         .toList();
   }
 
+  /** Each call evicts every block, so that a load which lacks its check fails an assertion. */
   public List<SegmentView> views() {
+    lease.close();
+    while (!pool.shrink()) {}
+    lease = pool.lease();
     return List.copyOf(views);
   }
 
@@ -103,7 +117,7 @@ public final class TestSegments {
   /** Writes the write buffer and up to so many of the newest segments as one. */
   public void flush(int merged) {
     List<SegmentView> sources = views.subList(Math.max(0, views.size() - 1 - merged), views.size());
-    var segment = new MappedSegment(mapping, write(mapping, sources));
+    var segment = new MappedSegment(mapping, open(write(mapping, sources)));
     sources.clear();
     // The two kinds of buffer take turns.
     buffer =
@@ -112,5 +126,14 @@ public final class TestSegments {
             : WriteBuffer.forLoad(mapping, segment);
     views.add(new SegmentView(segment, Deletions.NONE));
     views.add(new SegmentView(buffer.snapshot(), Deletions.NONE));
+  }
+
+  private Section open(MemorySegment written) {
+    try {
+      var file = SectionFile.read(ByteSource.of(written), 0, written.byteSize(), Route.CACHED);
+      return new OwnedSections(pool).shared(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -188,7 +188,7 @@ final class Salvager implements AutoCloseable {
     var batch = new Batch();
     Found found =
         SegmentFiles.isSegment(entry.file())
-            ? SegmentRemains.read(folder, entry, batch)
+            ? SegmentRemains.read(folder, files.pool(), entry, batch)
             : LegacySegment.readIfSound(folder, entry, batch) ? Found.ALL : Found.SOME;
     batch.apply();
     if (found != Found.ALL && !folder.passesProbe()) {

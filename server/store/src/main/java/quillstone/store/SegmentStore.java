@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.io.Lease;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -56,7 +57,6 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   private static final int READ_THREADS = 2;
   private static final Duration REMOVAL_PAUSE = Duration.ofSeconds(5);
 
-  private final DiskGate gate;
   private final StoreSettings settings;
   private final SegmentFiles files;
   private final IndexState state;
@@ -93,10 +93,10 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
       MeterRegistry meters)
       throws IOException {
     Bodies.load();
-    this.gate = gate;
+
     this.settings = settings;
     var folder = new IndexFolder(path, Pace.restingAt(gate), device);
-    files = new SegmentFiles(folder, collection.mapping(), janitor);
+    files = new SegmentFiles(folder, collection.mapping(), settings.pool(), janitor);
     pace = new Pace(settings.upkeepShare(), settings.threadsBesideSearches());
     CatalogLoader.Loaded loaded;
     try {
@@ -135,6 +135,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
           }
         });
     importAnalysts = new Workers("index-apply-import", settings.applyThreads());
+    PoolStatus.register(settings.pool(), meters);
     Gauge.builder("quillstone.index.recent.bytes", state::bufferedBytes).register(meters);
     Gauge.builder("quillstone.index.segments", () -> files.all().size()).register(meters);
     Gauge.builder(
@@ -165,8 +166,8 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   }
 
   @Override
-  public void awaitDisk() {
-    gate.passRead();
+  public Lease lease() {
+    return files.pool().lease();
   }
 
   @Override
@@ -331,6 +332,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
         .map(cause -> HealthProblem.yellow("the index fails to write its files: " + cause))
         .ifPresent(problems::add);
     problems.addAll(salvager.problems());
+    problems.addAll(PoolStatus.problems(settings.pool()));
     return problems;
   }
 
@@ -374,7 +376,6 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     return watched(
         threads.call(
             () -> {
-              awaitDisk();
               try (IndexSnapshot snapshot = state.pin()) {
                 ShardSet incomplete = snapshot.catalog().incomplete();
                 if (!incomplete.isEmpty() && incomplete.intersects(shards.get())) {

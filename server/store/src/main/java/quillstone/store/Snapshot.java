@@ -8,7 +8,7 @@ import quillstone.model.search.Statistics;
 
 /**
  * All of a node's shards at one moment, with exactly one live version of each document. It never
- * changes, and any thread may read it. Its files stay mapped until it is closed.
+ * changes, and any thread may read it. Its files stay open until it is closed.
  */
 public interface Snapshot extends AutoCloseable {
   ShardSet held();

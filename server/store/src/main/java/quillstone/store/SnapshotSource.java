@@ -1,5 +1,7 @@
 package quillstone.store;
 
+import quillstone.index.io.BlockPool;
+import quillstone.index.io.Lease;
 import quillstone.model.cluster.ShardSet;
 
 /** The store as searches see it. Thread-safe. */
@@ -24,6 +26,8 @@ public interface SnapshotSource {
   /** Has these shards' files verified soon, after a failure that damage could have caused. */
   void suspect(ShardSet shards);
 
-  /** Called by a search thread before each turn. It blocks while an injected disk stall lasts. */
-  void awaitDisk();
+  /** A search must hold one while it reads a snapshot's postings. It never blocks. */
+  default Lease lease() {
+    return BlockPool.ofProcess().lease();
+  }
 }

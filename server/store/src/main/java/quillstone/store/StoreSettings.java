@@ -1,6 +1,7 @@
 package quillstone.store;
 
 import java.time.Duration;
+import quillstone.index.io.BlockPool;
 import quillstone.model.runtime.HeapShare;
 
 /**
@@ -14,6 +15,7 @@ import quillstone.model.runtime.HeapShare;
  * @param mergeBytes the heap for merges, which bounds the size of a segment
  * @param deadTextAge how long superseded text stays in a segment before that is rewritten
  * @param badSectorAge how long a read must fail, on a disk that otherwise works, to count as damage
+ * @param pool the memory for segments, which any number of stores may share
  */
 public record StoreSettings(
     int applyThreads,
@@ -23,7 +25,8 @@ public record StoreSettings(
     long bufferBytes,
     long mergeBytes,
     Duration deadTextAge,
-    Duration badSectorAge) {
+    Duration badSectorAge,
+    BlockPool pool) {
   /** It leaves four hours of the promised day for the rewriting. */
   private static final Duration DEAD_TEXT_AGE = Duration.ofHours(20);
 
@@ -45,7 +48,8 @@ public record StoreSettings(
         bufferBytes,
         mergeBytes,
         deadTextAge,
-        BAD_SECTOR_AGE);
+        BAD_SECTOR_AGE,
+        BlockPool.ofProcess());
   }
 
   public StoreSettings {
@@ -55,6 +59,19 @@ public record StoreSettings(
     if (upkeepShare <= 0 || upkeepShare > 1) {
       throw new IllegalArgumentException("the share of upkeep must be above 0 and at most 1");
     }
+  }
+
+  public StoreSettings withPool(BlockPool other) {
+    return new StoreSettings(
+        applyThreads,
+        flushThreads,
+        threadsBesideSearches,
+        upkeepShare,
+        bufferBytes,
+        mergeBytes,
+        deadTextAge,
+        badSectorAge,
+        other);
   }
 
   /** A third of the buffers' share is for flushed ones that searches still read. */

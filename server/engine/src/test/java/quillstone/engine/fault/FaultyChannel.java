@@ -1,8 +1,6 @@
 package quillstone.engine.fault;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
@@ -82,11 +80,6 @@ final class FaultyChannel extends FileChannel {
   public FileChannel truncate(long size) throws IOException {
     real.truncate(size);
     return this;
-  }
-
-  @Override
-  public MemorySegment map(MapMode mode, long at, long size, Arena arena) throws IOException {
-    return real.map(mode, at, size, arena);
   }
 
   @Override

@@ -28,7 +28,7 @@ import quillstone.engine.fault.Fault.Call;
 
 /**
  * A view of one real folder whose system calls can fail, and which knows what of it is durable.
- * Reads of a mapping go past it. Thread-safe.
+ * Thread-safe.
  */
 public final class FaultyDisk extends FileSystemProvider {
   private final FaultyPaths paths = new FaultyPaths(this);

@@ -3,7 +3,6 @@ package quillstone.store.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -12,6 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.StringJoiner;
+import quillstone.index.io.BlockPool;
+import quillstone.index.io.ByteSource;
 import quillstone.index.io.CorruptSectionException;
 import quillstone.index.segment.TermCursor;
 import quillstone.model.runtime.DiskGate;
@@ -65,7 +66,13 @@ public final class DecodedFiles {
     Mapping mapping = Manifest.of(Manifest.Frame.read(folder)).collection().mapping();
     SegmentFile file;
     try {
-      file = new SegmentFile(path, mapping, Arena.global(), MemorySegment.ofArray(bytes), _ -> {});
+      file =
+          new SegmentFile(
+              name,
+              () -> ByteSource.of(MemorySegment.ofArray(bytes)),
+              mapping,
+              new BlockPool(Long.MAX_VALUE),
+              _ -> {});
     } catch (CorruptSectionException _) {
       // A file that is still being written cannot be decoded yet.
       return;
@@ -81,5 +88,6 @@ public final class DecodedFiles {
         }
       }
     }
+    file.close();
   }
 }

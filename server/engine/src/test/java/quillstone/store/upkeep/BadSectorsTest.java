@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -144,8 +145,9 @@ class BadSectorsTest {
   }
 
   private static boolean isInMemory(IndexFolder folder) throws IOException {
-    try (var arena = Arena.ofConfined()) {
-      return folder.map(NAME, arena).isLoaded();
+    try (var arena = Arena.ofConfined();
+        var file = FileChannel.open(folder.path().resolve(NAME))) {
+      return file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena).isLoaded();
     }
   }
 

@@ -74,9 +74,11 @@ final class BitmapPostings extends ImpactArrayPostings {
     int rank = rankOfWord(first);
     int count = seek(sums.to()) - rank;
     long offset = bitmap + (long) first * Long.BYTES;
-    section.noteUse(offset, (sums.to() - sums.from()) / Byte.SIZE);
-    section.noteUse(impacts + rank, count);
-    sums.addBitmap(section.memory(), offset, impacts + rank, count);
+    sums.addBitmap(
+        section.memoryAt(offset, (int) (impacts + rank + count - offset)),
+        offset,
+        impacts + rank,
+        count);
   }
 
   @Override

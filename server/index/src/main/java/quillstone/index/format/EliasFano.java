@@ -1,12 +1,12 @@
 package quillstone.index.format;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static quillstone.index.segment.Vectors.INTS;
 
 import jdk.incubator.vector.IntVector;
 import quillstone.index.io.BitPacker;
-import quillstone.index.io.MappedLoads;
 import quillstone.index.io.Section;
 
 /**
@@ -116,8 +116,8 @@ final class EliasFano {
       IntVector starts = spacing.add((int) bit & 7);
       IntVector places = starts.lanewise(LSHR, 5);
       var ints =
-          MappedLoads.intVector(
-              INTS, section.memoryAt(bit >>> 3, INTS.vectorByteSize()), bit >>> 3);
+          IntVector.fromMemorySegment(
+              INTS, section.memoryAt(bit >>> 3, INTS.vectorByteSize()), bit >>> 3, LITTLE_ENDIAN);
       IntVector upper =
           places.add(1).selectFrom(ints).lanewise(LSHL, 1).lanewise(LSHL, starts.not());
       IntVector own = places.selectFrom(ints).lanewise(LSHR, starts).or(upper);

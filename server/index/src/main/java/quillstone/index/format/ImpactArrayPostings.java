@@ -1,12 +1,13 @@
 package quillstone.index.format;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static quillstone.index.segment.Vectors.BYTES;
 import static quillstone.index.segment.Vectors.INTS;
 
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.io.MappedLoads;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.io.Section;
 import quillstone.index.segment.ImpactScale;
@@ -71,10 +72,11 @@ abstract class ImpactArrayPostings implements Postings {
   final void copyImpacts(int rank, int count, PostingBatch batch) {
     for (int i = 0; i < count; i += INTS.length()) {
       var some =
-          MappedLoads.byteVector(
+          ByteVector.fromMemorySegment(
               BYTES,
               section.memoryAt(impacts + rank + i, BYTES.vectorByteSize()),
-              impacts + rank + i);
+              impacts + rank + i,
+              LITTLE_ENDIAN);
       ((IntVector) some.convertShape(VectorOperators.B2I, INTS, 0))
           .and(ImpactScale.MAX)
           .intoArray(batch.impacts, batch.size + i);
@@ -96,7 +98,8 @@ abstract class ImpactArrayPostings implements Postings {
     for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
       long offset = impacts + rank + lane;
       var some =
-          MappedLoads.byteVector(BYTES, section.memoryAt(offset, BYTES.vectorByteSize()), offset);
+          ByteVector.fromMemorySegment(
+              BYTES, section.memoryAt(offset, BYTES.vectorByteSize()), offset, LITTLE_ENDIAN);
       passing |= some.compare(VectorOperators.UGE, (byte) minImpact).toLong() << lane;
     }
     return passing;

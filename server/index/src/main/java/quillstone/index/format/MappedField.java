@@ -1,12 +1,13 @@
 package quillstone.index.format;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static quillstone.index.segment.Vectors.BYTES;
 
 import java.util.HashMap;
 import java.util.Map;
+import jdk.incubator.vector.ByteVector;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.io.MappedLoads;
 import quillstone.index.io.PackedArray;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.io.Section;
@@ -56,7 +57,12 @@ final class MappedField implements FieldIndex {
     pairs = new TermDictionary(data, directory);
     type = mapping.fields().get(field).type();
     column = new MappedColumn(section, documents, type.isTextual() ? terms : null, directory);
-    section.check(norms, directory.readVLong());
+    section.pin(norms, directory.readVLong());
+  }
+
+  /** Says whether postings and positions that were opened before must be opened again. */
+  static boolean trim(@Nullable FieldIndex field) {
+    return field instanceof MappedField written && written.section.trim();
   }
 
   /** About the heap that a {@link FieldWriter} takes to write it again. */
@@ -97,8 +103,11 @@ final class MappedField implements FieldIndex {
         long equal = 0;
         for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
           var some =
-              MappedLoads.byteVector(
-                  BYTES, section.memoryAt(offset + lane, BYTES.vectorByteSize()), offset + lane);
+              ByteVector.fromMemorySegment(
+                  BYTES,
+                  section.memoryAt(offset + lane, BYTES.vectorByteSize()),
+                  offset + lane,
+                  LITTLE_ENDIAN);
           equal |= some.eq((byte) norm).toLong() << lane;
         }
         bits[word] &= equal;

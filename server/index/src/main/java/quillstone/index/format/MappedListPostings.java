@@ -1,10 +1,11 @@
 package quillstone.index.format;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static quillstone.index.segment.Vectors.INTS;
 
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.io.MappedLoads;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.io.Section;
 import quillstone.index.segment.ImpactScale;
@@ -76,7 +77,9 @@ final class MappedListPostings extends ListPostings {
     long passing = 0;
     for (int lane = 0; lane < count; lane += INTS.length()) {
       long at = offset + (long) (rank + lane) * Integer.BYTES;
-      var some = MappedLoads.intVector(INTS, section.memoryAt(at, INTS.vectorByteSize()), at);
+      var some =
+          IntVector.fromMemorySegment(
+              INTS, section.memoryAt(at, INTS.vectorByteSize()), at, LITTLE_ENDIAN);
       passing |= some.and(ImpactScale.MAX).compare(VectorOperators.GE, minImpact).toLong() << lane;
     }
     return passing & (-1L >>> -count);

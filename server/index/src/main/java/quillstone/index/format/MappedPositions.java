@@ -81,7 +81,9 @@ final class MappedPositions implements Positions {
       long start = startOfBlock(block);
       long end = block + 1 < blocks ? startOfBlock(block + 1) : table;
       loaded +=
-          section.getByte(start) + section.getByte((start + end) / 2) + section.getByte(end - 1);
+          section.touchIfReady(start)
+              + section.touchIfReady((start + end) / 2)
+              + section.touchIfReady(end - 1);
     }
     Prefetcher.keep(loaded);
   }
@@ -189,7 +191,8 @@ final class MappedPositions implements Positions {
   private void open(int block) {
     int postings = Math.min(1 << shift, size - (block << shift));
     long start = blocks == 1 ? table : startOfBlock(block);
-    section.check(start, start + MAX_HEAD_BYTES);
+    // A seek of the first posting loads from just before the block.
+    section.check(Math.max(0, start - Integer.BYTES), start + MAX_HEAD_BYTES);
     long head = section.getLong(start);
     width = (int) head & ((1 << WIDTH_BITS) - 1);
     repeatWidth = (int) (head >>> WIDTH_BITS) & ((1 << WIDTH_BITS) - 1);

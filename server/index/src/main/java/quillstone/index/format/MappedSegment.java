@@ -1,9 +1,7 @@
 package quillstone.index.format;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.io.CorruptSectionException;
 import quillstone.index.io.Section;
 import quillstone.index.io.SectionInput;
 import quillstone.index.segment.DocWindow;
@@ -15,7 +13,8 @@ import quillstone.model.schema.Mapping;
 
 /**
  * A segment that is read in place from what {@link SegmentWriter} wrote. Opening it, and any search
- * of it, may throw {@link CorruptSectionException}. The memory must outlive the searches.
+ * of it, may throw what {@link Section#check} does. Its postings and positions are good only under
+ * the {@link quillstone.index.io.Lease} in which they were opened.
  */
 public final class MappedSegment implements Segment {
   static final int VERSION = 4;
@@ -27,11 +26,11 @@ public final class MappedSegment implements Segment {
   private final long writerBytes;
 
   /** The mapping may have more fields at its end than when the segment was written. */
-  public MappedSegment(Mapping mapping, MemorySegment memory) {
-    section = Section.notingUses(memory);
-    section.checkFrom(section.root());
+  public MappedSegment(Mapping mapping, Section section) {
+    this.section = section;
+    section.pin(section.root(), section.size());
     var directory = new SectionInput(section, section.root());
-    section.checkFrom(directory.readVLong());
+    section.pin(directory.readVLong(), section.size());
     int version = directory.readVInt();
     if (version != VERSION) {
       throw new IllegalArgumentException(

@@ -87,6 +87,8 @@ abstract class PairFinder {
     private static final int WINDOW_DOCS = 1024;
     private static final int WORDS_PER_DOC = 2;
 
+    private final FieldIndex field;
+    private final List<BytesRef> common;
     private final int documents;
     private final @Nullable Postings[] postings;
     private final Positions[] readers;
@@ -103,15 +105,12 @@ abstract class PairFinder {
     ByPositions(FieldIndex field, int documents, List<BytesRef> common, Scratch scratch) {
       super(common.size(), scratch);
       this.documents = documents;
-      postings = common.stream().map(field::postings).toArray(Postings[]::new);
+      this.field = field;
+      this.common = common;
+      postings = new Postings[commonCount];
       readers = new Positions[commonCount];
-      for (int place = 0; place < commonCount; place++) {
-        Postings list = postings[place];
-        if (list != null) {
-          readers[place] = list.positions();
-        }
-      }
       ranks = new int[commonCount];
+      openTerms();
     }
 
     @Override
@@ -163,7 +162,20 @@ abstract class PairFinder {
       return end;
     }
 
+    private void openTerms() {
+      for (int place = 0; place < commonCount; place++) {
+        Postings list = field.postings(common.get(place));
+        postings[place] = list;
+        if (list != null) {
+          readers[place] = list.positions();
+        }
+      }
+    }
+
     private void fillWindow() {
+      if (MappedField.trim(field)) {
+        openTerms();
+      }
       Arrays.fill(held, 0);
       window.cover(nextDoc, Math.min(documents, nextDoc + WINDOW_DOCS));
       for (int place = 0; place < commonCount; place++) {

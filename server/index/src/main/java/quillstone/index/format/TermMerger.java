@@ -21,7 +21,7 @@ final class TermMerger implements TermSource {
   /** For a term in more than one document of so many, a pass over a bitmap beats a sort. */
   private static final int BITMAP_SORT_FROM = 512;
 
-  private record Source(int number, TermCursor terms) {}
+  private record Source(int number, FieldIndex field, TermCursor terms) {}
 
   private final DocOrder order;
   private final PriorityQueue<Source> ahead =
@@ -47,7 +47,7 @@ final class TermMerger implements TermSource {
     for (int i = 0; i < fields.length; i++) {
       FieldIndex field = fields[i];
       if (field != null) {
-        current.add(new Source(i, field.sortedTerms()));
+        current.add(new Source(i, field, field.sortedTerms()));
         largest = Math.max(largest, order.segments().get(i).size());
       }
     }
@@ -66,6 +66,7 @@ final class TermMerger implements TermSource {
     size = 0;
     while (size == 0) {
       for (Source source : current) {
+        var _ = MappedField.trim(source.field);
         if (source.terms.next()) {
           ahead.add(source);
         }

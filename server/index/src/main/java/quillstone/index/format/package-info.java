@@ -6,7 +6,7 @@
  *
  * <p>For each field the section holds every term's postings and tiers, with long extents of
  * positions between them, and then the dictionary, lengths and column. The ids and a directory
- * follow. Postings and positions are checked when a search first reads them, and all else when the
- * section is opened.
+ * follow. Postings and positions are brought into memory when a search asks for them, and all else
+ * is pinned there when the section is opened.
  */
 package quillstone.index.format;

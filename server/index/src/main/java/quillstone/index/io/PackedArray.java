@@ -29,6 +29,11 @@ public record PackedArray(Section section, long firstBit, int width) {
     return new PackedArray(section, directory.readVLong() * Byte.SIZE, directory.readVInt());
   }
 
+  /** Keeps its first so many numbers in memory. */
+  public void pin(int count) {
+    section.pin(firstBit / Byte.SIZE, (firstBit + (long) count * width) / Byte.SIZE);
+  }
+
   public long get(int index) {
     return section.getBits(firstBit + (long) index * width, width);
   }

@@ -3,236 +3,149 @@ package quillstone.index.io;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.CRC32C;
-import quillstone.model.runtime.Disk;
 
 /**
- * What a {@link SectionOutput} wrote, usually mapped from a file. Whoever reads a range first calls
- * {@link #check}, which verifies each block the first time that it is asked for. Thread-safe.
+ * A {@link SectionFile} at one range of addresses, in memory that the node has filled and verified
+ * itself. Thread-safe.
+ *
+ * <p>A load tests nothing, since even a test of one bit would cost a search a quarter more. So
+ * whoever reads a range must first {@link #pin} it, or {@link #check} it under a {@link Lease}.
+ * With assertions on, any other load throws once its block is absent.
  */
 public final class Section {
   public static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
   public static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
-
-  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
+  public static final ValueLayout.OfChar CHAR =
+      ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
   private static final int BLOCK_SHIFT = 14;
   public static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
 
-  /** A word or a vector that starts in the data may be loaded whole. */
+  /** A word or a vector that starts in a checked range may be loaded whole. */
   static final int PADDING_BYTES = 64;
 
-  static final int TAIL_BYTES = 2 * Long.BYTES + Integer.BYTES;
-
-  private static final ThreadLocal<byte[]> COPIES =
-      ThreadLocal.withInitial(() -> new byte[BLOCK_BYTES / 4]);
-
-  /** The most that a {@link Reader} is asked for at once. */
-  public static final int MAX_READ_BYTES = 1 << 20;
-
-  /** Reads parts of a section from its file, where an error cannot pass for wrong bytes. */
-  public interface Reader {
-    /** The result is good until the next call. */
-    MemorySegment read(MemorySegment part) throws IOException;
-  }
-
-  private static final AtomicLong TAGS = new AtomicLong(1);
-
-  /** Tells its first block from all others. It is 0 if its uses are not noted. */
-  private final long firstTag;
-
+  private final OwnedBlocks blocks;
+  private final BlockPool pool;
   private final MemorySegment memory;
-  private final long dataBytes;
+  private final long[] ready;
+  private final int blockCount;
 
-  /** A bit for each block. A thread that misses another's mark only verifies the block again. */
-  private final long[] verified;
-
-  /** Those of them that were asked for since {@link #takeUsed}. */
-  private final long[] used;
-
-  /** Takes exactly the bytes that were written. */
-  public Section(MemorySegment memory) {
-    this(memory, /* notesUses= */ false);
+  Section(OwnedBlocks blocks, BlockPool pool) {
+    this.blocks = blocks;
+    this.pool = pool;
+    memory = blocks.table.memory.asSlice(0, blocks.file.size());
+    ready = blocks.table.ready;
+    blockCount = blocks.file.blockCount();
   }
 
-  private Section(MemorySegment memory, boolean notesUses) {
-    this.memory = memory;
-    if (!endsAt(memory, memory.byteSize())) {
-      throw new CorruptSectionException("the end of the section is damaged or missing");
+  /** One that has no file and belongs to no budget. The collector frees it. */
+  public static Section of(MemorySegment written) {
+    var pool = new BlockPool(Long.MAX_VALUE);
+    try {
+      var file =
+          SectionFile.read(ByteSource.of(written), 0, written.byteSize(), ByteSource.Route.CACHED);
+      return new Section(new OwnedBlocks(file, pool, false, Arena.ofAuto()), pool);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    dataBytes = MappedLoads.getLong(memory, memory.byteSize() - TAIL_BYTES);
-    firstTag = notesUses ? TAGS.getAndAdd(blockCount() + 1) : 0;
-    verified = new long[blockCount() / Long.SIZE + 1];
-    used = new long[verified.length];
   }
 
-  private Section(MemorySegment memory, long dataBytes) {
-    this.memory = memory;
-    this.dataBytes = dataBytes;
-    firstTag = 0;
-    verified = new long[1];
-    used = new long[1];
+  public SectionFile file() {
+    return blocks.file;
   }
 
-  /**
-   * One whose contents have no sums of their own, so that searches note their {@link BlockUses}.
-   */
-  public static Section notingUses(MemorySegment memory) {
-    return new Section(memory, /* notesUses= */ true);
-  }
-
-  /** A damaged section, in which nothing is checked. Only what has its own sum can be believed. */
-  public static Section unchecked(MemorySegment memory) {
-    return new Section(memory, 0);
-  }
-
-  /** Where the section that begins these bytes ends, or their size if its end is not found. */
-  public static long firstEndIn(MemorySegment memory) {
-    long end = 0;
-    while (end < memory.byteSize()) {
-      try {
-        if (endsAt(memory, end)) {
-          return end;
-        }
-        end++;
-      } catch (InternalError _) {
-        // The disk did not deliver a page, and each try at one may take it seconds.
-        end += Disk.BLOCK_BYTES;
-      }
-    }
+  public long size() {
     return memory.byteSize();
-  }
-
-  private static boolean endsAt(MemorySegment memory, long end) {
-    long data = end < TAIL_BYTES ? -1 : MappedLoads.getLong(memory, end - TAIL_BYTES);
-    return data >= 0
-        && data + Math.ceilDiv(data, BLOCK_BYTES) * Integer.BYTES + TAIL_BYTES == end
-        && checksum(memory, data, end - Integer.BYTES)
-            == MappedLoads.getInt(memory, end - Integer.BYTES);
   }
 
   /** What was given to {@link SectionOutput#finish}. */
   public long root() {
-    return getLong(memory.byteSize() - Integer.BYTES - Long.BYTES);
+    return blocks.file.root();
   }
 
-  /** A search that reads it must {@linkplain #noteUse note} what it reads. */
-  public MemorySegment memory() {
-    return memory;
+  public Lease lease() {
+    return pool.lease();
   }
 
-  /** All of it, for a caller that reads up to a block's bytes at the offset. */
-  public MemorySegment memoryAt(long offset, int bytes) {
-    if (firstTag != 0 && Thread.currentThread() instanceof CheckingThread thread) {
-      int first = (int) (offset >> BLOCK_SHIFT);
-      int last = (int) ((offset + bytes - 1) >> BLOCK_SHIFT);
-      thread.note(this, firstTag, first);
-      if (last != first) {
-        thread.note(this, firstTag, last);
-      }
-    }
-    return memory;
-  }
-
-  /** Notes a range of any length, which the caller is about to read. */
-  public void noteUse(long offset, long bytes) {
-    for (long done = 0; done < bytes; done += BLOCK_BYTES) {
-      var _ = memoryAt(offset + done, (int) Math.min(BLOCK_BYTES, bytes - done));
-    }
-  }
-
-  public int blockCount() {
-    return (int) Math.ceilDiv(dataBytes, BLOCK_BYTES);
-  }
-
-  /** Throws {@link CorruptSectionException} if the range has a block that fails its first check. */
+  /**
+   * Brings a range into memory, where it stays until the caller's lease ends.
+   *
+   * @throws CorruptSectionException if a block fails its checksum
+   * @throws UncheckedIOException if the disk does not deliver one
+   * @throws BlockUnavailableException if none may be read at present
+   */
   public void check(long from, long to) {
-    long end = Math.min(to, dataBytes);
-    for (int block = (int) (from / BLOCK_BYTES); (long) block * BLOCK_BYTES < end; ) {
-      int sound = Long.numberOfTrailingZeros(~(used[block >> 6] >>> block));
+    int end = endOf(to);
+    for (int block = (int) (from >>> BLOCK_SHIFT); block < end; ) {
+      long word = (long) BlockTable.WORDS.getAcquire(ready, block >> 6);
+      int sound = Long.numberOfTrailingZeros(~(word >>> block));
       if (sound == 0) {
-        use(block);
+        blocks.use(block, end, /* pin= */ false);
+        return;
       }
-      block += Math.max(1, sound);
+      block += sound;
     }
   }
 
-  /** The blocks that were given to {@link #check} since the last call. */
-  public BitSet takeUsed() {
-    long[] words = new long[used.length];
-    Arrays.setAll(words, word -> (long) WORDS.getAndSet(used, word, 0L));
-    return BitSet.valueOf(words);
+  /** Like {@link #check}, but it stays until the section is closed. */
+  public void pin(long from, long to) {
+    blocks.use((int) (from >>> BLOCK_SHIFT), endOf(to), /* pin= */ true);
   }
 
-  private void use(int block) {
-    if ((verified[block >> 6] & (1L << block)) == 0) {
-      verify(block);
-    }
-    WORDS.getAndBitwiseOr(used, block >> 6, 1L << block);
+  /** Has all from this offset on read in the background, for as long as the pool has room. */
+  public void wantFrom(long offset) {
+    blocks.want((int) (offset >>> BLOCK_SHIFT));
+    pool.noteChange();
   }
 
-  /** Like {@link #check}, up to the end of the data. */
-  public void checkFrom(long from) {
-    check(from, dataBytes);
+  /** Reads that now, from a file that has just been written. */
+  public void preload() {
+    blocks.preloadNew();
   }
 
-  /** Checks a block, even one that has passed before. */
-  public void verify(int block) {
-    verify(block, memory, 0, MappedLoads.getInt(memory, sumOffset(block)));
+  /** Whether there is no room for over a tenth of what is wanted. */
+  public boolean isCrowdedOut() {
+    return blocks.isCrowdedOut();
   }
 
-  /** Checks a range of blocks by what the reader gives. It reads nothing else. */
-  public void verify(int from, int to, Reader reader) throws IOException {
-    int step = MAX_READ_BYTES / BLOCK_BYTES;
-    for (int first = from; first < to; first += step) {
-      int count = Math.min(step, to - first);
-      int[] sums =
-          reader.read(memory.asSlice(sumOffset(first), (long) count * Integer.BYTES)).toArray(INT);
-      long start = (long) first * BLOCK_BYTES;
-      long bytes = Math.min((long) count * BLOCK_BYTES, dataBytes - start);
-      MemorySegment copy = reader.read(memory.asSlice(start, bytes));
-      for (int i = 0; i < count; i++) {
-        verify(first + i, copy, start, sums[i]);
-      }
-    }
+  /** Says that few will read it from now on, so that its blocks are the first to go. */
+  public void retire() {
+    blocks.retire();
   }
 
-  /** Likewise for the table of checksums and the tail, which belong to no block. */
-  public void verifyEnd(Reader reader) throws IOException {
-    var crc = new CRC32C();
-    long end = memory.byteSize() - Integer.BYTES;
-    for (long at = dataBytes; at < end; at += MAX_READ_BYTES) {
-      MemorySegment part = memory.asSlice(at, Math.min(MAX_READ_BYTES, end - at));
-      crc.update(reader.read(part).toArray(ValueLayout.JAVA_BYTE));
-    }
-    if ((int) crc.getValue() != reader.read(memory.asSlice(end)).get(INT, 0)) {
-      throw new CorruptSectionException("the end of the section is damaged");
-    }
+  /**
+   * Lets an exclusive section free blocks. If it says that it did, its reader must check again all
+   * that it still needs. Any other section does nothing.
+   */
+  public boolean trim() {
+    return blocks.trim();
   }
 
-  private long sumOffset(int block) {
-    return dataBytes + (long) block * Integer.BYTES;
+  /** Checks the copy in memory of a range of blocks, and reads again any that has changed there. */
+  public void mend(int fromBlock, int toBlock) throws IOException {
+    blocks.mend(fromBlock, toBlock);
   }
 
-  private void verify(int block, MemorySegment bytes, long offset, int expected) {
-    long from = (long) block * BLOCK_BYTES;
-    if (checksum(bytes, from - offset, Math.min(dataBytes, from + BLOCK_BYTES) - offset)
-        == expected) {
-      WORDS.getAndBitwiseOr(verified, block >> 6, 1L << block);
-    } else {
-      WORDS.getAndBitwiseAnd(verified, block >> 6, ~(1L << block));
-      WORDS.getAndBitwiseAnd(used, block >> 6, ~(1L << block));
-      throw new CorruptSectionException("the block at byte " + from + " fails its checksum");
-    }
+  /** All of it, for a caller that reads so many bytes at the offset. */
+  public MemorySegment memoryAt(long offset, int bytes) {
+    assert isPresent(offset, bytes);
+    return memory;
+  }
+
+  /**
+   * Like {@link #getByte}, for a caller that only fills the processor's cache. It needs no check.
+   */
+  public int touchIfReady(long offset) {
+    int block = (int) (offset >>> BLOCK_SHIFT);
+    return ((long) BlockTable.WORDS.getAcquire(ready, block >> 6) >>> block & 1) == 0
+        ? 0
+        : getByte(offset);
   }
 
   /** Loads each line of a range, and returns some number that depends on them. */
@@ -246,19 +159,19 @@ public final class Section {
 
   /** The byte, from 0 to 255. */
   public int getByte(long offset) {
-    return MappedLoads.getByte(memoryAt(offset, 1), offset);
+    return memoryAt(offset, 1).get(ValueLayout.JAVA_BYTE, offset) & 0xFF;
   }
 
   public char getChar(long offset) {
-    return MappedLoads.getChar(memoryAt(offset, Character.BYTES), offset);
+    return memoryAt(offset, Character.BYTES).get(CHAR, offset);
   }
 
   public int getInt(long offset) {
-    return MappedLoads.getInt(memoryAt(offset, Integer.BYTES), offset);
+    return memoryAt(offset, Integer.BYTES).get(INT, offset);
   }
 
   public long getLong(long offset) {
-    return MappedLoads.getLong(memoryAt(offset, Long.BYTES), offset);
+    return memoryAt(offset, Long.BYTES).get(LONG, offset);
   }
 
   /** A number of up to 57 bits that a {@link BitPacker} wrote, at this bit of the section. */
@@ -267,8 +180,7 @@ public final class Section {
   }
 
   public void getBytes(long offset, byte[] into, int at, int length) {
-    noteUse(offset, length);
-    MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, into, at, length);
+    MemorySegment.copy(memoryAt(offset, length), ValueLayout.JAVA_BYTE, offset, into, at, length);
   }
 
   /** Compares so many bytes of the section with a range of an array, as unsigned bytes. */
@@ -283,15 +195,19 @@ public final class Section {
     return length - otherLength;
   }
 
-  /** It reads a copy: a failed read of a mapped page inside the JVM's CRC routine is fatal. */
-  private static int checksum(MemorySegment bytes, long from, long to) {
-    var crc = new CRC32C();
-    byte[] copy = COPIES.get();
-    for (long at = from; at < to; at += copy.length) {
-      int length = (int) Math.min(copy.length, to - at);
-      MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, at, copy, 0, length);
-      crc.update(copy, 0, length);
+  /** The block after the last that a load from before this offset can reach. */
+  private int endOf(long to) {
+    return (int) Math.min(blockCount, ((to + PADDING_BYTES - 1) >>> BLOCK_SHIFT) + 1);
+  }
+
+  /** A load that is out of bounds throws by itself. */
+  private boolean isPresent(long offset, int bytes) {
+    long end = Math.min(offset + bytes, size());
+    for (long block = offset >> BLOCK_SHIFT; block >= 0 && block << BLOCK_SHIFT < end; block++) {
+      if ((blocks.table.present((int) (block >> 6)) >>> block & 1) == 0) {
+        return blocks.table.isClosed();
+      }
     }
-    return (int) crc.getValue();
+    return true;
   }
 }

@@ -58,7 +58,7 @@ public final class SectionInput {
   /** A length, and so many bytes. */
   public byte[] readBytes() {
     int length = readVInt();
-    Objects.checkFromIndexSize(position, length, section.memory().byteSize());
+    Objects.checkFromIndexSize(position, length, section.size());
     byte[] bytes = new byte[length];
     section.getBytes(position, bytes, 0, bytes.length);
     position += bytes.length;

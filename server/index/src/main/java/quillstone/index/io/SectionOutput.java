@@ -70,7 +70,7 @@ public final class SectionOutput extends DataOutput {
   public void finish(long root) throws IOException {
     writeBytes(new byte[Section.PADDING_BYTES], Section.PADDING_BYTES);
     flush(buffered);
-    var footer = ByteBuffer.allocate(checksums.size() * Integer.BYTES + Section.TAIL_BYTES);
+    var footer = ByteBuffer.allocate(checksums.size() * Integer.BYTES + SectionFile.TAIL_BYTES);
     footer.order(ByteOrder.LITTLE_ENDIAN);
     for (int checksum : checksums.toArray()) {
       footer.putInt(checksum);

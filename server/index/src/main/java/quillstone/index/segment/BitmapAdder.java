@@ -1,5 +1,6 @@
 package quillstone.index.segment;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.SUSUB;
 import static jdk.incubator.vector.VectorOperators.UMIN;
@@ -12,7 +13,7 @@ import java.util.function.IntUnaryOperator;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorSpecies;
-import quillstone.index.io.MappedLoads;
+import quillstone.index.io.Section;
 
 /**
  * Adds a bitmap's postings to {@link ScoreSums} with vectors, at a cost for each word and not for
@@ -60,7 +61,7 @@ final class BitmapAdder {
     var entries = ByteVector.fromArray(BYTES, table, 0);
     for (int i = 0; i < count; i += BYTES.length()) {
       // Bits that a shift of shorts moves between bytes are above those that choose an entry.
-      MappedLoads.byteVector(BYTES, memory, impacts + i)
+      ByteVector.fromMemorySegment(BYTES, memory, impacts + i, LITTLE_ENDIAN)
           .lanewise(SUSUB, (byte) FIRST_IMPACT)
           .lanewise(UMIN, (byte) (IMPACTS - 1))
           .reinterpretAsShorts()
@@ -77,7 +78,7 @@ final class BitmapAdder {
     int parts = words * Long.BYTES / bytes;
     for (int part = 0, next = 0; part < parts; part++) {
       int holders =
-          MappedLoads.getChar(memory, bitmap + (long) part * bytes) & ~(-1 << PLACES.length());
+          memory.get(Section.CHAR, bitmap + (long) part * bytes) & ~(-1 << PLACES.length());
       ByteVector shuffle =
           ByteVector.fromArray(SHUFFLED, LOW_SHUFFLES, (holders << 4) & 0xFF0)
               .add(ByteVector.fromArray(SHUFFLED, HIGH_SHUFFLES, (holders >> 4) & 0xFF0));

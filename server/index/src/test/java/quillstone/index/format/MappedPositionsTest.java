@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
+import java.lang.foreign.MemorySegment;
 import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -89,8 +88,8 @@ class MappedPositionsTest {
     long root = out.position();
     directory.copyTo(out);
     out.finish(root);
-    var section =
-        new Section(Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes.toByteArray()));
+    var section = Section.of(MemorySegment.ofArray(bytes.toByteArray()));
+    section.pin(root, section.size());
     var extents = new PositionExtents(new SectionInput(section, root));
     return extents.open(section, place, postings.length);
   }

@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -143,8 +142,8 @@ class PostingsLayoutTest {
     new PositionsWriter(out).finish(out);
     dictionary.copyTo(out);
     out.finish(root);
-    var section =
-        new Section(Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes.toByteArray()));
+    var section = Section.of(MemorySegment.ofArray(bytes.toByteArray()));
+    section.pin(root, section.size());
     var in = new SectionInput(section, root);
     var field = new FieldData(section, documents, new PositionExtents(in));
     return TermEntry.read(in).open(field);

@@ -7,6 +7,6 @@ public interface DiskGate {
   /** Blocks for as long as the disk is stalled. */
   void pass();
 
-  /** Passed before a read of mapped files, whose pages may not be in memory. */
+  /** Passed before each read of a segment's file. */
   default void passRead() {}
 }

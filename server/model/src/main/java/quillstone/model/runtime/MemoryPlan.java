@@ -38,7 +38,9 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
     return mayOvercommit || spareBytes() >= 0;
   }
 
-  /** What the index may keep off the heap. The rest is for its merges and the system's cache. */
+  /**
+   * The budget of the index's own memory. The rest is for the system's cache of sources and logs.
+   */
   public long indexBytes() {
     return Math.max(mayOvercommit ? limitBytes / 4 : 0, spareBytes() / 4 * 3);
   }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quillstone.index.io.CorruptSectionException;
+import quillstone.index.io.Section;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
@@ -64,12 +65,12 @@ class MappedSegmentTest {
     segments.apply(corpus.add(100));
     MemorySegment memory = TestSegments.write(Mapping.DEFAULT, segments.views());
     for (long size : List.of(0L, 7L, memory.byteSize() / 2, memory.byteSize() - 1)) {
-      assertThatThrownBy(() -> new MappedSegment(Mapping.DEFAULT, memory.asSlice(0, size)))
+      assertThatThrownBy(() -> open(COLLECTION, memory.asSlice(0, size)))
           .isInstanceOf(CorruptSectionException.class);
     }
     for (long at = memory.byteSize() - 40; at < memory.byteSize(); at++) {
       invert(memory.asSlice(at, 1));
-      assertThatThrownBy(() -> new MappedSegment(Mapping.DEFAULT, memory))
+      assertThatThrownBy(() -> open(COLLECTION, memory))
           .isInstanceOf(CorruptSectionException.class);
       invert(memory.asSlice(at, 1));
     }
@@ -142,7 +143,8 @@ class MappedSegmentTest {
   }
 
   private static SegmentView open(CollectionSpec collection, MemorySegment memory) {
-    return new SegmentView(new MappedSegment(collection.mapping(), memory), Deletions.NONE);
+    return new SegmentView(
+        new MappedSegment(collection.mapping(), Section.of(memory)), Deletions.NONE);
   }
 
   private static List<String> rank(CollectionSpec collection, Query query, MemorySegment memory) {

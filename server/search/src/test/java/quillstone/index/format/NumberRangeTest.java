@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quillstone.index.analysis.DocumentAnalyzer;
 import quillstone.index.buffer.WriteBuffer;
+import quillstone.index.io.Section;
 import quillstone.index.segment.Column;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.DocWindow;
@@ -71,7 +72,8 @@ class NumberRangeTest {
       buffer.add(Key.of("d" + (1_000_000 + doc), 1), analyzer.analyze(source));
     }
     var view = new SegmentView(buffer.snapshot(), Deletions.NONE);
-    var segment = new MappedSegment(MAPPING, TestSegments.write(MAPPING, List.of(view)));
+    var segment =
+        new MappedSegment(MAPPING, Section.of(TestSegments.write(MAPPING, List.of(view))));
     return requireNonNull(segment.field(0)).column();
   }
 

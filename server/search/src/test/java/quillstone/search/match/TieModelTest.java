@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.index.analysis.DocumentAnalyzer;
 import quillstone.index.buffer.WriteBuffer;
 import quillstone.index.format.MappedSegment;
+import quillstone.index.io.Section;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.FieldIndex;
@@ -68,7 +69,8 @@ class TieModelTest {
       buffer.add(Key.of("d" + (10_000 + doc), 1), analyzer.analyze(source));
     }
     var view = new SegmentView(buffer.snapshot(), Deletions.NONE);
-    var segment = new MappedSegment(mapping, TestSegments.write(mapping, List.of(view)));
+    var segment =
+        new MappedSegment(mapping, Section.of(TestSegments.write(mapping, List.of(view))));
     return requireNonNull(segment.field(mapping.numberOf("body")));
   }
 }

@@ -1,7 +1,7 @@
 package quillstone.store.disk;
 
 import java.io.IOException;
-import java.util.Objects;
+import java.io.UncheckedIOException;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.DataOutput;
 import quillstone.index.io.CorruptSectionException;
@@ -42,22 +42,25 @@ record BodyPlace(long offset, int packedBytes, int length) {
   boolean isSoundIn(Section section) {
     int stored = packedBytes == 0 ? length : packedBytes;
     try {
-      Objects.checkFromIndexSize(offset, stored, section.memory().byteSize());
-      return stored > 0 && CheckedBytes.read(section, offset, stored, offset).length > 0;
-    } catch (IndexOutOfBoundsException | CorruptSectionException | InternalError _) {
+      return stored > 0 && read(section, stored).length > 0;
+    } catch (CorruptSectionException | UncheckedIOException _) {
       return false;
     }
   }
 
   byte[] readBody(Section section, SourceDictionary dictionary) {
     if (packedBytes == 0) {
-      return length == 0 ? new byte[0] : CheckedBytes.read(section, offset, length, offset);
+      return length == 0 ? new byte[0] : read(section, length);
     }
     byte[] packed = readPacked(section);
     return isLong(length) ? Bodies.unpack(packed) : dictionary.unpack(packed, length);
   }
 
   byte[] readPacked(Section section) {
-    return CheckedBytes.read(section, offset, packedBytes, offset);
+    return read(section, packedBytes);
+  }
+
+  private byte[] read(Section section, int stored) {
+    return CheckedBytes.readFromFile(section, offset, stored, offset);
   }
 }

@@ -1,14 +1,17 @@
 package quillstone.store.disk;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.apache.lucene.util.BitUtil;
 import quillstone.index.io.CorruptSectionException;
 import quillstone.index.io.Section;
 import quillstone.index.io.SectionOutput;
 
 /**
- * Bytes followed by a checksum of them and of their place, which is verified at every read. A page
- * may leave memory and come back from the disk changed, long after its first use.
+ * Bytes followed by a checksum of them and of their place, which is verified at every read. So they
+ * can be read without their block, and out of a damaged one.
  */
 public final class CheckedBytes {
   static final int SUM_BYTES = Integer.BYTES;
@@ -20,10 +23,26 @@ public final class CheckedBytes {
     out.writeInt(sum(bytes, length, place));
   }
 
+  /** Reads bytes that the caller has {@linkplain Section#check checked}. */
   static byte[] read(Section section, long offset, int length, long place) {
     byte[] bytes = new byte[length];
     section.getBytes(offset, bytes, 0, length);
-    if (section.getInt(offset + length) != sum(bytes, length, place)) {
+    return verified(bytes, section.getInt(offset + length), offset, place);
+  }
+
+  /** Reads them by a system call, and takes none of the pool's memory. */
+  static byte[] readFromFile(Section section, long offset, int length, long place) {
+    try {
+      byte[] summed = section.file().readUnverified(offset, length + SUM_BYTES);
+      int sum = (int) BitUtil.VH_LE_INT.get(summed, length);
+      return verified(Arrays.copyOf(summed, length), sum, offset, place);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static byte[] verified(byte[] bytes, int sum, long offset, long place) {
+    if (sum != sum(bytes, bytes.length, place)) {
       throw new CorruptSectionException("the bytes at " + offset + " fail their checksum");
     }
     return bytes;

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.List;
 import quillstone.index.io.Section;
 import quillstone.index.io.SectionInput;
-import quillstone.model.runtime.Disk;
 
 /**
  * Finds a segment's only dictionary in its damaged directory.
@@ -49,19 +48,16 @@ final class DictionaryFinder {
   }
 
   private byte[] search() {
-    for (long at = rowsEnd; at + Integer.BYTES <= versions.memory().byteSize(); at++) {
-      try {
-        if (versions.getInt(at) == MAGIC) {
-          for (int lengthBytes = 2; lengthBytes <= MAX_LENGTH_BYTES; lengthBytes++) {
-            byte[] candidate = bytesWithLengthAt(at - lengthBytes, at);
-            if (candidate.length > 0 && trainsItself(candidate)) {
-              return candidate;
-            }
+    for (long at = rowsEnd; at + Integer.BYTES <= versions.size(); at++) {
+      var _ = versions.trim();
+      versions.check(at - MAX_LENGTH_BYTES, at + SourceDictionary.BYTES);
+      if (versions.getInt(at) == MAGIC) {
+        for (int lengthBytes = 2; lengthBytes <= MAX_LENGTH_BYTES; lengthBytes++) {
+          byte[] candidate = bytesWithLengthAt(at - lengthBytes, at);
+          if (candidate.length > 0 && trainsItself(candidate)) {
+            return candidate;
           }
         }
-      } catch (InternalError _) {
-        // The disk did not deliver a page, and each try at one may take it seconds.
-        at += Disk.BLOCK_BYTES - 1 - (versions.memory().address() + at) % Disk.BLOCK_BYTES;
       }
     }
     return new byte[0];

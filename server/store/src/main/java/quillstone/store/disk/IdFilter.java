@@ -60,7 +60,9 @@ record IdFilter(Section section, long offset, int blocks) {
   }
 
   static IdFilter read(Section section, SectionInput directory) {
-    return new IdFilter(section, directory.readVLong(), directory.readVInt());
+    var filter = new IdFilter(section, directory.readVLong(), directory.readVInt());
+    section.pin(filter.offset, filter.offset + (long) filter.blocks * BLOCK_BYTES);
+    return filter;
   }
 
   boolean mayHave(byte[] id) {

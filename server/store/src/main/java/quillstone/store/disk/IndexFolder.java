@@ -3,20 +3,20 @@ package quillstone.store.disk;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
+import quillstone.index.io.ByteSource.Route;
 import quillstone.index.io.CorruptSectionException;
+import quillstone.index.io.FileSource;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.runtime.DurableFiles;
@@ -31,12 +31,7 @@ public final class IndexFolder {
 
   private static final ScopedValue<Boolean> BORROWING = ScopedValue.newInstance();
 
-  private static final ScopedValue<Boolean> SPARING = ScopedValue.newInstance();
-
   private static final ScopedValue<Boolean> PACKING = ScopedValue.newInstance();
-
-  /** A merge that spares the cache leaves about so much there. Smaller files stay whole. */
-  private static final int SPARING_STEP_BYTES = 16 << 20;
 
   private static final String PROBE = "probe";
   private static final int PROBE_BYTES = 64 << 10;
@@ -74,24 +69,13 @@ public final class IndexFolder {
     }
   }
 
-  /** The mapping holds no open file. */
-  public MemorySegment map(String name, Arena arena) throws IOException {
-    try (var channel = FileChannel.open(path.resolve(name))) {
-      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-    }
+  public FileSource open(String name) throws IOException {
+    return new FileSource(path.resolve(name), gate);
   }
 
   /** Lets this thread's writes take the last of the disk, for work that then frees more. */
   public static <T> T borrowingFloor(IOSupplier<T> work) throws IOException {
     return ScopedValue.where(BORROWING, true).call(work::get);
-  }
-
-  /**
-   * Keeps what this thread writes, and the sources that it copies, from staying in the page cache.
-   * With little memory, a large merge would otherwise evict most of what searches use.
-   */
-  public static <T> T sparingCache(IOSupplier<T> work) throws IOException {
-    return ScopedValue.where(SPARING, true).call(work::get);
   }
 
   /** Has this thread compress short sources even in small segments, which no merge may follow. */
@@ -103,15 +87,10 @@ public final class IndexFolder {
     return PACKING.isBound();
   }
 
-  static boolean sparesCache() {
-    return SPARING.isBound();
-  }
-
   /** The stream has no buffer. Closing it syncs the file. */
   OutputStream create(String name) throws IOException {
     pass();
     return new FilterOutputStream(GradualFiles.create(path.resolve(name))) {
-      private long cachedBytes;
 
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
@@ -121,11 +100,6 @@ public final class IndexFolder {
           throw new IOException("the disk is full, but for the room that is kept for takedowns");
         }
         out.write(bytes, offset, length);
-        cachedBytes += length;
-        if (cachedBytes >= SPARING_STEP_BYTES && sparesCache()) {
-          PageAdvice.evict(path.resolve(name));
-          cachedBytes = 0;
-        }
       }
     };
   }
@@ -140,7 +114,7 @@ public final class IndexFolder {
     } catch (IOException _) {
       // Those pages are dropped too. Any that still wait to be written stay, for the next fsync.
     }
-    PageAdvice.evict(path.resolve(name));
+    PageCache.evict(path.resolve(name));
   }
 
   /** Reads all of a file, and so fails if any of it cannot be read. */
@@ -156,11 +130,13 @@ public final class IndexFolder {
     Path probe = path.resolve(PROBE);
     byte[] bytes = new byte[PROBE_BYTES];
     ThreadLocalRandom.current().nextBytes(bytes);
-    try (var reader = new UncachedReader(probe, MemorySegment.NULL)) {
+    try {
       Files.write(probe, bytes);
       IOUtils.fsync(probe, false);
-      PageAdvice.evict(probe);
-      return reader.read(0, bytes.length).mismatch(MemorySegment.ofArray(bytes)) < 0;
+      PageCache.evict(probe);
+      try (FileSource file = open(PROBE)) {
+        return Arrays.equals(file.readBytes(0, bytes.length, Route.DIRECT), bytes);
+      }
     } catch (IOException | CorruptSectionException _) {
       return false;
     } finally {
@@ -188,12 +164,12 @@ public final class IndexFolder {
         if (lacksInode(name)) {
           continue;
         }
-        Path file = path.resolve(name);
-        try (var reader = new UncachedReader(file, MemorySegment.NULL)) {
-          if (reader.readDirect(0, 1) != null
-              || reader.readDirect(Math.max(0, Files.size(file) - 1), 1) != null) {
+        try (FileSource file = open(name)) {
+          if (file.isDelivered(0) || file.isDelivered(Math.max(0, file.size() - 1))) {
             return false;
           }
+        } catch (IOException _) {
+          // Nor does it deliver this one.
         }
       }
       return !segments.isEmpty();

@@ -8,7 +8,6 @@ import quillstone.index.io.Section;
 import quillstone.index.io.SectionInput;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Version;
-import quillstone.model.runtime.Disk;
 
 /**
  * Finds the rows of a {@link VersionTable} without its directory and offsets, by trying each byte.
@@ -25,6 +24,9 @@ final class RowScanner {
   /** Its length, a key, a version, an empty place and its checksum. */
   private static final int MIN_ROW_BYTES = 21;
 
+  private static final int MAX_SPAN_BYTES =
+      Short.BYTES + VersionTable.MAX_ROW_BYTES + CheckedBytes.SUM_BYTES;
+
   /** A row that passes its checksum, and where it ends. */
   record Row(int number, VersionKey key, Version version, BodyPlace place, long end) {}
 
@@ -34,7 +36,7 @@ final class RowScanner {
   /** The section may end anywhere. */
   RowScanner(Section section) {
     this.section = section;
-    size = section.memory().byteSize();
+    size = section.size();
   }
 
   /** Gives the rows that lie from this offset on, in order. */
@@ -42,26 +44,21 @@ final class RowScanner {
     int least = 0;
     long lastEnd = from;
     for (long at = from; at + MIN_ROW_BYTES <= size; ) {
-      try {
-        int gap = (int) Math.min(MAX_GAP_ROWS, (at - lastEnd) / MIN_ROW_BYTES);
-        Row first = rowAt(at, least, least + gap);
-        if (first == null) {
-          at++;
-          continue;
-        }
-        Row proof = firstWithBodyOrLast(first);
-        if (at > 0 && !proof.place().isSoundIn(section)) {
-          at = proof.end();
-          continue;
-        }
-        for (Row row = first; row != null; row = after(row)) {
-          least = row.number() + 1;
-          at = lastEnd = row.end();
-          action.accept(row);
-        }
-      } catch (InternalError _) {
-        // The disk did not deliver a page, and each try at one may take it seconds.
-        at += Disk.BLOCK_BYTES - (section.memory().address() + at) % Disk.BLOCK_BYTES;
+      int gap = (int) Math.min(MAX_GAP_ROWS, (at - lastEnd) / MIN_ROW_BYTES);
+      Row first = rowAt(at, least, least + gap);
+      if (first == null) {
+        at++;
+        continue;
+      }
+      Row proof = firstWithBodyOrLast(first);
+      if (at > 0 && !proof.place().isSoundIn(section)) {
+        at = proof.end();
+        continue;
+      }
+      for (Row row = first; row != null; row = after(row)) {
+        least = row.number() + 1;
+        at = lastEnd = row.end();
+        action.accept(row);
       }
     }
   }
@@ -82,6 +79,8 @@ final class RowScanner {
     if (at + MIN_ROW_BYTES > size) {
       return null;
     }
+    var _ = section.trim();
+    section.check(at, at + MAX_SPAN_BYTES);
     int length = section.getChar(at);
     long start = at + Short.BYTES;
     long end = start + length + CheckedBytes.SUM_BYTES;

@@ -1,29 +1,33 @@
 package quillstone.store.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.format.MappedSegment;
+import quillstone.index.io.BlockPool;
+import quillstone.index.io.ByteSource;
+import quillstone.index.io.ByteSource.Route;
 import quillstone.index.io.CorruptSectionException;
+import quillstone.index.io.OwnedSections;
 import quillstone.index.io.Section;
+import quillstone.index.io.SectionFile;
 import quillstone.index.io.SectionInput;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
 
 /**
- * One immutable file of documents or of tombstones, mapped into memory. Thread-safe. It starts with
- * one reference, and its file is removed when the last is released.
+ * One immutable file of documents or of tombstones. Its index and rows are read into the node's own
+ * memory, and each body from the file whenever it is needed. Thread-safe. It starts with one
+ * reference, and its file is removed when the last is released.
  *
- * <p>Any read may throw {@link CorruptSectionException}, or an {@link InternalError}, which is how
- * the JVM reports a mapped page that the disk cannot deliver. Neither proves damage: only {@link
- * #verify} does.
+ * <p>Any read may throw what {@link Section#check} does. Only {@link #verify} proves damage.
  */
 public final class SegmentFile implements VersionSource {
   static final int VERSION = 5;
@@ -31,55 +35,65 @@ public final class SegmentFile implements VersionSource {
   /** It differs only in that no row has the later flags of {@link VersionCodec}. */
   static final int OLDEST_VERSION = 4;
 
-  private final Path path;
   private final String name;
-  private final Arena arena;
-  private final MemorySegment memory;
-  private final long bytes;
+  private final IOSupplier<ByteSource> opener;
+  private final Mapping mapping;
+  private final BlockPool pool;
+  private final ByteSource file;
+  private final OwnedSections memory;
   private final @Nullable MappedSegment index;
   private final Section versions;
   private final VersionDirectory contents;
   private final VersionTable all;
-  private final long rowsOffset;
+
   private final IdFilter filter;
   private final ShardSet shards;
   private final boolean lacksSpareDictionary;
-
-  /** The blocks that opening the index checked, which searches read without asking again. */
-  private final BitSet alwaysUsed;
-
-  private final HugePages hugePages;
 
   private final Consumer<SegmentFile> onUnused;
   private final AtomicInteger references = new AtomicInteger(1);
   private final CompletableFuture<Void> removed = new CompletableFuture<>();
   private volatile boolean retired;
 
+  /** The opener is asked once now, and again for each verification. */
   SegmentFile(
-      Path path, Mapping mapping, Arena arena, MemorySegment file, Consumer<SegmentFile> onUnused)
+      String name,
+      IOSupplier<ByteSource> opener,
+      Mapping mapping,
+      BlockPool pool,
+      Consumer<SegmentFile> onUnused)
       throws IOException {
-    this.path = path;
-    name = path.getFileName().toString();
-    this.arena = arena;
+    this.name = name;
+    this.opener = opener;
+    this.mapping = mapping;
+    this.pool = pool;
     this.onUnused = onUnused;
-    memory = file;
-    bytes = file.byteSize();
-    long indexBytes = VersionDirectory.indexBytesOf(file);
-    versions = new Section(VersionDirectory.versionsOf(file, indexBytes));
-    versions.checkFrom(versions.root());
-    var directory = new SectionInput(versions, versions.root());
-    contents = VersionDirectory.read(name, versions, directory, indexBytes > 0);
-    all = contents.table(Listing.ALL);
-    // Its table is not verified yet, and a wrong offset only spoils advice.
-    rowsOffset = Math.min(all.start(), versions.root());
-    filter = IdFilter.read(versions, directory);
-    shards = ShardSet.copyOf(BitSet.valueOf(directory.readBytes()));
-    index = indexBytes == 0 ? null : new MappedSegment(mapping, file.asSlice(0, indexBytes));
-    // Only now, since opening it reads its dictionaries from end to end.
-    PageAdvice.readOnlyWhatIsTouched(file);
-    lacksSpareDictionary = contents.dictionary().lacksSpareIn(versions);
-    hugePages = new HugePages(searchedParts());
-    alwaysUsed = index == null ? new BitSet() : index.section().takeUsed();
+    file = opener.get();
+    memory = new OwnedSections(pool);
+    try {
+      long indexBytes = VersionDirectory.indexBytesOf(file, Route.CACHED);
+      versions = memory.shared(VersionDirectory.versionsOf(file, indexBytes, Route.CACHED));
+      versions.pin(versions.root(), versions.size());
+      var directory = new SectionInput(versions, versions.root());
+      contents = VersionDirectory.read(name, versions, directory, indexBytes > 0);
+      all = contents.table(Listing.ALL);
+      filter = IdFilter.read(versions, directory);
+      shards = ShardSet.copyOf(BitSet.valueOf(directory.readBytes()));
+      lacksSpareDictionary = contents.dictionary().lacksSpareIn(versions);
+      index = indexBytes == 0 ? null : openIndex(indexBytes);
+    } catch (IOException | RuntimeException | Error e) {
+      memory.close();
+      file.close();
+      throw e;
+    }
+  }
+
+  /** No search reads tombstones, so only the rows of documents are wanted in memory. */
+  private MappedSegment openIndex(long indexBytes) throws IOException {
+    Section section = memory.shared(SectionFile.read(file, 0, indexBytes, Route.CACHED));
+    versions.wantFrom(all.start());
+    section.wantFrom(0);
+    return new MappedSegment(mapping, section);
   }
 
   public String name() {
@@ -92,7 +106,7 @@ public final class SegmentFile implements VersionSource {
   }
 
   public long bytes() {
-    return bytes;
+    return file.size();
   }
 
   /** How many versions it has. */
@@ -115,6 +129,11 @@ public final class SegmentFile implements VersionSource {
     return index;
   }
 
+  /** Its index for one merge, which reads it from the file again. */
+  public MappedSegment copyOfIndex(OwnedSections copies) {
+    return new MappedSegment(mapping, copies.exclusive(requireNonNull(index).section().file()));
+  }
+
   @Override
   public StoredVersion document(int doc) {
     return all.document(doc);
@@ -130,7 +149,7 @@ public final class SegmentFile implements VersionSource {
     if (!filter.mayHave(key.id())) {
       return null;
     }
-    // The index finds an id far sooner. Its bytes are not checked at every read, so only a row can
+    // The index finds an id far sooner. Its bytes have no sum at each read, so only a row can
     // confirm what it says, and only the rows can show that an id is absent.
     int doc = index == null ? -1 : index.find(key.shard(), key.id());
     StoredVersion found = doc < 0 ? null : all.document(doc);
@@ -146,24 +165,31 @@ public final class SegmentFile implements VersionSource {
   }
 
   public int blockCount() {
-    return versions.blockCount() + (index == null ? 0 : index.section().blockCount());
+    return sections().stream().mapToInt(section -> section.file().blockCount()).sum();
   }
 
   /**
-   * Reads a range of blocks from the file. Unlike any other read, it tells damage from an error.
+   * Reads a range of blocks from the file, and mends their copies in memory. It opens the file
+   * again, so it notices one that has been removed or replaced.
    *
    * @throws CorruptSectionException if bytes were read and are wrong, or the file is cut short
    * @throws IOException if they could not be read, which may pass
    */
   public void verify(int from, int to) throws IOException {
-    int inVersions = versions.blockCount();
-    try (var reader = new UncachedReader(path, memory)) {
-      versions.verify(from, Math.min(to, inVersions), reader);
-      if (index != null) {
-        index.section().verify(Math.max(0, from - inVersions), to - inVersions, reader);
+    // Checking a large file must not push the sources out of the system's cache.
+    Route route = pool.hasRoomFor(bytes()) ? Route.CACHED : Route.DIRECT;
+    try (ByteSource reopened = opener.get()) {
+      int before = 0;
+      for (Section section : sections()) {
+        int count = section.file().blockCount();
+        int first = Math.clamp(from - before, 0, count);
+        int end = Math.clamp(to - before, 0, count);
+        section.file().verify(reopened, first, end, route);
+        section.mend(first, end);
+        before += count;
       }
       if (to == blockCount()) {
-        verifyEnds(reader);
+        verifyEnds(reopened, route);
       }
     }
   }
@@ -172,65 +198,31 @@ public final class SegmentFile implements VersionSource {
     verify(0, blockCount());
   }
 
-  /** Starts to read all but the sources into memory, which is far quicker than page by page. */
-  public void preload() {
-    searchedParts().forEach(PageAdvice::readAhead);
+  /** Reads all but the sources of a new file into memory, so that no search has to. */
+  void preload() {
+    sections().forEach(Section::preload);
   }
 
-  /** Whether more than a tenth of what searches read of it is not in memory, by a sample. */
+  /** Whether memory has no room for over a tenth of its index. */
   public boolean isCrowdedOut() {
-    return hugePages.countPresent() < 0.9 * hugePages.count();
+    return index != null && index.section().isCrowdedOut();
   }
 
-  /**
-   * Takes the place in memory of the files that it was merged from, if there was no room for both.
-   * Searches would otherwise read it a page at a time, while the pages that they used last, which
-   * are now of no use, stayed until those files were removed.
-   */
-  public void displace(List<SegmentFile> sources) {
-    if (isCrowdedOut()) {
-      sources.forEach(source -> source.searchedParts().forEach(PageAdvice::evict));
-      load();
-    }
+  /** Says that no search will read it again, so that others can have its room. It never blocks. */
+  public void yieldMemory() {
+    sections().forEach(Section::retire);
   }
 
-  /** Like {@link #preload}, beside searches. It returns when it is done. */
-  void load() {
-    searchedParts().forEach(PageAdvice::load);
-  }
-
-  public HugePages hugePages() {
-    return hugePages;
-  }
-
-  private List<MemorySegment> searchedParts() {
-    return index == null ? List.of() : List.of(index.section().memory(), rows());
-  }
-
-  private MemorySegment rows() {
-    return versions.memory().asSlice(rowsOffset);
-  }
-
-  /** Tells the kernel of the pages that searches have used since the last call, or always use. */
-  public void markUsedPages() {
-    if (index != null) {
-      BitSet used = index.section().takeUsed();
-      used.or(alwaysUsed);
-      PageAdvice.markUsed(
-          index.section().memory(), offset -> used.get((int) (offset / Section.BLOCK_BYTES)));
-      PageAdvice.markUsed(rows(), _ -> true);
-    }
+  private List<Section> sections() {
+    return index == null ? List.of(versions) : List.of(versions, index.section());
   }
 
   /** The sections' tables of checksums and the file's last bytes belong to no block. */
-  private void verifyEnds(UncachedReader reader) throws IOException {
-    long indexBytes = index == null ? 0 : index.section().memory().byteSize();
-    versions.verifyEnd(reader);
+  private void verifyEnds(ByteSource reopened, Route route) throws IOException {
+    long indexBytes = VersionDirectory.indexBytesOf(reopened, route);
+    var _ = VersionDirectory.versionsOf(reopened, indexBytes, route);
     if (index != null) {
-      index.section().verifyEnd(reader);
-    }
-    if (reader.read(memory.asSlice(bytes - Long.BYTES)).get(Section.LONG, 0) != indexBytes) {
-      throw new CorruptSectionException("the end of the file is damaged");
+      var _ = SectionFile.read(reopened, 0, indexBytes, route);
     }
   }
 
@@ -263,10 +255,9 @@ public final class SegmentFile implements VersionSource {
     return removed;
   }
 
-  synchronized void unmap() {
-    if (arena.scope().isAlive()) {
-      arena.close();
-      contents.dictionary().close();
-    }
+  synchronized void close() {
+    memory.close();
+    file.close();
+    contents.dictionary().close();
   }
 }

@@ -1,8 +1,10 @@
 package quillstone.store.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.Arena;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +18,7 @@ import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.index.io.BlockPool;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.schema.Mapping;
@@ -36,6 +39,7 @@ public final class SegmentFiles implements AutoCloseable {
 
   private final IndexFolder folder;
   private final Mapping mapping;
+  private final BlockPool pool;
   private final Executor janitor;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Set<SegmentFile> open = ConcurrentHashMap.newKeySet();
@@ -50,9 +54,11 @@ public final class SegmentFiles implements AutoCloseable {
   private volatile boolean repairing;
 
   /** The janitor removes files, so that whoever releases a segment never waits for the disk. */
-  public SegmentFiles(IndexFolder folder, Mapping mapping, Executor janitor) throws IOException {
+  public SegmentFiles(IndexFolder folder, Mapping mapping, BlockPool pool, Executor janitor)
+      throws IOException {
     this.folder = folder;
     this.mapping = mapping;
+    this.pool = pool;
     this.janitor = janitor;
     for (String name : list()) {
       wanted.put(name, 1);
@@ -77,6 +83,10 @@ public final class SegmentFiles implements AutoCloseable {
 
   public Mapping mapping() {
     return mapping;
+  }
+
+  public BlockPool pool() {
+    return pool;
   }
 
   /** Every segment that is open, whether or not the index has it. */
@@ -107,23 +117,17 @@ public final class SegmentFiles implements AutoCloseable {
     repairing = underWay;
   }
 
-  /** Maps a segment, and verifies only its directories. */
+  /** Opens a segment, and reads only the parts that stay in memory. */
   public SegmentFile open(String name) throws IOException {
-    Arena arena = Arena.ofShared();
-    try {
-      var file =
-          new SegmentFile(
-              folder.path().resolve(name),
-              mapping,
-              arena,
-              folder.map(name, arena),
-              unused -> janitor.execute(() -> remove(unused)));
-      open.add(file);
-      return file;
-    } catch (IOException | RuntimeException | Error e) {
-      arena.close();
-      throw e;
-    }
+    SegmentFile file =
+        new SegmentFile(
+            name,
+            () -> folder.open(name),
+            mapping,
+            pool,
+            unused -> janitor.execute(() -> remove(unused)));
+    open.add(file);
+    return file;
   }
 
   /**
@@ -144,10 +148,7 @@ public final class SegmentFiles implements AutoCloseable {
       }
       file = open(name);
       file.verify();
-      // Spares the first searches a page fault for every block.
-      if (IndexFolder.sparesCache() || !file.isCrowdedOut()) {
-        file.load();
-      }
+      file.preload();
       return file;
     } catch (IOException | RuntimeException | Error e) {
       if (file == null) {
@@ -155,8 +156,8 @@ public final class SegmentFiles implements AutoCloseable {
       } else {
         file.release();
       }
-      if (e instanceof InternalError) {
-        throw new IOException("a segment could not be read while writing " + name, e);
+      if (e instanceof UncheckedIOException failure) {
+        throw requireNonNull(failure.getCause());
       }
       throw e;
     }
@@ -188,16 +189,16 @@ public final class SegmentFiles implements AutoCloseable {
     }
   }
 
-  /** Unmaps the files, and leaves them in the folder. */
+  /** Closes the files, and leaves them in the folder. */
   @Override
   public void close() {
-    open.forEach(SegmentFile::unmap);
+    open.forEach(SegmentFile::close);
     open.clear();
   }
 
   /** Likewise for one file, which nothing else may have retained. */
   public void close(SegmentFile file) {
-    file.unmap();
+    file.close();
     open.remove(file);
   }
 
@@ -209,7 +210,7 @@ public final class SegmentFiles implements AutoCloseable {
   }
 
   private void remove(SegmentFile file) {
-    tryRemoval(file::unmap);
+    tryRemoval(file::close);
     discard(file.name());
     open.remove(file);
     file.removed().complete(null);

@@ -1,13 +1,17 @@
 package quillstone.store.disk;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.BitSet;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IOConsumer;
+import quillstone.index.io.BlockPool;
+import quillstone.index.io.ByteSource;
+import quillstone.index.io.ByteSource.Route;
+import quillstone.index.io.FileSource;
+import quillstone.index.io.OwnedSections;
 import quillstone.index.io.Section;
+import quillstone.index.io.SectionFile;
 import quillstone.index.io.SectionInput;
 import quillstone.model.document.Change;
 import quillstone.model.document.Version;
@@ -42,32 +46,35 @@ public final class SegmentRemains {
   }
 
   /** Gives each sound version that counts, by the entry's shards and mask. */
-  public static Found read(IndexFolder folder, Manifest.Entry entry, IOConsumer<Change> action)
+  public static Found read(
+      IndexFolder folder, BlockPool pool, Manifest.Entry entry, IOConsumer<Change> action)
       throws IOException {
     if (folder.lacksInode(entry.file())) {
       return Found.SOME;
     }
-    try (var arena = Arena.ofConfined()) {
-      return new SegmentRemains(entry, action).read(folder.map(entry.file(), arena));
+    try (FileSource file = folder.open(entry.file());
+        var sections = new OwnedSections(pool)) {
+      return new SegmentRemains(entry, action).read(file, sections);
     } catch (NoSuchFileException _) {
       return Found.SOME;
     }
   }
 
-  private Found read(MemorySegment file) throws IOException {
-    PageAdvice.readOnlyWhatIsTouched(file);
+  private Found read(ByteSource file, OwnedSections sections) throws IOException {
     Section versions;
     VersionDirectory directory;
     try {
-      long indexBytes = VersionDirectory.indexBytesOf(file);
-      versions = new Section(VersionDirectory.versionsOf(file, indexBytes));
-      versions.checkFrom(versions.root());
-      var in = new SectionInput(versions, versions.root());
+      long indexBytes = VersionDirectory.indexBytesOf(file, Route.CACHED);
+      Section sound =
+          sections.exclusive(VersionDirectory.versionsOf(file, indexBytes, Route.CACHED));
+      sound.pin(sound.root(), sound.size());
+      versions = sections.exclusive(SectionFile.unchecked(file, indexBytes));
+      var in = new SectionInput(sound, sound.root());
       directory = VersionDirectory.read(entry.file(), versions, in, indexBytes > 0);
     } catch (UnknownVersionException _) {
       return Found.SOME;
-    } catch (RuntimeException | InternalError _) {
-      readWithoutDirectory(file);
+    } catch (IOException | RuntimeException _) {
+      readWithoutDirectory(file, sections);
       return Found.SOME;
     }
     try (SourceDictionary dictionary = directory.dictionary()) {
@@ -84,11 +91,11 @@ public final class SegmentRemains {
     }
   }
 
-  private void readWithoutDirectory(MemorySegment file) throws IOException {
+  private void readWithoutDirectory(ByteSource file, OwnedSections sections) throws IOException {
     // A file of tombstones has no index, so the first section that ends in it is its versions.
-    long firstEnd = Section.firstEndIn(file);
-    long indexBytes = firstEnd >= file.byteSize() - Long.BYTES ? 0 : firstEnd;
-    Section versions = Section.unchecked(file.asSlice(indexBytes));
+    long firstEnd = SectionFile.firstEndIn(file);
+    long indexBytes = firstEnd >= file.size() - Long.BYTES ? 0 : firstEnd;
+    Section versions = sections.exclusive(SectionFile.unchecked(file, indexBytes));
     byte[] spare = SourceDictionary.readSpare(versions);
     try (var dictionary =
         new SourceDictionary(spare.length > 0 ? spare : DictionaryFinder.find(versions))) {
@@ -114,7 +121,7 @@ public final class SegmentRemains {
     if (!taken.get(number) && !dead.get(number) && entry.shards().contains(key.shard())) {
       give(key, version, text);
     }
-    // Last, since the error for an undelivered page comes late, and may cut the giving short.
+
     taken.set(number);
   }
 
@@ -122,7 +129,7 @@ public final class SegmentRemains {
     byte[] body;
     try {
       body = text.get();
-    } catch (RuntimeException | InternalError _) {
+    } catch (RuntimeException _) {
       bodiesSound = false;
       return;
     }

@@ -7,8 +7,10 @@ import com.github.luben.zstd.ZstdDictDecompress;
 import com.github.luben.zstd.ZstdDictTrainer;
 import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.CorruptSectionException;
 import quillstone.index.io.Section;
@@ -93,9 +95,13 @@ final class SourceDictionary implements AutoCloseable {
   /** Empty if the section has none that is sound, as one of f9b1651 never has. */
   static byte[] readSpare(Section section) {
     try {
-      int length = Objects.checkIndex(section.getInt(0), BYTES + 1);
-      return CheckedBytes.read(section, Integer.BYTES, length, 0);
-    } catch (IndexOutOfBoundsException | CorruptSectionException | InternalError _) {
+      byte[] head = section.file().readUnverified(0, Integer.BYTES);
+      int length = Objects.checkIndex((int) BitUtil.VH_LE_INT.get(head, 0), BYTES + 1);
+      return CheckedBytes.readFromFile(section, Integer.BYTES, length, 0);
+    } catch (IndexOutOfBoundsException
+        | CorruptSectionException
+        | IOException
+        | UncheckedIOException _) {
       return new byte[0];
     }
   }

@@ -15,8 +15,6 @@ final class SourceWriter {
   /** Of short sources. With less, a written document would be packed in one more merge. */
   private static final int MIN_BYTES_FOR_DICTIONARY = 16 << 20;
 
-  private static final int READ_AHEAD_BYTES = 512 << 10;
-
   private final DocOrder order;
   private final List<VersionSource> sources;
   private final byte[] dictionary;
@@ -74,15 +72,10 @@ final class SourceWriter {
   }
 
   private void writeAll(SectionOutput out) throws IOException {
-    long[] readAheadAt = new long[sources.size()];
+
     try (var packer = new SourceDictionary.Packer(dictionary)) {
       for (int doc = 0; doc < order.size(); doc++) {
         StoredVersion.Content content = contentOf(doc);
-        if (content instanceof VersionTable.InFile old
-            && old.place().offset() >= readAheadAt[order.source(doc)]) {
-          old.readAhead(2 * READ_AHEAD_BYTES);
-          readAheadAt[order.source(doc)] = old.place().offset() + READ_AHEAD_BYTES;
-        }
         byte[] stored;
         if (BodyPlace.isLong(content.bodyBytes())) {
           stored =

@@ -2,12 +2,15 @@ package quillstone.store.disk;
 
 import static java.util.Objects.requireNonNull;
 
-import java.lang.foreign.MemorySegment;
+import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Map;
+import org.apache.lucene.util.BitUtil;
+import quillstone.index.io.ByteSource;
+import quillstone.index.io.ByteSource.Route;
 import quillstone.index.io.CorruptSectionException;
-import quillstone.index.io.MappedLoads;
 import quillstone.index.io.Section;
+import quillstone.index.io.SectionFile;
 import quillstone.index.io.SectionInput;
 import quillstone.store.SummaryPacker;
 
@@ -15,17 +18,18 @@ import quillstone.store.SummaryPacker;
 record VersionDirectory(
     long identity, SourceDictionary dictionary, Map<Listing, VersionTable> tables) {
   /** Where the versions of a whole file begin. */
-  static long indexBytesOf(MemorySegment file) {
-    long end = file.byteSize() - Long.BYTES;
-    long indexBytes = end < 0 ? -1 : MappedLoads.getLong(file, end);
+  static long indexBytesOf(ByteSource file, Route route) throws IOException {
+    long end = file.size() - Long.BYTES;
+    long indexBytes =
+        end < 0 ? -1 : (long) BitUtil.VH_LE_LONG.get(file.readBytes(end, Long.BYTES, route), 0);
     if (indexBytes < 0 || indexBytes > end) {
       throw new CorruptSectionException("the end of the file is damaged or missing");
     }
     return indexBytes;
   }
 
-  static MemorySegment versionsOf(MemorySegment file, long indexBytes) {
-    return file.asSlice(indexBytes, file.byteSize() - Long.BYTES - indexBytes);
+  static SectionFile versionsOf(ByteSource file, long indexBytes, Route route) throws IOException {
+    return SectionFile.read(file, indexBytes, file.size() - Long.BYTES, route);
   }
 
   static VersionDirectory read(String name, Section versions, SectionInput in, boolean hasDocuments)

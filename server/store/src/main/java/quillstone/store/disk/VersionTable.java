@@ -1,7 +1,6 @@
 package quillstone.store.disk;
 
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +11,7 @@ import org.apache.lucene.util.packed.PackedInts;
 import org.apache.lucene.util.packed.PackedLongValues;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.CorruptSectionException;
+import quillstone.index.io.Lease;
 import quillstone.index.io.PackedArray;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.io.Section;
@@ -30,7 +30,7 @@ import quillstone.store.SummaryPacker;
  */
 final class VersionTable {
   /** Room for an id of 32 KB and any summary. The length takes two bytes. */
-  private static final int MAX_ROW_BYTES = 0xFFFF;
+  static final int MAX_ROW_BYTES = 0xFFFF;
 
   /** A row seldom lies in more lines of the cache. */
   private static final int ROW_LINES = 3;
@@ -54,16 +54,6 @@ final class VersionTable {
     @Override
     public int bodyBytes() {
       return place.length();
-    }
-
-    /** Starts to read so much of the file, from its body on. As much before is done with. */
-    void readAhead(int bytes) {
-      MemorySegment rest = table.section.memory().asSlice(place.offset());
-      PageAdvice.readAhead(rest.asSlice(0, Math.min(bytes, rest.byteSize())));
-      if (IndexFolder.sparesCache()) {
-        long from = Math.max(0, place.offset() - bytes);
-        PageAdvice.evict(table.section.memory().asSlice(from, place.offset() - from));
-      }
     }
 
     byte[] readPacked() {
@@ -104,6 +94,7 @@ final class VersionTable {
     stride = directory.readVInt();
     size = directory.readVInt();
     offsets = PackedArray.read(section, directory);
+    offsets.pin(Math.ceilDiv(size, stride));
   }
 
   /** Writes a table. It needs under a byte of heap for each tombstone. */
@@ -156,16 +147,18 @@ final class VersionTable {
     for (int i = 0; i < docs.length; i++) {
       starts[i] = offsets.get(Objects.checkIndex(docs[i], size));
     }
-    int touched = 0;
-    for (long start : starts) {
-      for (int line = 0; line < ROW_LINES; line++) {
-        touched += section.getByte(Math.min(start + 64L * line, root));
-      }
-    }
-    Prefetcher.keep(touched);
     var versions = new ArrayList<StoredVersion>(docs.length);
-    for (int i = 0; i < docs.length; i++) {
-      versions.add(decode(starts[i], docs[i]));
+    try (Lease _ = section.lease()) {
+      int touched = 0;
+      for (long start : starts) {
+        for (int line = 0; line < ROW_LINES; line++) {
+          touched += section.touchIfReady(Math.min(start + 64L * line, root));
+        }
+      }
+      Prefetcher.keep(touched);
+      for (int i = 0; i < docs.length; i++) {
+        versions.add(decode(leasedRow(starts[i], docs[i]), docs[i]));
+      }
     }
     return versions;
   }
@@ -190,10 +183,11 @@ final class VersionTable {
     long offset = 0;
     for (int number = 0; number < size; number++) {
       StoredVersion version;
+      var _ = section.trim();
       try {
         offset = number % stride == 0 ? offsets.get(number / stride) : after(offset);
         version = decode(offset, number);
-      } catch (RuntimeException | InternalError _) {
+      } catch (RuntimeException _) {
         continue;
       }
       action.accept(number, version);
@@ -201,7 +195,13 @@ final class VersionTable {
   }
 
   private long after(long offset) {
-    return offset + Short.BYTES + lengthAt(offset) + CheckedBytes.SUM_BYTES;
+    try (Lease _ = section.lease()) {
+      return after(offset, lengthAt(offset));
+    }
+  }
+
+  private static long after(long offset, int length) {
+    return offset + Short.BYTES + length + CheckedBytes.SUM_BYTES;
   }
 
   private final class Rows implements VersionCursor {
@@ -218,9 +218,9 @@ final class VersionTable {
       if (number == size) {
         return null;
       }
-      StoredVersion version = decode(offset, number++);
-      offset = after(offset);
-      return version;
+      byte[] row = row(offset, number);
+      offset = after(offset, row.length);
+      return decode(row, number++);
     }
   }
 
@@ -245,18 +245,26 @@ final class VersionTable {
   }
 
   private byte[] row(long offset, int number) {
-    return CheckedBytes.read(section, offset + Short.BYTES, checkedLengthAt(offset), number);
+    try (Lease _ = section.lease()) {
+      return leasedRow(offset, number);
+    }
   }
 
-  private int checkedLengthAt(long offset) {
-    if (offset + Short.BYTES > root || offset + lengthAt(offset) > root) {
-      throw new CorruptSectionException("the row at " + offset + " is outside its table");
-    }
-    return lengthAt(offset);
+  private byte[] leasedRow(long offset, int number) {
+    int length = lengthAt(offset);
+    section.check(offset, after(offset, length));
+    return CheckedBytes.read(section, offset + Short.BYTES, length, number);
   }
 
   private int lengthAt(long offset) {
-    return section.getInt(offset) & MAX_ROW_BYTES;
+    if (offset + Short.BYTES <= root) {
+      section.check(offset, offset + Short.BYTES);
+      int length = section.getChar(offset);
+      if (after(offset, length) <= root) {
+        return length;
+      }
+    }
+    throw new CorruptSectionException("the row at " + offset + " is outside its table");
   }
 
   static VersionKey readKey(ByteArrayDataInput in) {

@@ -7,7 +7,7 @@ import quillstone.store.disk.SegmentFile;
 
 /**
  * The snapshots between two moments when segments or buffers left the index. One counter keeps all
- * their segments mapped, so a search does not count a reference on each.
+ * their segments open, so a search does not count a reference on each.
  */
 final class Epoch {
   private final long number;
@@ -45,6 +45,7 @@ final class Epoch {
       return;
     }
     for (Epoch epoch = this; epoch != null && epoch.holds.decrementAndGet() == 0; ) {
+      epoch.departed.forEach(SegmentFile::yieldMemory);
       epoch.departed.forEach(SegmentFile::release);
       epoch = epoch.next;
     }

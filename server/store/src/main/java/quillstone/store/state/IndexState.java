@@ -11,7 +11,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.io.CorruptSectionException;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
 import quillstone.model.cluster.ShardSet;
@@ -299,11 +298,9 @@ public final class IndexState {
         remaining =
             totals.plus(shard, requireNonNull(old.source().index()), old.stored().doc(), -1);
       }
-    } catch (RuntimeException | InternalError e) {
+    } catch (RuntimeException e) {
       mask(openSource, change, nowMillis);
-      return e instanceof RuntimeException plain
-          ? plain
-          : new CorruptSectionException("a segment is cut short or unreadable");
+      return e;
     }
     if (!change.version().isAbove(old == null ? Version.NONE : old.stored().version())) {
       mask(openSource, change, nowMillis);

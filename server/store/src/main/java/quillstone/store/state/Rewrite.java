@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import quillstone.index.format.DocOrder;
+import quillstone.index.io.OwnedSections;
 import quillstone.index.segment.Deletions;
+import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 import quillstone.store.disk.Listing;
 import quillstone.store.disk.SegmentFile;
@@ -28,22 +30,24 @@ public final class Rewrite {
   private final DocOrder order;
   private final List<SegmentFile> files = new ArrayList<>();
 
-  private Rewrite(List<MaskedSource> sources) {
+  private Rewrite(List<MaskedSource> sources, OwnedSections copies) {
     this.sources = sources;
     indexed = sources.stream().filter(MaskedSource::hasIndex).toList();
-    order = new DocOrder(indexed.stream().map(MaskedSource::view).toList(), _ -> true);
+    order = new DocOrder(indexed.stream().map(each -> viewOf(each, copies)).toList(), _ -> true);
   }
 
   /** Writes a file of documents and one of tombstones, or as many of those as have content. */
   public static Rewrite write(List<MaskedSource> sources, SegmentFiles folder) throws IOException {
-    var rewrite = new Rewrite(sources);
-    try {
-      rewrite.writeFiles(folder);
-    } catch (IOException | RuntimeException | Error e) {
-      rewrite.files.forEach(SegmentFile::release);
-      throw e;
+    try (var copies = new OwnedSections(folder.pool())) {
+      var rewrite = new Rewrite(sources, copies);
+      try {
+        rewrite.writeFiles(folder);
+      } catch (IOException | RuntimeException | Error e) {
+        rewrite.files.forEach(SegmentFile::release);
+        throw e;
+      }
+      return rewrite;
     }
-    return rewrite;
   }
 
   /** Whoever has the rewrite owns their first references. */
@@ -77,6 +81,12 @@ public final class Rewrite {
 
   boolean findsAllSourcesIn(Catalog catalog) {
     return sources.stream().allMatch(then -> catalog.maskOf(then.source()) != null);
+  }
+
+  private static SegmentView viewOf(MaskedSource source, OwnedSections copies) {
+    return source.isFile()
+        ? new SegmentView(source.file().copyOfIndex(copies), source.deletions())
+        : source.view();
   }
 
   private BitSet diedSince(Catalog catalog) {

@@ -41,7 +41,7 @@ public final class Unindexed {
         if (listed.size() >= MAX_NOTED || put.version().equals(versionIn(committed, put))) {
           note(put);
         }
-      } catch (CorruptSectionException | InternalError _) {
+      } catch (CorruptSectionException _) {
         note(put);
       }
     }

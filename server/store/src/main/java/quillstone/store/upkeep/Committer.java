@@ -115,7 +115,7 @@ public final class Committer implements AutoCloseable {
           try {
             retainForManifest(added);
             edit(added.held(), added);
-          } catch (RuntimeException | InternalError e) {
+          } catch (RuntimeException e) {
             added.files().forEach(SegmentFile::retire);
             added.files().forEach(SegmentFile::release);
             throw e;

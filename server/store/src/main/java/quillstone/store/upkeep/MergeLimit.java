@@ -43,8 +43,7 @@ record MergeLimit(long heapBytes, long documentBytes, int documents, int tombsto
         bytes += MergeRoom.keptBytes(source);
         // Masked documents earn no discount, since those that are kept may have all the terms.
         long whole =
-            index.writerBytes()
-                + (index.size() < TELLING_DOCUMENTS ? index.section().memory().byteSize() : 0);
+            index.writerBytes() + (index.size() < TELLING_DOCUMENTS ? index.section().size() : 0);
         heap += source.keptVersions() == 0 ? 0 : whole;
       }
     }

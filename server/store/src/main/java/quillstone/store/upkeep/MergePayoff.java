@@ -19,7 +19,7 @@ import quillstone.store.state.MaskedSource;
  *     searches for seconds, which no such gain is worth.
  */
 record MergePayoff(ToLongFunction<MaskedSource> searchesOf, Predicate<MaskedSource> crowdedOut) {
-  /** A merge also costs disk writes, page cache and new huge pages. */
+  /** A merge also costs disk writes, and memory for its result. */
   private static final double MARGIN = 2;
 
   /** Takes segments of documents, the largest last. */

@@ -3,6 +3,7 @@ package quillstone.store.upkeep;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,9 +17,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
+import quillstone.index.io.CorruptSectionException;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.store.StoreSettings;
-import quillstone.store.disk.IndexFolder;
 import quillstone.store.disk.SegmentFile;
 import quillstone.store.disk.SegmentFiles;
 import quillstone.store.state.IndexSnapshot;
@@ -214,20 +215,12 @@ public final class Merger implements AutoCloseable {
       return false;
     }
     try {
-      // Otherwise damage would be copied into a file with good checksums.
+      // So that damage is found before the work is done, and is reported.
       verify(sources);
-      Rewrite rewrite = pace.run(urgency, () -> rewrite(sources));
-      try {
-        // A page may have left memory meanwhile, and come back changed.
-        verify(sources);
-      } catch (IOException | RuntimeException | Error e) {
-        rewrite.files().forEach(SegmentFile::release);
-        throw e;
-      }
-      install(rewrite, sources);
+      var _ = state.installIfCurrent(pace.run(urgency, () -> rewrite(sources)));
       versionsWritten.increment(sources.stream().mapToInt(MaskedSource::keptVersions).sum());
       return true;
-    } catch (IOException | RuntimeException | InternalError e) {
+    } catch (IOException | RuntimeException e) {
       noteFailure(sources, e);
       throw e;
     } finally {
@@ -249,22 +242,13 @@ public final class Merger implements AutoCloseable {
     }
   }
 
+  /** It checks again all that it reads, so it copies nothing that has changed meanwhile. */
   private Rewrite rewrite(List<MaskedSource> sources) throws IOException {
-    return sources.stream().anyMatch(source -> source.file().isCrowdedOut())
-        ? IndexFolder.sparingCache(() -> Rewrite.write(sources, files))
-        : Rewrite.write(sources, files);
-  }
-
-  /** Once installed, a file may be merged again at any time, so it is held until it is loaded. */
-  private void install(Rewrite rewrite, List<MaskedSource> sources) {
-    rewrite.files().forEach(SegmentFile::retain);
     try {
-      if (state.installIfCurrent(rewrite)) {
-        List<SegmentFile> replaced = sources.stream().map(MaskedSource::file).toList();
-        rewrite.files().forEach(file -> file.displace(replaced));
-      }
-    } finally {
-      rewrite.files().forEach(SegmentFile::release);
+      return Rewrite.write(sources, files);
+    } catch (CorruptSectionException | IOException | UncheckedIOException e) {
+      verify(sources);
+      throw e;
     }
   }
 

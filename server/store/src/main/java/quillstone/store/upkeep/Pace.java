@@ -69,11 +69,19 @@ public final class Pace {
 
   /** A merge has no steps, but it writes all along. So a paced thread rests at the gate. */
   public static DiskGate restingAt(DiskGate gate) {
-    return () -> {
-      if (WORKER.isBound()) {
-        WORKER.get().rest();
+    return new DiskGate() {
+      @Override
+      public void pass() {
+        if (WORKER.isBound()) {
+          WORKER.get().rest();
+        }
+        gate.pass();
       }
-      gate.pass();
+
+      @Override
+      public void passRead() {
+        gate.passRead();
+      }
     };
   }
 

@@ -1,6 +1,9 @@
 package quillstone.store.upkeep;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -26,7 +29,7 @@ public record PatientReader(IndexFolder folder, Duration badSectorAge) {
     var failure = new ReadFailure(folder, name, badSectorAge);
     for (boolean first = true; ; first = false) {
       try {
-        return readOnce(name, read);
+        return readOnce(read);
       } catch (UnknownVersionException e) {
         throw e;
       } catch (NoSuchFileException _) {
@@ -50,18 +53,11 @@ public record PatientReader(IndexFolder folder, Duration badSectorAge) {
     }
   }
 
-  private <T extends @Nullable Object> T readOnce(String name, IOSupplier<T> read)
-      throws IOException {
+  private static <T extends @Nullable Object> T readOnce(IOSupplier<T> read) throws IOException {
     try {
-      try {
-        return read.get();
-      } catch (RuntimeException | InternalError _) {
-        // A mapped page that the disk did not deliver may have passed for wrong bytes.
-        folder.readThrough(name);
-        return read.get();
-      }
-    } catch (InternalError e) {
-      throw new IOException("the disk did not deliver a page", e);
+      return read.get();
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
     }
   }
 }

@@ -18,7 +18,6 @@ public record Upkeep(
     Committer committer,
     Inspector inspector,
     Scrubber scrubber,
-    CacheKeeper cacheKeeper,
     SegmentEraser eraser,
     Workers exporter)
     implements AutoCloseable {
@@ -44,7 +43,6 @@ public record Upkeep(
         committer,
         inspector,
         new Scrubber(state, inspector),
-        new CacheKeeper(state, pace),
         new SegmentEraser(state, files, merger, committer),
         new Workers("index-export", 1));
   }
@@ -57,7 +55,7 @@ public record Upkeep(
     merger.close();
     scrubber.close();
     inspector.close();
-    cacheKeeper.close();
+
     committer.close();
   }
 }

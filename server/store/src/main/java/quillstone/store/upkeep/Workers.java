@@ -12,7 +12,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quillstone.index.io.CorruptSectionException;
 import quillstone.model.runtime.IdleThreads;
 
 /** A pool of threads that are never interrupted, since that would close the files that they use. */
@@ -52,10 +51,6 @@ public final class Workers implements Executor, AutoCloseable {
           () -> {
             try {
               result.complete(work.call());
-            } catch (InternalError _) {
-              // The JVM's word for a failed read of a mapping, which must not stop the node.
-              result.completeExceptionally(
-                  new CorruptSectionException("a segment is cut short or unreadable"));
             } catch (Throwable failure) {
               result.completeExceptionally(failure);
             }

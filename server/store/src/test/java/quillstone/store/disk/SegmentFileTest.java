@@ -8,13 +8,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.index.io.BlockPool;
+import quillstone.index.io.ByteSource;
 import quillstone.index.io.CorruptSectionException;
+import quillstone.index.io.Pages;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
@@ -23,7 +25,9 @@ import quillstone.model.schema.Mapping;
 class SegmentFileTest {
   private static final int COUNT = 70;
 
-  /** The damage comes after the file was opened and verified, as when a page is read again. */
+  /**
+   * The damage comes after the file was opened and verified, and strikes its copy in memory too.
+   */
   @ParameterizedTest(name = "zeros: {0}")
   @ValueSource(booleans = {true, false})
   void noVersionBodyOrAbsenceComesFromADamagedByte(boolean zeros) throws IOException {
@@ -32,9 +36,21 @@ class SegmentFileTest {
     SegmentFileWriter.tombstones(_ -> VersionCursor.of(versions.iterator())).write(stream, 1);
     byte[] bytes = stream.toByteArray();
     byte[] intact = bytes.clone();
+    MemorySegment copy = Arena.ofAuto().allocate(Pages.HUGE_BYTES);
+    var pages =
+        new Pages() {
+          @Override
+          public MemorySegment reserve(long size, Arena arena) {
+            return copy;
+          }
+
+          @Override
+          public void release(MemorySegment range) {}
+        };
+    var pool = new BlockPool(Long.MAX_VALUE, 0, pages);
     var file =
         new SegmentFile(
-            Path.of("1"), Mapping.DEFAULT, Arena.global(), MemorySegment.ofArray(bytes), _ -> {});
+            "1", () -> ByteSource.of(MemorySegment.ofArray(bytes)), Mapping.DEFAULT, pool, _ -> {});
     file.verify();
 
     int refused = 0;
@@ -47,6 +63,7 @@ class SegmentFileTest {
       if (!Arrays.equals(bytes, intact)) {
         assertThatThrownBy(file::verify).isInstanceOf(CorruptSectionException.class);
       }
+      copy.copyFrom(MemorySegment.ofArray(bytes));
       for (StoredVersion expected : versions) {
         try {
           StoredVersion found = file.find(expected.key());

@@ -10,6 +10,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import quillstone.index.analysis.DocumentAnalyzer;
+import quillstone.index.io.BlockPool;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
@@ -44,7 +45,7 @@ final class ManualIndex implements AutoCloseable {
 
   ManualIndex(Path path) throws IOException {
     var folder = new IndexFolder(path, DiskGate.OPEN, () -> new Space(1L << 40, 1L << 40));
-    files = new SegmentFiles(folder, COLLECTION.mapping(), Runnable::run);
+    files = new SegmentFiles(folder, COLLECTION.mapping(), BlockPool.ofProcess(), Runnable::run);
     state = new IndexState(COLLECTION, Catalog.EMPTY, new BufferLimits(1 << 30, 1, () -> false));
     committer =
         new Committer(

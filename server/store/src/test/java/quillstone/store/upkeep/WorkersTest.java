@@ -7,18 +7,12 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import quillstone.index.io.CorruptSectionException;
 
 /** Replication stops the node for an {@link Error}, and makes any other failed call again. */
 class WorkersTest {
-  @Test
-  void aPageThatIsNotDeliveredFailsTheCallWithAnException() {
-    assertThatThrownBy(() -> failWith(new InternalError("a fault in an unsafe memory access")))
-        .hasCauseInstanceOf(CorruptSectionException.class);
-  }
 
   @Test
-  void anyOtherErrorStaysOne() {
+  void anErrorStaysOne() {
     var error = new OutOfMemoryError();
 
     assertThatThrownBy(() -> failWith(error)).hasCause(error);

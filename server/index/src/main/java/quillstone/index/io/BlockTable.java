@@ -1,0 +1,269 @@
+package quillstone.index.io;
+
+import static quillstone.index.io.Section.BLOCK_BYTES;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.function.Predicate;
+
+/**
+ * One section's range of addresses, and the state of each block in it. It reads no file, so no lock
+ * waits for a disk. Blocks are handled by the <em>word</em> of 64, with a bit for each.
+ * Thread-safe.
+ *
+ * <p>Invariant: a ready block is present, and a present one is charged to the pool and has the
+ * bytes that were written. Nothing touches the addresses but under a lock, and only until it is
+ * closed.
+ */
+final class BlockTable {
+  static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
+
+  private static final long WORD_BYTES = (long) Long.SIZE * BLOCK_BYTES;
+  private static final int WORDS_PER_HUGE_PAGE = (int) (Pages.HUGE_BYTES / WORD_BYTES);
+  private static final int MAX_LOCKS = 32;
+
+  /** A block that was asked for in so many rounds of the hand outlasts as many without. */
+  private static final int MAX_HEAT = 4;
+
+  final MemorySegment memory;
+
+  /** Those that were asked for since the hand last passed, or are pinned. Read without a lock. */
+  final long[] ready;
+
+  private final BlockPool pool;
+  private final Object[] locks;
+  private final long[] present;
+  private final long[] pinned;
+
+  /** Those that take memory: the present ones, and those that room has been reserved for. */
+  private final long[] charged;
+
+  /** Whether a word may lie in a huge page. */
+  private final boolean[] huge;
+
+  /** The generation in which the hand last found the block ready. */
+  private final long[] idleSince;
+
+  private final byte[] heat;
+  private volatile boolean closed;
+
+  BlockTable(int blocks, BlockPool pool, Arena arena) {
+    this.pool = pool;
+    int words = blocks / Long.SIZE + 1;
+    memory = pool.pages().reserve(words * WORD_BYTES, arena);
+    ready = new long[words];
+    present = new long[words];
+    pinned = new long[words];
+    charged = new long[words];
+    huge = new boolean[words];
+    idleSince = new long[blocks];
+    heat = new byte[blocks];
+    locks = new Object[Math.min(MAX_LOCKS, words)];
+    Arrays.setAll(locks, _ -> new Object());
+  }
+
+  /** The bits of a word that stand for blocks of a range. */
+  static long mask(int word, int from, int to) {
+    int first = Math.max(0, from - word * Long.SIZE);
+    int end = Math.min(Long.SIZE, to - word * Long.SIZE);
+    return first < end ? (-1L << first) & (-1L >>> -end) : 0;
+  }
+
+  int words() {
+    return ready.length;
+  }
+
+  // These four take no lock, so they may be out of date.
+
+  long present(int word) {
+    return (long) WORDS.getAcquire(present, word);
+  }
+
+  long charged(int word) {
+    return charged[word];
+  }
+
+  long pinned(int word) {
+    return pinned[word];
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Makes ready those of the wanted blocks that are present, and returns the others. */
+  long use(int word, long wanted, boolean pin) {
+    synchronized (lockOf(word)) {
+      markReady(word, wanted & present[word], pin);
+      return wanted & ~present[word];
+    }
+  }
+
+  /**
+   * Copies in sound blocks of one word, unless another thread has been quicker.
+   *
+   * @param used those of them that become ready
+   */
+  void install(int first, MemorySegment bytes, long used, boolean pin) {
+    int word = first / Long.SIZE;
+    long all = mask(word, first, first + (int) Math.ceilDiv(bytes.byteSize(), BLOCK_BYTES));
+    synchronized (lockOf(word)) {
+      if (closed) {
+        return;
+      }
+      for (long left = all & ~present[word]; left != 0; left = afterFirstRun(left)) {
+        MemorySegment target = firstRun(word, left);
+        long skipped = target.address() - memory.address() - (long) first * BLOCK_BYTES;
+        pool.pages().take(target);
+        target.copyFrom(
+            bytes.asSlice(skipped, Math.min(target.byteSize(), bytes.byteSize() - skipped)));
+      }
+      charge(word, all);
+      WORDS.setRelease(present, word, present[word] | all);
+      markReady(word, all & used, pin);
+    }
+  }
+
+  /** Whether a block is absent, or its memory passes the test. */
+  boolean passes(int block, Predicate<MemorySegment> test) {
+    int word = block / Long.SIZE;
+    synchronized (lockOf(word)) {
+      return closed || (present[word] & 1L << block) == 0 || test.test(firstRun(word, 1L << block));
+    }
+  }
+
+  /** Writes a block again, if it is present. */
+  void overwrite(int block, MemorySegment bytes) {
+    var _ = passes(block, target -> target.copyFrom(bytes) != null);
+  }
+
+  /** Takes room for some blocks before they are read. A word that is all taken gets huge pages. */
+  void reserve(int from, int to) {
+    for (int first = 0; first < words(); first += WORDS_PER_HUGE_PAGE) {
+      synchronized (lockOf(first)) {
+        int end = Math.min(words(), first + WORDS_PER_HUGE_PAGE);
+        for (int word = first; word < end && !closed; word++) {
+          charge(word, mask(word, from, to));
+        }
+        if (isWhole(charged, first) && !huge[first]) {
+          Arrays.fill(huge, first, end, true);
+          pool.pages().preferHuge(hugePageAt(first), true);
+        }
+      }
+    }
+  }
+
+  /** Joins the stretches that got small pages since they were begun before they were reserved. */
+  void join() {
+    for (int first = 0; first < words(); first += WORDS_PER_HUGE_PAGE) {
+      synchronized (lockOf(first)) {
+        if (isWhole(present, first) && huge[first]) {
+          pool.pages().join(hugePageAt(first));
+        }
+      }
+    }
+  }
+
+  /**
+   * The hand passes a word. It frees the blocks that have grown cold, if no lease is left under
+   * which they were last ready.
+   *
+   * @param warm whether a block that was often asked for gets more time
+   */
+  void sweep(int word, long generation, long oldestLease, boolean warm) {
+    synchronized (lockOf(word)) {
+      long asked = (long) WORDS.getAndBitwiseAnd(ready, word, pinned[word]);
+      long freed = charged[word] & ~present[word];
+      for (long left = present[word] & ~pinned[word]; left != 0; left &= left - 1) {
+        int block = word * Long.SIZE + Long.numberOfTrailingZeros(left);
+        if ((asked & 1L << block) != 0) {
+          idleSince[block] = generation;
+          heat[block] = (byte) Math.min(MAX_HEAT, heat[block] + 1);
+        } else if (warm && heat[block] > 1) {
+          heat[block]--;
+        } else if (idleSince[block] < oldestLease) {
+          heat[block] = 0;
+          freed |= 1L << block;
+        }
+      }
+      if (freed != 0 && !closed) {
+        free(word, freed);
+      }
+    }
+  }
+
+  /** Gives the pool back its room. The arena may be closed once this has returned. */
+  void close() {
+    closed = true;
+    for (int word = 0; word < words(); word++) {
+      synchronized (lockOf(word)) {
+        pool.charge(-bytesOf(charged[word]));
+        pool.chargePinned(-bytesOf(pinned[word]));
+        charged[word] = pinned[word] = present[word] = 0;
+        WORDS.setVolatile(ready, word, 0L);
+      }
+    }
+  }
+
+  static long bytesOf(long blocks) {
+    return (long) Long.bitCount(blocks) * BLOCK_BYTES;
+  }
+
+  private void markReady(int word, long blocks, boolean pin) {
+    WORDS.getAndBitwiseOr(ready, word, blocks);
+    if (pin) {
+      pool.chargePinned(bytesOf(blocks & ~pinned[word]));
+      pinned[word] |= blocks;
+    }
+  }
+
+  private void charge(int word, long blocks) {
+    pool.charge(bytesOf(blocks & ~charged[word]));
+    charged[word] |= blocks;
+  }
+
+  private void free(int word, long freed) {
+    if (huge[word]) {
+      int first = word - word % WORDS_PER_HUGE_PAGE;
+      Arrays.fill(huge, first, first + WORDS_PER_HUGE_PAGE, false);
+      pool.pages().preferHuge(hugePageAt(first), false);
+      pool.pages().split(hugePageAt(first));
+    }
+    WORDS.setRelease(present, word, present[word] & ~freed);
+    charged[word] &= ~freed;
+    // Each call interrupts every core that runs the node, so one reaches across absent blocks.
+    for (long left = ~charged[word]; left != 0; left = afterFirstRun(left)) {
+      if ((left & ~afterFirstRun(left) & freed) != 0) {
+        pool.pages().release(firstRun(word, left));
+      }
+    }
+    pool.charge(-bytesOf(freed));
+  }
+
+  private boolean isWhole(long[] bits, int firstWord) {
+    int end = firstWord + WORDS_PER_HUGE_PAGE;
+    return !closed && end <= words() && Arrays.stream(bits, firstWord, end).allMatch(w -> w == -1);
+  }
+
+  private MemorySegment hugePageAt(int firstWord) {
+    return memory.asSlice(firstWord * WORD_BYTES, Pages.HUGE_BYTES);
+  }
+
+  /** The memory of the lowest run of set bits. */
+  private MemorySegment firstRun(int word, long blocks) {
+    long first = (long) word * Long.SIZE + Long.numberOfTrailingZeros(blocks);
+    return memory.asSlice(first * BLOCK_BYTES, bytesOf(blocks & ~afterFirstRun(blocks)));
+  }
+
+  private static long afterFirstRun(long blocks) {
+    return blocks & (blocks + Long.lowestOneBit(blocks));
+  }
+
+  /** The words of a huge page share one. */
+  private Object lockOf(int word) {
+    return locks[word / WORDS_PER_HUGE_PAGE % locks.length];
+  }
+}

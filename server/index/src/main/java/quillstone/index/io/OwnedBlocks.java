@@ -1,0 +1,203 @@
+package quillstone.index.io;
+
+import static quillstone.index.io.BlockTable.bytesOf;
+import static quillstone.index.io.BlockTable.mask;
+import static quillstone.index.io.Section.BLOCK_BYTES;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.util.function.IntToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.index.io.ByteSource.Route;
+
+/**
+ * Fills a {@link BlockTable} from a {@link SectionFile}. A read holds no lock, so two threads that
+ * miss one block both read it, and neither can hold up the other. Thread-safe, unless exclusive.
+ */
+final class OwnedBlocks {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnedBlocks.class);
+
+  /** The one reader of an exclusive section mostly goes from front to back. */
+  private static final int READ_AHEAD_BLOCKS = 4;
+
+  /** An exclusive section keeps about twice so many blocks besides those that its reader needs. */
+  private static final int TRIM_BLOCKS = 128;
+
+  /** A new section of up to this part of the budget is read whole, even if others must yield. */
+  private static final int SMALL_PART = 32;
+
+  final SectionFile file;
+  final BlockTable table;
+
+  private final BlockPool pool;
+  private final boolean exclusive;
+  private final int blocks;
+
+  /** The first of the blocks that are worth reading before they are asked for. */
+  private volatile int wantedFrom;
+
+  private volatile boolean retired;
+  private volatile boolean preloaded;
+  private int readSinceTrim;
+
+  OwnedBlocks(SectionFile file, BlockPool pool, boolean exclusive, Arena arena) {
+    this.file = file;
+    this.pool = pool;
+    this.exclusive = exclusive;
+    blocks = file.blockCount();
+    wantedFrom = blocks;
+    table = new BlockTable(blocks, pool, arena);
+  }
+
+  int words() {
+    return table.words();
+  }
+
+  /** Makes a range of blocks ready. */
+  void use(int from, int to, boolean pin) {
+    try {
+      for (int word = from / Long.SIZE; word * Long.SIZE < to; word++) {
+        for (long absent = table.use(word, mask(word, from, to), pin); absent != 0; ) {
+          if (!pin && !exclusive) {
+            pool.admitMiss();
+          }
+          long ahead = exclusive && !pin ? lowestBits(absent, READ_AHEAD_BLOCKS) : 0;
+          long wanted = absent | (ahead & mask(word, 0, blocks) & ~table.present(word));
+          absent &= ~readRun(word, wanted, pool.route(), wanted, pin);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Wants the blocks from this one on in memory, and takes their room if there is any. */
+  void want(int from) {
+    wantedFrom = from;
+    if (fits()) {
+      table.reserve(from, blocks);
+    }
+  }
+
+  /**
+   * Like {@link #preload}, for a file that was just written, and is still in the system's cache.
+   */
+  void preloadNew() {
+    preload(lackingBytes() <= pool.budgetBytes() / SMALL_PART);
+  }
+
+  /** Reads the wanted blocks, as far as there is room. */
+  void preload() {
+    preload(false);
+  }
+
+  /** What the wanted blocks need beyond the room that they have. */
+  long lackingBytes() {
+    return sum(word -> mask(word, wantedFrom, blocks) & ~table.charged(word));
+  }
+
+  long evictableBytes() {
+    return sum(word -> table.charged(word) & ~table.pinned(word));
+  }
+
+  boolean fits() {
+    return pool.hasRoomFor(lackingBytes());
+  }
+
+  boolean isCrowdedOut() {
+    return lackingBytes() > (long) (blocks - wantedFrom) * BLOCK_BYTES / 10;
+  }
+
+  void retire() {
+    retired = true;
+    wantedFrom = blocks;
+    pool.noteChange();
+  }
+
+  boolean isRetired() {
+    return retired;
+  }
+
+  void sweep(int word, long generation, long oldestLease) {
+    table.sweep(word, generation, oldestLease, !retired);
+  }
+
+  /** See {@link Section#trim}. */
+  boolean trim() {
+    if (!exclusive || readSinceTrim < TRIM_BLOCKS) {
+      return false;
+    }
+    readSinceTrim = 0;
+    for (int word = 0; word < words(); word++) {
+      table.sweep(word, 0, Long.MAX_VALUE, false);
+    }
+    return true;
+  }
+
+  /** See {@link Section#mend}. */
+  void mend(int from, int to) throws IOException {
+    for (int each = from; each < to; each++) {
+      int block = each;
+      int bytes = file.bytesOf(block, block + 1);
+      if (!table.passes(block, copy -> file.isSound(block, copy.asSlice(0, bytes)))) {
+        LOG.error("A block of the index has changed in memory, so this machine's may be faulty");
+        file.readBlocks(block, block + 1, Route.CACHED, sound -> table.overwrite(block, sound));
+      }
+    }
+  }
+
+  private void preload(boolean evicting) {
+    if (lackingBytes() > 0) {
+      preloaded = false;
+      want(wantedFrom);
+    }
+    if (preloaded) {
+      return;
+    }
+    try {
+      for (int word = wantedFrom / Long.SIZE; word < words(); word++) {
+        long absent = mask(word, wantedFrom, blocks) & ~table.present(word);
+        while (absent != 0 && !table.isClosed()) {
+          if (!evicting && !pool.hasRoomFor(bytesOf(absent & ~table.charged(word)))) {
+            return;
+          }
+          absent &= ~readRun(word, absent, Route.CACHED, 0, false);
+        }
+      }
+      table.join();
+      preloaded = true;
+    } catch (IOException | CorruptSectionException _) {
+      // A search or the scrubber meets it too, and reports it.
+      wantedFrom = blocks;
+    }
+  }
+
+  /** Reads the first of some blocks of a word with those that adjoin it, and returns which. */
+  private long readRun(int word, long wanted, Route route, long used, boolean pin)
+      throws IOException {
+    int first = word * Long.SIZE + Long.numberOfTrailingZeros(wanted);
+    int count =
+        Math.min(SectionFile.MAX_READ_BLOCKS, Long.numberOfTrailingZeros(~(wanted >>> first)));
+    file.readBlocks(first, first + count, route, bytes -> table.install(first, bytes, used, pin));
+    if (exclusive) {
+      readSinceTrim += count;
+    }
+    pool.makeRoom();
+    return mask(word, first, first + count);
+  }
+
+  /** So many bits from the lowest set one on. */
+  private static long lowestBits(long bits, int count) {
+    return ((1L << count) - 1) << Long.numberOfTrailingZeros(bits);
+  }
+
+  private long sum(IntToLongFunction blocksOfWord) {
+    long bytes = 0;
+    for (int word = 0; word < words(); word++) {
+      bytes += bytesOf(blocksOfWord.applyAsLong(word));
+    }
+    return bytes;
+  }
+}

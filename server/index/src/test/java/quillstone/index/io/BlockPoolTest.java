@@ -1,0 +1,217 @@
+package quillstone.index.io;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quillstone.index.io.Section.BLOCK_BYTES;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import quillstone.index.io.ByteSource.Route;
+
+/** In each section, every long is its own offset plus one. */
+class BlockPoolTest {
+  private static final long MB = 1 << 20;
+  private static final int BLOCKS_PER_MB = (int) (MB / BLOCK_BYTES);
+
+  private final AtomicLong budget = new AtomicLong(4 * MB);
+  private final BlockPool pool = new BlockPool(budget.get(), 0, new AnonymousPages());
+  private final PoolKeeper keeper = new PoolKeeper(pool, budget::get);
+  private final OwnedSections sections = new OwnedSections(pool);
+
+  @AfterEach
+  void closingGivesAllTheRoomBack() {
+    sections.close();
+    assertThat(pool.usedBytes()).isZero();
+    assertThat(pool.pinnedBytes()).isZero();
+  }
+
+  @Test
+  void whatFitsIsReadInTheBackgroundAndNeverMissed() throws IOException {
+    Section section = sections.shared(fileOf(3));
+    section.wantFrom(0);
+    var _ = keeper.tend();
+
+    IntStream.range(0, 3 * BLOCKS_PER_MB).forEach(block -> read(section, block));
+
+    assertThat(pool.misses()).isZero();
+    assertThat(section.isCrowdedOut()).isFalse();
+  }
+
+  @Test
+  void theBusyBlocksStayWhileOthersPassThrough() throws IOException {
+    Section section = sections.shared(fileOf(32));
+    long busyMisses = 0;
+    for (int block = BLOCKS_PER_MB; block < 32 * BLOCKS_PER_MB; block++) {
+      read(section, block);
+      long before = pool.misses();
+      read(section, block % 16);
+      busyMisses += pool.misses() - before;
+      assertThat(pool.usedBytes()).isLessThan(5 * MB);
+    }
+
+    assertThat(busyMisses).isLessThanOrEqualTo(32);
+  }
+
+  @Test
+  void aLeaseKeepsWhatItHasCheckedAndAPinKeepsItForGood() throws IOException {
+    Section section = sections.shared(fileOf(8));
+    section.pin(0, 8);
+    budget.set(0);
+    try (Lease _ = pool.lease()) {
+      section.check(MB, 2 * MB);
+      tendOften();
+      assertThat(section.getLong(MB)).isEqualTo(MB + 1);
+    }
+    tendOften();
+
+    assertThat(pool.usedBytes()).isEqualTo(BLOCK_BYTES);
+    assertThat(section.getLong(0)).isEqualTo(1);
+    assertThatThrownBy(() -> section.getLong(MB)).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void aPausedLeaseThatKeepsTooMuchIsRecalledAndEndsAtOnce() throws IOException {
+    Section section = sections.shared(fileOf(48));
+    try (Lease lease = pool.lease()) {
+      section.check(0, section.size());
+      lease.pause();
+      while (keeper.tend()) {}
+
+      assertThat(pool.usedBytes()).isLessThanOrEqualTo(budget.get());
+      assertThat(lease.resume()).isFalse();
+    }
+  }
+
+  @Test
+  void aReaderThatWillNotLetGoIsRefusedBeforeMemoryRunsOut() throws IOException {
+    Section section = sections.shared(fileOf(80));
+    try (Lease lease = pool.lease()) {
+      assertThatThrownBy(() -> section.check(0, section.size()))
+          .isInstanceOf(BlockUnavailableException.class);
+
+      assertThat(lease.isRecalled()).isTrue();
+      assertThat(pool.usedBytes()).isLessThan(70 * MB);
+      assertThat(section.getLong(0)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void theResultOfAMergeTakesTheRoomOfItsRetiredSource() throws IOException {
+    Section source = sections.shared(fileOf(3));
+    Section result = sections.shared(fileOf(3));
+    source.wantFrom(0);
+    result.wantFrom(0);
+    var _ = keeper.tend();
+    assertThat(result.isCrowdedOut()).isTrue();
+
+    source.retire();
+    tendOften();
+
+    assertThat(result.isCrowdedOut()).isFalse();
+    assertThat(pool.usedBytes()).isLessThanOrEqualTo(budget.get());
+  }
+
+  @Test
+  void anExclusiveSectionIsReadThroughInLittleMemory() throws IOException {
+    Section section = sections.exclusive(fileOf(32));
+    for (int block = 0; block < 32 * BLOCKS_PER_MB; block++) {
+      var _ = section.trim();
+      read(section, block);
+      assertThat(pool.usedBytes()).isLessThan(5 * MB);
+    }
+  }
+
+  @Test
+  void aBlockThatChangesInMemoryIsReadAgain() throws IOException {
+    Section section = sections.shared(fileOf(1));
+    section.pin(0, section.size());
+    section.memoryAt(MB / 2, 1).set(ValueLayout.JAVA_BYTE, MB / 2, (byte) 7);
+
+    section.mend(0, section.file().blockCount());
+
+    assertThat(section.getLong(MB / 2)).isEqualTo(MB / 2 + 1);
+  }
+
+  @Test
+  void nothingOfADamagedBlockReachesMemory() throws IOException {
+    byte[] bytes = bytesOf(1);
+    System.arraycopy("rubbish".getBytes(UTF_8), 0, bytes, 3 * BLOCK_BYTES, 7);
+    Section section = sections.shared(fileOf(bytes));
+
+    assertThatThrownBy(() -> read(section, 3)).isInstanceOf(CorruptSectionException.class);
+    assertThat(pool.usedBytes()).isZero();
+    read(section, 5);
+  }
+
+  @Test
+  void readersOnManyThreadsNeverSeeAnEvictedBlock() throws Exception {
+    Section section = sections.shared(fileOf(8));
+    budget.set(MB / 2);
+    section.wantFrom(0);
+    var readers =
+        IntStream.range(0, 4)
+            .<Callable<Boolean>>mapToObj(
+                seed ->
+                    () -> {
+                      var random = new SplittableRandom(seed);
+                      for (int i = 0; i < 5000; i++) {
+                        read(section, random.nextInt(8 * BLOCKS_PER_MB));
+                        var _ = seed == 0 && keeper.tend();
+                      }
+                      return true;
+                    })
+            .toList();
+
+    try (var threads = Executors.newFixedThreadPool(readers.size())) {
+      for (var done : threads.invokeAll(readers)) {
+        assertThat(done.get()).isTrue();
+      }
+    }
+    assertThat(pool.misses()).isGreaterThan(5000);
+  }
+
+  private void tendOften() {
+    for (int round = 0; round < 10; round++) {
+      var _ = keeper.tend();
+    }
+  }
+
+  private static void read(Section section, int block) {
+    long start = (long) block * BLOCK_BYTES;
+    try (Lease _ = section.lease()) {
+      section.check(start, start + BLOCK_BYTES / 2);
+      for (long at = start; at < start + BLOCK_BYTES / 2; at += 1024) {
+        assertThat(section.getLong(at)).isEqualTo(at + 1);
+      }
+    }
+  }
+
+  private static SectionFile fileOf(int megabytes) throws IOException {
+    return fileOf(bytesOf(megabytes));
+  }
+
+  private static SectionFile fileOf(byte[] bytes) throws IOException {
+    return SectionFile.read(
+        ByteSource.of(MemorySegment.ofArray(bytes)), 0, bytes.length, Route.CACHED);
+  }
+
+  private static byte[] bytesOf(int megabytes) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var out = new SectionOutput(bytes);
+    while (out.position() < megabytes * MB) {
+      out.writeLong(out.position() + 1);
+    }
+    out.finish(0);
+    return bytes.toByteArray();
+  }
+}
