@@ -62,8 +62,9 @@ export async function fetchCollection() {
 }
 
 function fieldsIn(properties = {}, prefix, parent) {
-  return Object.entries(properties).flatMap(([name, { type, properties: inner, fields }]) => {
+  return Object.entries(properties).flatMap(([name, { type, index, properties: inner, fields }]) => {
     const path = prefix + name;
-    return [{ path, type, source: parent ?? path }, ...fieldsIn(inner, `${path}.`), ...fieldsIn(fields, `${path}.`, path)];
+    const own = String(index) === "false" ? [] : [{ path, type, source: parent ?? path }];
+    return [...own, ...fieldsIn(inner, `${path}.`), ...fieldsIn(fields, `${path}.`, path)];
   });
 }

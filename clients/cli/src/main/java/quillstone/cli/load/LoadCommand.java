@@ -64,8 +64,7 @@ public final class LoadCommand implements Callable<Integer> {
 
   private static Mapping mappingOf(Client client) throws IOException, InterruptedException {
     JsonNode described = Connection.expectOk(Patience.ask(client, client.collectionPath()));
-    return MappingJson.parse(
-        described.elements().next().path("mappings").toString().getBytes(UTF_8));
+    return MappingJson.parseDescribed(described.elements().next().toString().getBytes(UTF_8));
   }
 
   private void load(JsonRecords records, MappingFit fit, BulkSender sender, LoadReport report)

@@ -1,7 +1,5 @@
 package quillstone.cli.load;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -54,7 +52,7 @@ final class MappingFit {
   MappingFit(Mapping mapping, String idField) {
     this.mapping = mapping;
     this.idField = idField;
-    fieldsByPath = mapping.fields().stream().collect(groupingBy(Field::path));
+    fieldsByPath = mapping.fieldsByPath();
   }
 
   /** Where a source's text must be. */
@@ -108,11 +106,14 @@ final class MappingFit {
     private void scalar(String path) throws IOException {
       List<Field> fields = fieldsByPath.getOrDefault(path, List.of());
       for (Field field : fields) {
+        if (mapping.numberOf(field.name()) < 0) {
+          continue;
+        }
         if (field.type() == Mapping.Type.TEXT) {
           hasText = hasText || !Analyzers.tokens(field.analysis(), json.getText(), 1).isEmpty();
         } else if (field.type() == Mapping.Type.KEYWORD) {
           hasKeyword = hasKeyword || !json.getText().isBlank();
-        } else if (field.type() == Mapping.Type.DATE) {
+        } else if (field.type().isDate()) {
           checkDate(field, json.getText());
         }
       }

@@ -19,7 +19,9 @@ public final class UnmappedFields {
       throw new ApiException(
           400,
           "query_shard_exception",
-          "the mapping has no field [%s]: correct the name, or set [%s] to take it as empty in every document"
+          (mapping.unindexed().stream().anyMatch(field -> field.name().equals(name))
+                  ? "field [%s] is not indexed: set [%s] to take it as empty in every document"
+                  : "the mapping has no field [%s]: correct the name, or set [%s] to take it as empty in every document")
               .formatted(name, OPTION));
     }
   }

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.ApiException;
 import quillstone.model.schema.DateFormat;
+import quillstone.model.schema.Dates;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 
@@ -59,15 +60,15 @@ public record DateMath(DateFormat format, ZoneId zone, long nowMillis, boolean p
   /** The field's first value that the text stands for or, rounding up, the last. */
   long parse(Mapping.Field field, String text, boolean roundUp) {
     try {
-      long millis =
-          momentOf(format.equals(DateFormat.DEFAULT) ? field.dates() : format, text, roundUp)
-              .toEpochMilli();
+      Instant moment =
+          momentOf(format.equals(DateFormat.DEFAULT) ? field.dates() : format, text, roundUp);
+      long millis = moment.toEpochMilli();
       // Nobody who types 19 or 201906 means so many milliseconds of 1970.
       if (periods && SHORT_NUMBER.matcher(text).matches() && millis == Long.parseLong(text)) {
         throw new InvalidValueException(
             "[" + text + "] is not a date: use 2024, 2024-03 or 2024-03-01");
       }
-      return millis;
+      return field.type() == Mapping.Type.DATE_NANOS ? Dates.nanosOf(moment) : millis;
     } catch (DateTimeException | ArithmeticException e) {
       throw new InvalidValueException("[" + text + "] is out of range for a date");
     }

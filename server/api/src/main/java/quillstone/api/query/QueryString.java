@@ -201,7 +201,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   /** Whoever types {@code § 1983} does not mean all that was published in that year. */
   private boolean isNoDateThere(@Nullable String name, Field field, String text) {
-    return typed && name == null && field.type() == Mapping.Type.DATE && DateMath.isPeriod(text);
+    return typed && name == null && field.type().isDate() && DateMath.isPeriod(text);
   }
 
   @Override

@@ -100,7 +100,7 @@ final class TextQueries {
   @Nullable Query typedPattern(Field field, String pattern) {
     String plain = ESCAPED_WILDCARD.matcher(pattern).replaceAll(" ").replace("\\", "");
     var clauses = new ArrayList<Query>();
-    for (Matcher words = PATTERN_WORD.matcher(plain); words.find(); ) {
+    for (Matcher words = PATTERN_WORD.matcher(Analyzers.exactForm(field, plain)); words.find(); ) {
       String word = words.group();
       if (word.contains("*") || word.contains("?")) {
         clauses.add(ValueQueries.wildcard(field, normalize(field, word)));

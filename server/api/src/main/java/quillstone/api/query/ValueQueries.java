@@ -52,7 +52,7 @@ final class ValueQueries {
       case TEXT -> new Query.Term(field.name(), exactForm(field, value));
       case KEYWORD ->
           new Query.ConstantScore(new Query.Term(field.name(), exactForm(field, value)));
-      case DATE, LONG, DOUBLE ->
+      case DATE, DATE_NANOS, LONG, DOUBLE, BOOLEAN ->
           range(field, new Bound(value, true), new Bound(value, true), dates);
     };
   }
@@ -140,7 +140,7 @@ final class ValueQueries {
     if (pattern.equals("*")) {
       return new Query.Exists(field.name());
     }
-    if (pattern.startsWith("*") || pattern.startsWith("?")) {
+    if (!field.leadingWildcards() && (pattern.startsWith("*") || pattern.startsWith("?"))) {
       throw ApiException.badRequest(
           "a leading wildcard, as in [" + pattern + "], is not supported: it reads every term");
     }
@@ -162,8 +162,11 @@ final class ValueQueries {
 
   /** The last indexed value that is not above the text, or the first that is not below it. */
   private static long edge(Field field, String text, boolean last, DateMath dates) {
-    if (field.type() == Mapping.Type.DATE) {
+    if (field.type().isDate()) {
       return dates.parse(field, text, last);
+    }
+    if (field.type() == Mapping.Type.BOOLEAN) {
+      return Numbers.truth(text);
     }
     if (field.type() == Mapping.Type.DOUBLE) {
       return Numbers.sortable(text);

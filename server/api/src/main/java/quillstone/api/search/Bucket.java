@@ -29,8 +29,10 @@ record Bucket(long rank, long count) {
       json.writeStartObject();
       Value key = keyOfRank.apply(bucket.rank);
       if (key instanceof Value.Numeric(long number)) {
-        if (type == Mapping.Type.DATE) {
+        if (type.isDate()) {
           json.writeStringField("key_as_string", printed(dates, number));
+        } else if (type == Mapping.Type.BOOLEAN) {
+          json.writeStringField("key_as_string", Boolean.toString(number != 0));
         }
         json.writeFieldName("key");
         Sorting.writeNumber(json, type, number);

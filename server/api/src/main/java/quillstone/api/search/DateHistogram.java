@@ -29,7 +29,7 @@ record DateHistogram(
     implements Aggregation {
 
   static DateHistogram parse(String name, Mapping.@Nullable Field field, Options options) {
-    if (field != null && field.type() != Mapping.Type.DATE) {
+    if (field != null && !field.type().isDate()) {
       throw ApiException.badRequest("[date_histogram] needs a date, not [" + field.name() + "]");
     }
     var _ = options.choice("time_zone", "utc", "z", "+00:00");

@@ -52,7 +52,8 @@ record SearchParser(Mapping declared) {
     }
     List<Aggregation> aggregations = Aggregation.parseAll(mapping, body);
     var facets = new ArrayList<Facet>();
-    aggregations.forEach(aggregation -> aggregation.facet().ifPresent(facets::add));
+    aggregations.forEach(
+        aggregation -> aggregation.facet().ifPresent(facet -> facets.add(facet.in(mapping))));
     Fetch fetch = fetch(mapping, url, body);
     long countUpTo = countUpTo(url, countUpTo(body, DEFAULT_COUNT));
     var parser = new QueryParser(mapping, System.currentTimeMillis());

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -167,7 +169,8 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, String suffix) {
     Mapping.Type type =
         switch (options.text("unmapped_type", "keyword")) {
           case "keyword" -> Mapping.Type.KEYWORD;
-          case "date", "long", "integer", "short", "byte", "boolean" -> Mapping.Type.LONG;
+          case "date", "date_nanos", "long", "integer", "short", "byte", "boolean" ->
+              Mapping.Type.LONG;
           case "double", "float" -> Mapping.Type.DOUBLE;
           default -> throw options.invalid("unmapped_type", "keyword, date or a number's type");
         };
@@ -220,8 +223,11 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, String suffix) {
           text.matches("-?Infinity")
               ? NumericUtils.doubleToSortableLong(Double.parseDouble(text))
               : Numbers.sortable(text);
-    } else if (type == Mapping.Type.DATE && !node.isNumber() && !text.matches("-?\\d{5,}")) {
-      number = Dates.parse(text);
+    } else if (type.isDate() && !node.isNumber() && !text.matches("-?\\d{5,}")) {
+      Instant moment = Dates.parse(text, ZoneOffset.UTC, false);
+      number = type == Mapping.Type.DATE ? moment.toEpochMilli() : Dates.nanosOf(moment);
+    } else if (type == Mapping.Type.BOOLEAN && text.matches("true|false")) {
+      number = Numbers.truth(text);
     } else {
       number = saturated(text);
     }

@@ -37,14 +37,14 @@ record TermsAggregation(
         (int) options.number("size", 10, 1, MAX_BUCKETS),
         options.number("min_doc_count", 1, 1, Long.MAX_VALUE),
         BucketOrder.parse(options, BucketOrder.COMMONEST_FIRST),
-        DateMath.format(type == Mapping.Type.DATE ? options.text("format") : null, field));
+        DateMath.format(type.isDate() ? options.text("format") : null, field));
   }
 
   @Override
   public String typeName() {
     return switch (type) {
       case TEXT, KEYWORD -> "sterms";
-      case DATE, LONG -> "lterms";
+      case DATE, DATE_NANOS, LONG, BOOLEAN -> "lterms";
       case DOUBLE -> "dterms";
     };
   }

@@ -57,6 +57,53 @@ class MappingJsonTest {
   }
 
   @Test
+  void readsEveryOptionBack() {
+    Mapping mapping =
+        parse(
+            """
+            {'settings':{'refresh_interval':'5s','index.mapping.ignore_malformed':true},
+             'mappings':{'properties':{
+               'a':{'type':'text','term_vector':'with_offsets','meta':{'unit':'x'}},
+               'b':{'type':'boolean','null_value':true,'ignore_malformed':false},
+               'c':{'type':'date_nanos','format':'yyyy','null_value':'1999'},
+               'd':{'type':'wildcard','ignore_above':9},
+               'e':{'type':'long','null_value':7,'index':false},
+               'f':{'type':'text','index':false,'copy_to':['a','d']}}}}
+            """);
+
+    assertThat(mapping.fields())
+        .map(Field::ignoreMalformed)
+        .containsExactly(false, false, true, false, true);
+    assertThat(mapping.unindexed()).map(Field::name).containsExactly("f");
+    assertThat(MappingJson.parse(MappingJson.format(mapping))).isEqualTo(mapping);
+  }
+
+  @Test
+  void namesEveryFaultAtOnce() {
+    String json =
+        """
+        {'settings':{'colour':1,'similarity.default.b':7},'mappings':{'properties':{
+           'a':{'type':'join','relations':{}},
+           'b':{'type':'text','norms':false,'boost':2,'copy_to':'a','size':1,'shape':2},
+           'c':{'properties':{'d':{},'e':7}}}}}
+        """;
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parse(json))
+        .withMessageContainingAll(
+            "[colour]",
+            "default.b]",
+            "[join]",
+            "[norms]",
+            "[boost]",
+            "[size]",
+            "[shape]",
+            "[c.d]",
+            "[c.e]")
+        .withMessageNotContaining("copy_to");
+  }
+
+  @Test
   void saysWhichUnmappedFieldsASearchMayName() {
     String properties = "{'properties':{'a':{'type':'text'},'notes':{'enabled':false}}}";
     Mapping some = parse(properties);
@@ -80,7 +127,13 @@ class MappingJsonTest {
           {} | from 1 to 1000 fields
           {'properties':{'a':{'type':'geo_point'}}} | [geo_point]
           {'properties':{'a':{'type':'text','analyzer':'french'}}} | [french]
-          {'properties':{'a':{'type':'keyword','index':false}}} | [index]
+          {'properties':{'a':{'type':'text','norms':false}}} | [norms]
+          {'properties':{'a':{'type':'text','index':false}}} | that are indexed
+          {'properties':{'a':{'type':'long','null_value':'none'}}} | [null_value] of [a]
+          {'properties':{'a':{'type':'text','null_value':'none'}}} | [null_value]
+          {'properties':{'a':{'type':'text','copy_to':'b'}}} | [copy_to] of [a]
+          {'properties':{'a':{'type':'text','fields':{'b':{'type':'text','copy_to':'a'}}}}} | [copy_to]
+          {'settings':{'query.default_field':'a'},'properties':{'a':{'type':'text'}}} | [query.default_field]
           {'properties':{'_id':{'type':'keyword'}}} | may not start with _
           {'properties':{'a':{'type':'text'},'a.b':{'type':'text'}}} | clashes
           {'properties':{'a':{'type':'text'},'b':{}}} | field [b] has no [type]

@@ -3,6 +3,7 @@ package quillstone.index.analysis;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import quillstone.model.schema.Mapping;
@@ -16,18 +17,12 @@ public final class DocumentAnalyzer {
   private final SourceParser parser;
 
   public DocumentAnalyzer(Mapping mapping) {
-    var first = new HashMap<List<?>, Mapping.Field>();
+    var first = new HashMap<Mapping.Field, Mapping.Field>();
     fields =
         mapping.fields().stream()
-            .map(
-                field ->
-                    first.computeIfAbsent(
-                        List.of(field.path(), field.type(), field.analysis(), field.ignoreAbove()),
-                        _ -> field))
+            .map(field -> first.computeIfAbsent(field.indexing(), _ -> field))
             .toList();
-    parser =
-        new SourceParser(
-            new Mapping(fields.stream().distinct().toList(), mapping.k1(), mapping.b()));
+    parser = new SourceParser(mapping, new HashSet<>(fields)::contains);
   }
 
   /** Analyzes a source that has passed {@link SourceParser#validate}. */

@@ -3,11 +3,13 @@ package quillstone.model.schema;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,12 @@ public final class Dates {
           Numbers.quote(text) + " is not a date: use 2024-03-01 or 2024-03-01T09:30:00Z");
     }
     return iso;
+  }
+
+  /** Epoch nanoseconds, or the nearest long to them. */
+  public static long nanosOf(Instant moment) {
+    return TimeUnit.NANOSECONDS.convert(
+        Duration.ofSeconds(moment.getEpochSecond(), moment.getNano()));
   }
 
   /** Reads a count since 1970, of units that are this power of ten of a millisecond. */

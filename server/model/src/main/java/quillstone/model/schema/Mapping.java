@@ -1,8 +1,13 @@
 package quillstone.model.schema;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
@@ -10,16 +15,21 @@ import quillstone.model.wire.Tag;
 /**
  * The indexed fields, and BM25's parameters.
  *
+ * <p>A field's number is its place in the list, and a field says all about itself, down to where it
+ * is copied. So fields can be appended without changing the earlier ones.
+ *
  * @param disabled paths that are declared and not indexed: a search may name them, or what is in
  *     them
  * @param allowsUnmapped whether a search may name any field that is not indexed
+ * @param unindexed fields whose values are checked and copied, but which a search may not name
  */
 public record Mapping(
     List<Field> fields,
     float k1,
     float b,
     @Added(1) List<String> disabled,
-    @Added(2) boolean allowsUnmapped) {
+    @Added(2) boolean allowsUnmapped,
+    @Added(3) List<Field> unindexed) {
   /** Archives write 19200105 for a day. No whole second has that form in epoch milliseconds. */
   private static final String PUBLISHED_FORMAT =
       "strict_date_optional_time||yyyyMMdd||yyyyMMddHHmmss||epoch_millis";
@@ -47,7 +57,17 @@ public record Mapping(
     @Tag(3)
     LONG,
     @Tag(4)
-    DOUBLE;
+    DOUBLE,
+    /** 0 or 1. */
+    @Tag(5)
+    BOOLEAN,
+    /** Epoch nanoseconds. */
+    @Tag(6)
+    DATE_NANOS;
+
+    public boolean isDate() {
+      return this == DATE || this == DATE_NANOS;
+    }
 
     /** Whether values are terms, rather than numbers. */
     public boolean isTextual() {
@@ -78,6 +98,11 @@ public record Mapping(
    * @param path where its values are in the source, such as {@code body}
    * @param ignoreAbove a keyword with more characters than this is stored but not indexed
    * @param format a date's, or empty for the default
+   * @param ignoreMalformed whether a value that the type cannot hold is left out, and not refused
+   * @param nullValue what is indexed for a null
+   * @param copyTo the paths of other fields that index its values too
+   * @param leadingWildcards whether a pattern may start with one, and so read every term
+   * @param tuning options that change no answer, as a JSON object. They are only shown again.
    */
   public record Field(
       String name,
@@ -85,12 +110,21 @@ public record Mapping(
       Type type,
       Analysis analysis,
       int ignoreAbove,
-      @Added(1) String format) {
+      @Added(1) String format,
+      @Added(2) boolean ignoreMalformed,
+      @Added(3) @Nullable String nullValue,
+      @Added(4) List<String> copyTo,
+      @Added(5) boolean leadingWildcards,
+      @Added(6) String tuning) {
     private static final LoadingCache<String, DateFormat> FORMATS =
         Caffeine.newBuilder().executor(Runnable::run).maximumSize(1000).build(DateFormat::of);
 
+    public Field {
+      copyTo = List.copyOf(copyTo);
+    }
+
     public Field(String name, String path, Type type, Analysis analysis, int ignoreAbove) {
-      this(name, path, type, analysis, ignoreAbove, "");
+      this(name, path, type, analysis, ignoreAbove, "", false, null, List.of(), false, "");
     }
 
     public Field(String name, String path, Type type, Analysis analysis) {
@@ -102,7 +136,34 @@ public record Mapping(
     }
 
     public Field withFormat(String dateFormat) {
-      return new Field(name, path, type, analysis, ignoreAbove, dateFormat);
+      return new Field(
+          name,
+          path,
+          type,
+          analysis,
+          ignoreAbove,
+          dateFormat,
+          ignoreMalformed,
+          nullValue,
+          copyTo,
+          leadingWildcards,
+          tuning);
+    }
+
+    /** Equal for fields that index the same values in the same way. */
+    public Field indexing() {
+      return new Field(
+          path,
+          path,
+          type,
+          analysis,
+          ignoreAbove,
+          format,
+          ignoreMalformed,
+          nullValue,
+          List.of(),
+          false,
+          "");
     }
 
     /** How its dates are written, in documents and in requests that name no format. */
@@ -112,16 +173,37 @@ public record Mapping(
   }
 
   public Mapping {
-    fields = List.copyOf(fields);
+    fields = FieldList.of(fields);
+    unindexed = List.copyOf(unindexed);
     disabled = List.copyOf(disabled);
   }
 
   public Mapping(List<Field> fields, float k1, float b) {
-    this(fields, k1, b, List.of(), false);
+    this(fields, k1, b, List.of(), false, List.of());
   }
 
   public Mapping allowingUnmapped() {
-    return new Mapping(fields, k1, b, disabled, true);
+    return new Mapping(fields, k1, b, disabled, true, unindexed);
+  }
+
+  /** The fields, indexed or not. */
+  public List<Field> declared() {
+    return Stream.concat(fields.stream(), unindexed.stream()).toList();
+  }
+
+  /** For each path of a source, the fields that take its values: its own, and its copies. */
+  public Map<String, List<Field>> fieldsByPath() {
+    Map<String, List<Field>> own = declared().stream().collect(groupingBy(Field::path));
+    var all = new HashMap<String, List<Field>>();
+    own.forEach(
+        (path, owners) -> {
+          Stream<Field> copies =
+              owners.stream()
+                  .flatMap(field -> field.copyTo().stream())
+                  .flatMap(target -> own.getOrDefault(target, List.of()).stream());
+          all.put(path, Stream.concat(owners.stream(), copies).toList());
+        });
+    return all;
   }
 
   /** Whether a search may name this, though it is not indexed and so matches nothing. */
@@ -136,19 +218,11 @@ public record Mapping(
 
   /** The field's place in the mapping, or -1. */
   public int numberOf(String name) {
-    int number = fields.size() - 1;
-    while (number >= 0 && !fields.get(number).name().equals(name)) {
-      number--;
-    }
-    return number;
+    return FieldList.of(fields).numberOf(name);
   }
 
   public @Nullable Field field(String name) {
-    for (Field field : fields) {
-      if (field.name().equals(name)) {
-        return field;
-      }
-    }
-    return null;
+    int number = numberOf(name);
+    return number < 0 ? null : fields.get(number);
   }
 }

@@ -45,6 +45,15 @@ public final class Numbers {
     return NumericUtils.doubleToSortableLong(value);
   }
 
+  /** The value of a Boolean field. */
+  public static long truth(String text) {
+    return switch (text) {
+      case "false" -> 0;
+      case "true" -> 1;
+      default -> throw new InvalidValueException(quote(text) + " is neither true nor false");
+    };
+  }
+
   /** The start of a client's value, for an error message. */
   static String quote(String text) {
     return text.length() <= MAX_QUOTED_CHARS

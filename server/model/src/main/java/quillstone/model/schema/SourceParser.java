@@ -13,12 +13,12 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
 import quillstone.model.schema.Mapping.Field;
@@ -36,25 +36,47 @@ public final class SourceParser {
   /** Eighteen digits of milliseconds, which leaves a histogram room to step past the last. */
   private static final long MAX_EPOCH_SECONDS = 1_000_000_000_000_000L;
 
-  /** Takes values in the order of the source. Nulls are left out, and arrays are flattened. */
+  /** Takes values in the order of the source. Arrays are flattened. */
   public interface Sink {
     /** One value of a text or keyword field. */
     void text(Field field, String value);
 
-    /** One value of a date, long or double field, in the form that the mapping indexes. */
+    /** One value of any other field, in the form that the mapping indexes. */
     void number(Field field, long value);
   }
 
+  private final Mapping mapping;
   private final Map<String, List<Field>> fieldsByPath = new HashMap<>();
   private final Set<String> objectPaths = new HashSet<>();
 
   public SourceParser(Mapping mapping) {
-    for (Field field : mapping.fields()) {
-      String path = field.path();
-      fieldsByPath.computeIfAbsent(path, _ -> new ArrayList<>()).add(field);
+    this(mapping, _ -> true);
+  }
+
+  /** A parser that looks at only some of the fields. */
+  public SourceParser(Mapping mapping, Predicate<Field> wanted) {
+    this.mapping = mapping;
+    mapping
+        .fieldsByPath()
+        .forEach((path, fields) -> add(path, fields.stream().filter(wanted).toList()));
+  }
+
+  private void add(String path, List<Field> fields) {
+    if (!fields.isEmpty()) {
+      fieldsByPath.put(path, fields);
       for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
         objectPaths.add(path.substring(0, dot));
       }
+    }
+  }
+
+  /** Throws {@link InvalidValueException} unless the field can index what stands for its nulls. */
+  public static void checkNullValue(Field field) {
+    String value = field.nullValue();
+    if (value != null && field.type().isTextual()) {
+      var _ = keyword(value);
+    } else if (value != null) {
+      var _ = number(field, value);
     }
   }
 
@@ -130,11 +152,20 @@ public final class SourceParser {
           value(path, fields);
         }
       } else if (token == JsonToken.START_OBJECT) {
-        if (!fields.isEmpty()) {
+        if (fields.isEmpty()) {
+          object(path + ".");
+        } else if (fields.stream().allMatch(Field::ignoreMalformed)) {
+          json.skipChildren();
+        } else {
           throw new InvalidValueException("field [" + path + "] takes a value, not an object");
         }
-        object(path + ".");
-      } else if (token != JsonToken.VALUE_NULL) {
+      } else if (token == JsonToken.VALUE_NULL) {
+        for (Field field : fields) {
+          if (field.nullValue() != null) {
+            scalar(field, field.nullValue());
+          }
+        }
+      } else {
         if (fields.isEmpty()) {
           throw new InvalidValueException("field [" + path + "] takes an object, not a value");
         }
@@ -146,38 +177,58 @@ public final class SourceParser {
     }
 
     private void scalar(Field field, String text) {
-      if (++values > MAX_VALUES) {
+      boolean indexed = mapping.unindexed().isEmpty() || mapping.numberOf(field.name()) >= 0;
+      if (indexed && ++values > MAX_VALUES) {
         throw new InvalidValueException("a document may index at most " + MAX_VALUES + " values");
       }
       try {
-        switch (field.type()) {
-          case TEXT -> sink.text(field, text);
-          case KEYWORD -> {
-            if (text.length() <= field.ignoreAbove()) {
-              sink.text(field, keyword(text));
-            }
-          }
-          case DATE -> {
-            if (!text.isEmpty()) {
-              sink.number(field, date(field, text));
-            }
-          }
-          case LONG, DOUBLE -> {
-            if (!text.isEmpty()) {
-              boolean whole = field.type() == Mapping.Type.LONG;
-              sink.number(field, whole ? Numbers.whole(text) : Numbers.sortable(text));
-            }
-          }
+        if (!field.type().isTextual()) {
+          addNumber(field, text, indexed);
+        } else if (indexed && text.length() <= field.ignoreAbove()) {
+          sink.text(field, field.type() == Mapping.Type.TEXT ? text : keyword(text));
         }
       } catch (InvalidValueException e) {
-        throw new InvalidValueException(
-            "failed to parse field [" + field.name() + "]: " + e.getMessage());
+        if (!field.ignoreMalformed()) {
+          throw new InvalidValueException(
+              "failed to parse field [" + field.name() + "]: " + e.getMessage());
+        }
+      }
+    }
+
+    /** An empty string is false, and otherwise stands for a null. */
+    private void addNumber(Field field, String text, boolean indexed) {
+      String value =
+          text.isEmpty() && field.type() != Mapping.Type.BOOLEAN ? field.nullValue() : text;
+      if (value != null) {
+        long number = number(field, value);
+        if (indexed) {
+          sink.number(field, number);
+        }
       }
     }
   }
 
-  private static long date(Field field, String text) {
-    Instant moment = field.dates().parse(text, ZoneOffset.UTC, false);
+  private static long number(Field field, String text) {
+    return switch (field.type()) {
+      case LONG -> Numbers.whole(text);
+      case DOUBLE -> Numbers.sortable(text);
+      case BOOLEAN -> text.isEmpty() ? 0 : Numbers.truth(text);
+      case DATE -> millis(field.dates().parse(text, ZoneOffset.UTC, false), text);
+      case DATE_NANOS -> nanos(field.dates().parse(text, ZoneOffset.UTC, false), text);
+      case TEXT, KEYWORD -> throw new IllegalArgumentException(field.name());
+    };
+  }
+
+  private static long nanos(Instant moment, String text) {
+    long nanos = Dates.nanosOf(moment);
+    if (nanos < 0 || nanos == Long.MAX_VALUE) {
+      throw new InvalidValueException(
+          Numbers.quote(text) + " is not from 1970 to April 2262, as a date_nanos must be");
+    }
+    return nanos;
+  }
+
+  private static long millis(Instant moment, String text) {
     if (Math.abs(moment.getEpochSecond()) > MAX_EPOCH_SECONDS) {
       throw Dates.outOfRange(text);
     }

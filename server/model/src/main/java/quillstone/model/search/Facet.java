@@ -1,10 +1,20 @@
 package quillstone.model.search;
 
+import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Tag;
 
 /** A count of all matching documents by value. A document counts once in each of its buckets. */
 public sealed interface Facet {
   String field();
+
+  /** This facet, with buckets of milliseconds even if the field holds nanoseconds. */
+  default Facet in(Mapping mapping) {
+    Mapping.Field known = mapping.field(field());
+    if (known == null || known.type() != Mapping.Type.DATE_NANOS) {
+      return this;
+    }
+    return new OfNanos(this instanceof ByValue ? new ByInterval(field(), 1) : this);
+  }
 
   /** One bucket for each value of a keyword, date or number field. */
   @Tag(1)
@@ -17,6 +27,15 @@ public sealed interface Facet {
   /** One bucket for each span of a date field, counted from the epoch. */
   @Tag(3)
   record ByInterval(String field, long intervalMillis) implements Facet {}
+
+  /** A histogram of a field of nanoseconds, each of which counts as its millisecond. */
+  @Tag(4)
+  record OfNanos(Facet histogram) implements Facet {
+    @Override
+    public String field() {
+      return histogram.field();
+    }
+  }
 
   /** A calendar unit. Weeks start on Monday. */
   enum Unit {

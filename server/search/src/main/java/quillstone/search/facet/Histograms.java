@@ -18,6 +18,7 @@ final class Histograms {
   static long bucketOf(Facet facet, long number) {
     return switch (facet) {
       case Facet.ByValue _ -> number;
+      case Facet.OfNanos(Facet inner) -> bucketOf(inner, TimeUnit.NANOSECONDS.toMillis(number));
       case Facet.ByInterval(_, long interval) -> number - Math.floorMod(number, interval);
       case Facet.ByCalendar(_, Facet.Unit unit) ->
           startOf(unit, LocalDate.ofEpochDay(Math.floorDiv(number, DAY_MILLIS))).toEpochDay()

@@ -32,8 +32,21 @@ final class FieldReader {
   FieldReader(Mapping mapping, Mapping.Field field) {
     this.mapping = mapping;
     this.field = field;
-    boolean usual = field.type() == Mapping.Type.TEXT && field.path().indexOf('.') < 0;
+    boolean usual =
+        field.type() == Mapping.Type.TEXT
+            && field.path().indexOf('.') < 0
+            && !isCopiedTo(mapping.fields(), field)
+            && !isCopiedTo(mapping.unindexed(), field);
     key = usual ? field.path().getBytes(UTF_8) : null;
+  }
+
+  private static boolean isCopiedTo(List<Mapping.Field> sources, Mapping.Field target) {
+    for (Mapping.Field source : sources) {
+      if (source.copyTo().contains(target.path())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void read(byte[] source, FieldText text, SearchAccount account) {
@@ -87,7 +100,7 @@ final class FieldReader {
 
   private void parse(byte[] source, FieldText text) {
     if (parser == null) {
-      parser = new SourceParser(new Mapping(List.of(field), mapping.k1(), mapping.b()));
+      parser = new SourceParser(mapping, field::equals);
     }
     parser.parse(
         Json.VALIDATED,

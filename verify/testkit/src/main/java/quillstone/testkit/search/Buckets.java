@@ -26,12 +26,17 @@ final class Buckets {
   }
 
   private static Stream<Value> of(Facet facet, ParsedDocument document) {
+    return of(facet, document.field(facet.field()).values);
+  }
+
+  private static Stream<Value> of(Facet facet, List<Value> values) {
     return switch (facet) {
-      case Facet.ByValue(String field) -> document.field(field).values.stream();
-      case Facet.ByCalendar(String field, Facet.Unit unit) ->
-          rounded(document.field(field).values, millis -> startOf(unit, millis));
-      case Facet.ByInterval(String field, long interval) ->
-          rounded(document.field(field).values, millis -> millis - Math.floorMod(millis, interval));
+      case Facet.ByValue _ -> values.stream();
+      case Facet.ByCalendar(_, Facet.Unit unit) -> rounded(values, millis -> startOf(unit, millis));
+      case Facet.ByInterval(_, long interval) ->
+          rounded(values, millis -> millis - Math.floorMod(millis, interval));
+      case Facet.OfNanos(Facet inner) ->
+          of(inner, rounded(values, nanos -> nanos / 1_000_000).toList());
     };
   }
 

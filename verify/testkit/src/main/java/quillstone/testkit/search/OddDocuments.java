@@ -132,12 +132,15 @@ public final class OddDocuments {
   }
 
   private static Field field(RandomGenerator random, String name, String path, Mapping.Type type) {
-    boolean english = type == Mapping.Type.TEXT && random.nextInt(3) == 0;
+    List<Analysis> analyses =
+        type == Mapping.Type.TEXT
+            ? List.of(Analysis.STANDARD, Analysis.ENGLISH, Analysis.FOLDED)
+            : List.of(Analysis.STANDARD);
     int ignoreAbove =
         type == Mapping.Type.KEYWORD && random.nextBoolean()
             ? random.nextInt(8)
             : Integer.MAX_VALUE;
-    return new Field(name, path, type, english ? Analysis.ENGLISH : Analysis.STANDARD, ignoreAbove);
+    return new Field(name, path, type, analyses.get(random.nextInt(analyses.size())), ignoreAbove);
   }
 
   private String member(Field field) {
@@ -159,6 +162,8 @@ public final class OddDocuments {
     return switch (type) {
       case TEXT, KEYWORD -> "\"" + text() + "\"";
       case DATE -> pick(DATES);
+      case DATE_NANOS -> pick(List.of("0", "\"2262-04-11\"", "\"2020-02-29T23:59:59.999999999\""));
+      case BOOLEAN -> pick(List.of("true", "\"false\"", "\"\""));
       case LONG -> pick(WHOLES);
       case DOUBLE -> pick(FRACTIONS);
     };

@@ -174,6 +174,8 @@ public final class RandomCorpus {
       case TEXT -> values.add(text());
       case KEYWORD -> values.add(keyword());
       case DATE -> values.add(Instant.ofEpochMilli(date()).toString());
+      case DATE_NANOS -> values.add(Math.abs(date()));
+      case BOOLEAN -> values.add(random.nextBoolean());
       case LONG -> values.add(whole());
       case DOUBLE -> values.add(fraction());
     }

@@ -1,0 +1,197 @@
+package quillstone.api.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.input.Options;
+import quillstone.model.schema.Analyzers;
+import quillstone.model.schema.DateFormat;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Analysis;
+import quillstone.model.schema.Mapping.Field;
+import quillstone.model.schema.Numbers;
+import quillstone.model.schema.SourceParser;
+
+/** Reads and writes the type and options of one field. */
+final class FieldJson {
+  private static final String DEFAULT_FORMAT = "strict_date_optional_time||epoch_millis";
+  private static final String WILDCARD = "wildcard";
+
+  /** These change no answer here, where every indexed field can be searched, sorted and counted. */
+  private static final List<String> TUNING_FLAGS =
+      List.of(
+          "index", "doc_values", "store", "eager_global_ordinals", "index_phrases", "fielddata");
+
+  private static final List<String> TUNING_OBJECTS =
+      List.of("meta", "index_prefixes", "fielddata_frequency_filter");
+
+  private final Options options;
+  private final Faults faults;
+  private final ObjectNode tuning = JsonNodeFactory.instance.objectNode();
+
+  FieldJson(Options options, Faults faults) {
+    this.options = options;
+    this.faults = faults;
+  }
+
+  /** Throws only for a field of no known type, whose other options mean nothing. */
+  Field read(String path, boolean ignoresMalformedByDefault) {
+    String typeName = options.required("type");
+    Mapping.Type type = typeOf(typeName);
+    readTuning(type);
+    var field =
+        new Field(
+            options.name(),
+            path,
+            type,
+            type == Mapping.Type.TEXT
+                ? faults.orElse(Analysis.STANDARD, this::analysis)
+                : Analysis.STANDARD,
+            type == Mapping.Type.KEYWORD ? faults.orElse(0, this::ignoreAbove) : Integer.MAX_VALUE,
+            type.isDate() ? faults.orElse("", this::format) : "",
+            !type.isTextual() && flag("ignore_malformed", ignoresMalformedByDefault),
+            type == Mapping.Type.TEXT ? null : nullValue(),
+            path.equals(options.name()) ? copyTo() : List.of(),
+            typeName.equals(WILDCARD),
+            tuning.isEmpty() ? "" : tuning.toString());
+    try {
+      SourceParser.checkNullValue(field);
+    } catch (InvalidValueException e) {
+      faults.add(options.describe("null_value") + ": " + e.getMessage());
+    }
+    return field;
+  }
+
+  /** As in OpenSearch, any field but a text can be searched by its column alone. */
+  boolean isIndexed(Field field) {
+    return flag("index", true) || (field.type() != Mapping.Type.TEXT && flag("doc_values", true));
+  }
+
+  static void write(Field field, ObjectNode node) {
+    node.put("type", field.leadingWildcards() ? WILDCARD : lower(field.type()));
+    if (field.analysis() != Analysis.STANDARD) {
+      node.put("analyzer", lower(field.analysis()));
+    }
+    if (!field.format().isEmpty()) {
+      node.put("format", field.format());
+    }
+    if (field.ignoreAbove() != Integer.MAX_VALUE) {
+      node.put("ignore_above", field.ignoreAbove());
+    }
+    if (field.ignoreMalformed()) {
+      node.put("ignore_malformed", true);
+    }
+    String nullValue = field.nullValue();
+    if (nullValue != null) {
+      switch (field.type()) {
+        case BOOLEAN -> node.put("null_value", nullValue.equals("true"));
+        case LONG, DOUBLE -> node.put("null_value", Numbers.decimal(nullValue));
+        case TEXT, KEYWORD, DATE, DATE_NANOS -> node.put("null_value", nullValue);
+      }
+    }
+    field.copyTo().forEach(target -> node.withArrayProperty("copy_to").add(target));
+    Options tuning = Options.parse("tuning", field.tuning().getBytes(UTF_8));
+    tuning.otherKeys().forEach(key -> node.set(key, tuning.node(key)));
+  }
+
+  private Mapping.Type typeOf(String name) {
+    return switch (name) {
+      case "text" -> Mapping.Type.TEXT;
+      case "keyword", WILDCARD -> Mapping.Type.KEYWORD;
+      case "boolean" -> Mapping.Type.BOOLEAN;
+      case "date" -> Mapping.Type.DATE;
+      case "date_nanos" -> Mapping.Type.DATE_NANOS;
+      case "long", "integer", "short", "byte" -> Mapping.Type.LONG;
+      case "double", "float" -> Mapping.Type.DOUBLE;
+      default ->
+          throw options.invalid(
+              "type",
+              "text, keyword, wildcard, boolean, date, date_nanos, long, integer, short, byte, double or float");
+    };
+  }
+
+  private void readTuning(Mapping.Type type) {
+    TUNING_FLAGS.forEach(key -> flag(key, true));
+    TUNING_OBJECTS.forEach(key -> faults.object(options, key));
+    Stream.concat(TUNING_FLAGS.stream(), TUNING_OBJECTS.stream()).forEach(this::keep);
+    take("boost", "1", "1.0");
+    take("similarity", "bm25", "default");
+    if (type == Mapping.Type.TEXT) {
+      take("norms", "true");
+      take("index_options", "positions", "offsets", "freqs");
+      take("position_increment_gap", Integer.toString(Analyzers.POSITION_GAP));
+      take(
+          "term_vector",
+          "no",
+          "yes",
+          "with_positions",
+          "with_offsets",
+          "with_positions_offsets",
+          "with_positions_payloads",
+          "with_positions_offsets_payloads");
+    } else if (type == Mapping.Type.KEYWORD) {
+      take("norms", "false");
+      take("index_options", "docs");
+      take("split_queries_on_whitespace", "false");
+    } else {
+      take("coerce", "true");
+    }
+  }
+
+  /** Any other value would change an answer. */
+  private void take(String key, String... allowed) {
+    faults.requireOneOf(options, key, allowed);
+    keep(key);
+  }
+
+  private void keep(String key) {
+    JsonNode value = options.node(key);
+    if (value != null) {
+      tuning.set(key, value);
+    }
+  }
+
+  private boolean flag(String key, boolean ifAbsent) {
+    return faults.orElse(ifAbsent, () -> options.flag(key, ifAbsent));
+  }
+
+  private Analysis analysis() {
+    return Analysis.valueOf(
+        options.choice("analyzer", "standard", "english", "folded").toUpperCase(Locale.ROOT));
+  }
+
+  private int ignoreAbove() {
+    return options.count("ignore_above", Integer.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  private String format() {
+    String format = options.text("format", DEFAULT_FORMAT);
+    try {
+      var _ = DateFormat.of(format);
+    } catch (InvalidValueException e) {
+      throw new InvalidValueException(options.describe("format") + ": " + e.getMessage());
+    }
+    return format.equals(DEFAULT_FORMAT) ? "" : format;
+  }
+
+  private @Nullable String nullValue() {
+    return options.node("null_value") == null
+        ? null
+        : faults.orElse("", () -> options.required("null_value"));
+  }
+
+  private List<String> copyTo() {
+    return faults.orElse(List.of(), () -> options.texts("copy_to"));
+  }
+
+  private static String lower(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}
