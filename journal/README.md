@@ -124,6 +124,7 @@ and [the layout](layout.md) lists those that have changed since.
 
 ## Testing
 
+- [A clock for the HTTP server's tests](http-test-clock.md)
 - [Finding protocol bugs with a simulation](simulation.md)
 - [An independent check of the promises](independent-checker.md)
 - [The checker fails disks, hangs up and replays commands](checker-disk-errors-and-late-requests.md)

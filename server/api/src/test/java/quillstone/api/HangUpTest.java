@@ -3,7 +3,7 @@ package quillstone.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.awaitility.Awaitility.await;
+import static quillstone.api.Served.awaitUntil;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -33,14 +33,14 @@ class HangUpTest {
   })
   void aWriteThatLiesInTheSocketBeforeItsClientsCloseIsNotStored(String line, String body)
       throws IOException {
-    try (var served = Served.ready()) {
+    try (var served = Served.ready(true)) {
       served.client.call("GET /archive");
       try (var _ = served.holdLoop()) {
         served.client.send(line, (body + "\n").getBytes(UTF_8));
         served.client.close();
       }
 
-      await().until(() -> served.collection.calls.stream().anyMatch(CompletableFuture::isDone));
+      awaitUntil(() -> served.collection.calls.stream().anyMatch(CompletableFuture::isDone));
       assertThat(served.collection.size()).isZero();
     }
   }
@@ -49,23 +49,26 @@ class HangUpTest {
   @Test
   void aBulkThatWasSilentThroughAPauseIsNotStoredUntilSeveralSpacesHaveBeenTaken()
       throws Exception {
-    try (var served = Served.ready()) {
+    try (var served = Served.ready(true)) {
       byte[] bulk =
           "{\"index\":{}}\n{\"notes\":\"%s\"}\n".formatted("x".repeat(40_000)).getBytes(UTF_8);
       served.client.call("GET /archive");
-      served.stallLoop(Duration.ofSeconds(5));
-      served.client.sendHead("POST /archive/_bulk", bulk.length);
+      try (var _ = served.holdLoop()) {
+        served.clock.jump(Duration.ofSeconds(5));
+        served.client.sendHead("POST /archive/_bulk", bulk.length);
+      }
       // The rest comes after the pause, as it does when it is too much for the socket's buffer.
-      served.loopThreadId();
+      served.clock.awaitRound();
       served.client.write(bulk);
 
       assertThat(served.client.read().headers()).containsEntry("transfer-encoding", "chunked");
-      for (int spaces = 0; spaces < 2; ) {
+      served.clock.advance(Duration.ofMillis(600));
+      for (int spaces = 0; spaces < 4; ) {
         spaces += served.client.readByte() == ' ' ? 1 : 0;
       }
       served.client.close();
 
-      await().until(() -> served.running() == 0);
+      awaitUntil(() -> served.running() == 0);
       assertThat(served.collection.size()).isZero();
     }
   }
@@ -73,15 +76,15 @@ class HangUpTest {
   @Test
   void aSingleWriteThatWasSilentForAStockClientsPatienceIsRefusedUnlessItIsATakedown()
       throws Exception {
-    try (var served = Served.ready();
+    try (var served = Served.ready(true);
         var takedown = served.connect();
         var patient = served.connect()) {
       served.collection.survey = new CompletableFuture<>();
       served.client.send("PUT /archive/_doc/1?timeout=8s", "{}".getBytes(UTF_8));
       takedown.send("POST /archive/_takedown/2?timeout=8s", new byte[0]);
       patient.send("PUT /archive/_doc/3?timeout=1m", "{}".getBytes(UTF_8));
-      await().until(() -> served.collection.calls.size() == 3);
-      Thread.sleep(Duration.ofSeconds(9));
+      awaitUntil(() -> served.collection.calls.size() == 3);
+      served.clock.advance(Duration.ofSeconds(9));
 
       served.collection.survey.complete(null);
 
@@ -95,12 +98,12 @@ class HangUpTest {
   /** A proxy may have held the one until a handshake could end, and a cut the other. */
   @Test
   void aSmallPutThatComesJustAfterALongPauseOrWithALongGapIsRefused() throws Exception {
-    try (var paused = Served.ready();
-        var cut = Served.ready()) {
+    try (var paused = Served.ready(true);
+        var cut = Served.ready(true)) {
+      cut.client.call("GET /archive");
       cut.client.write("PUT /archive/_doc/1?timeout=8s HTTP/1.1\r\n");
-      await().until(() -> cut.connections() == 1);
-      paused.stallLoop(Duration.ofSeconds(10));
-      paused.loopThreadId();
+      cut.clock.advance(Duration.ofSeconds(10));
+      paused.clock.jump(Duration.ofSeconds(10));
 
       assertThat(paused.client.call("PUT /archive/_doc/1?timeout=8s", "{}").status())
           .isEqualTo(429);
@@ -112,10 +115,10 @@ class HangUpTest {
 
   @Test
   void anEmptyLineBetweenRequestsBeginsNoSilence() throws Exception {
-    try (var served = Served.ready()) {
+    try (var served = Served.ready(true)) {
       served.client.call("GET /archive");
       served.client.write("\r\n");
-      Thread.sleep(Duration.ofSeconds(10));
+      served.clock.advance(Duration.ofSeconds(10));
 
       assertThat(served.client.call("PUT /archive/_doc/1?timeout=8s", "{}").status())
           .isEqualTo(201);
@@ -125,22 +128,35 @@ class HangUpTest {
   @Test
   @EnabledIf("io.netty.channel.epoll.Epoll#isAvailable")
   void aPutThatItsClientSendsInBurstsIsStored() throws Exception {
-    try (var served = Served.ready()) {
-      served.client.write("PUT /archive/_doc/1?timeout=8s HTTP/1.1\r\nContent-Length: 4\r\n\r\n");
-      for (String burst : List.of("{", " ", " ", "}")) {
-        Thread.sleep(2_500);
-        served.client.write(burst);
-      }
-
-      assertThat(served.client.read().status()).isEqualTo(201);
+    try (var served = Served.ready(true)) {
+      assertThat(putInBursts(served)).isEqualTo(201);
     }
+  }
+
+  /** Without epoll nothing shows that the link was up, so each gap may be a cut. */
+  @Test
+  void gapsThatMayBeCutsAddUp() throws IOException {
+    try (var served = Served.ready(false)) {
+      assertThat(putInBursts(served)).isEqualTo(429);
+    }
+  }
+
+  private static int putInBursts(Served served) throws IOException {
+    served.client.call("GET /archive");
+    served.client.write("PUT /archive/_doc/1?timeout=8s HTTP/1.1\r\nContent-Length: 4\r\n\r\n");
+    for (String burst : List.of("{", " ", " ", "}")) {
+      served.clock.advance(Duration.ofMillis(2_500));
+      served.client.write(burst);
+    }
+
+    return served.client.read().status();
   }
 
   /** The proxy has the whole put when its client hangs up, and passes it on only later. */
   @Test
   @KnownBug("a-put-that-a-proxy-holds-undoes-a-later-delete")
   void aPutThatAProxyHeldWhileItsClientGaveUpDoesNotUndoADelete() throws IOException {
-    try (var served = Served.ready();
+    try (var served = Served.ready(true);
         var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         var upstream = served.connect()) {
       served.client.call("PUT /archive/_doc/1", "{}");
@@ -163,7 +179,7 @@ class HangUpTest {
   @Test
   void aBulkThatStoodStillUntilAStockClientWouldResendItGoesOnOnlyIfItIsOfTakedowns()
       throws IOException {
-    try (var served = Served.ready()) {
+    try (var served = Served.ready(true)) {
       served.collection.stalledNanos = Duration.ofSeconds(26).toNanos();
       String line = "POST /archive/_bulk?timeout=1m";
 
@@ -176,12 +192,14 @@ class HangUpTest {
 
   @Test
   void aSlowBulkOverHttp10IsAnsweredEarlyAndAsksNotToBeBuffered() throws IOException {
-    try (var served = Served.ready()) {
+    try (var served = Served.ready(true)) {
       served.collection.slowness = new CompletableFuture<>();
       served.client.write(
           "POST /archive/_bulk HTTP/1.0\r\nConnection: keep-alive\r\nContent-Length: %d\r\n\r\n"
               .formatted(BULK.length));
       served.client.write(BULK);
+      awaitUntil(() -> served.collection.slowWrites.size() == 1);
+      served.clock.advance(Duration.ofSeconds(3));
 
       assertThat(served.client.read().headers())
           .containsEntry("x-accel-buffering", "no")
@@ -201,14 +219,16 @@ class HangUpTest {
   /** Such a body ends with its connection, so a proxy would pass a plain close on as success. */
   @Test
   void anEarlyAnswerOverHttp10IsResetIfTheNodeStopsBeforeItIsWhole() throws IOException {
-    try (var served = Served.ready()) {
+    try (var served = Served.ready(true)) {
       served.collection.slowness = new CompletableFuture<>();
       served.client.write(
           "POST /archive/_bulk HTTP/1.0\r\nContent-Length: %d\r\n\r\n".formatted(BULK.length));
       served.client.write(BULK);
+      awaitUntil(() -> served.collection.slowWrites.size() == 1);
+      served.clock.advance(Duration.ofSeconds(3));
       assertThat(served.client.read().status()).isEqualTo(200);
 
-      served.server.close();
+      served.stop();
 
       assertThatExceptionOfType(SocketException.class)
           .isThrownBy(
@@ -228,13 +248,13 @@ class HangUpTest {
       try (var hog = served.connect()) {
         hog.sendHead("PUT /archive/_doc/hog", 400_000);
         hog.write(new byte[200_000]);
-        await().until(() -> served.held("small writes") == 200_000);
+        awaitUntil(() -> served.held("small writes") == 200_000);
         served.client.sendHead("PUT /archive/_doc/1", start.length() + seconds + 2L);
         served.client.write(start);
-        await().until(() -> served.waitingForRoom("small writes") == 1);
+        awaitUntil(() -> served.waitingForRoom("small writes") == 1);
       }
       for (int i = 0; i < seconds; i++) {
-        Thread.sleep(Duration.ofSeconds(1));
+        served.clock.advance(Duration.ofSeconds(1));
         served.client.write("x");
       }
       served.client.write("\"}");

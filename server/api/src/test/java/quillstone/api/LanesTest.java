@@ -3,11 +3,12 @@ package quillstone.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
+import static quillstone.api.Served.awaitUntil;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -71,10 +72,12 @@ class LanesTest {
   void aSearchIsRefusedAtItsDeadlineWhileItsOwnWorkersAreBlocked() throws IOException {
     block(Lane.SEARCHES);
 
-    assertThat(client.call("POST /_search", LONG_SEARCH).reason()).contains("the timeout passed");
-    assertThat(client.call("GET /_search?timeout=2s").reason()).contains("in the time left");
+    assertThat(served.callAndWait("POST /_search", LONG_SEARCH, Duration.ofMillis(250)).reason())
+        .contains("the timeout passed");
+    assertThat(served.callAndWait("GET /_search?timeout=2s", "", Duration.ofSeconds(2)).reason())
+        .contains("in the time left");
     assertThat(client.call("GET /_search?_source=false&timeout=1m").status()).isEqualTo(200);
-    await().until(() -> served.running() == WORKERS);
+    awaitUntil(() -> served.running() == WORKERS);
   }
 
   @Test
@@ -82,7 +85,8 @@ class LanesTest {
     block(Lane.SEARCHES);
     String search = LONG_SEARCH.replace("'query'", "'timeout':'1m','query'").replace('\'', '"');
     client.send("POST /_search", search.getBytes(UTF_8));
-    Thread.sleep(500);
+    awaitUntil(() -> served.running() > WORKERS);
+    served.clock.advance(Duration.ofSeconds(50));
 
     unblock.complete(Response.acknowledged());
 
@@ -107,6 +111,8 @@ class LanesTest {
     String search = withTimeoutLast(inBody);
 
     send("POST /" + path, path.equals("_msearch") ? "{}\n" + search + "\n" : search, gzip);
+    awaitUntil(() -> served.running() > WORKERS);
+    served.clock.advance(Duration.ofMillis(100));
 
     assertThat(client.read().reason()).contains("the timeout passed");
   }
@@ -118,7 +124,8 @@ class LanesTest {
         new SearchApi(Served.COLLECTION, served.collection, () -> defaults).routes());
     block(Lane.SEARCHES);
     send("POST /_search", withTimeoutLast("1m"), true);
-    Thread.sleep(2_200);
+    awaitUntil(() -> served.running() > WORKERS && noInflaterWorks());
+    served.clock.advance(Duration.ofSeconds(50));
 
     unblock.complete(Response.acknowledged());
 
@@ -130,9 +137,18 @@ class LanesTest {
     var defaults = new SearchDefaults(Duration.ofSeconds(2), true);
     served.server.serve(
         new SearchApi(Served.COLLECTION, served.collection, () -> defaults).routes());
-    served.stallLoop(Duration.ofSeconds(3));
-
+    block(Lane.SEARCHES);
+    String put = "PUT /archive/_doc/ahead?timeout=1m";
+    served.collection.survey = load;
+    // Behind this write it has arrived, and cannot begin.
+    client.send(put, json("{}"));
     send("POST /_search", " ".repeat(1 << 20) + withTimeoutLast("1m"), true);
+    served.clock.advance(Duration.ofSeconds(3));
+
+    load.complete(null);
+    assertThat(client.read().status()).isEqualTo(201);
+    served.clock.awaitRound();
+    unblock.complete(Response.acknowledged());
 
     assertThat(client.read().status()).isEqualTo(200);
   }
@@ -141,11 +157,13 @@ class LanesTest {
   void aWriteWaitsForAWorkerOnlyWithinItsTimeout() throws IOException {
     block(Lane.SMALL_WRITES);
 
-    Reply reply = client.call("PUT /archive/_doc/late?timeout=100ms", document(20_000));
+    Reply reply =
+        served.callAndWait(
+            "PUT /archive/_doc/late?timeout=100ms", document(20_000), Duration.ofMillis(100));
 
     assertThat(reply.reason()).contains("the timeout passed");
     unblock.complete(Response.acknowledged());
-    await().until(() -> served.running() == 0);
+    awaitUntil(() -> served.running() == 0);
     assertThat(served.collection.size()).isOne();
   }
 
@@ -153,17 +171,20 @@ class LanesTest {
   void documentsThatWaitForAWorkerHoldRoomAndAreRefusedAtTheirDeadline() throws IOException {
     block(Lane.READS);
     String six = "{'ids':['long','long','long','long','long','long']}";
-    assertThat(client.call("POST /archive/_mget?_source=title", six).reason())
+    assertThat(
+            served
+                .callAndWait("POST /archive/_mget?_source=title", six, Duration.ofSeconds(2))
+                .reason())
         .contains("in the time left");
     RawClient first = another();
     first.send("POST /archive/_mget?_source=title&timeout=1m", json(six));
-    await().until(() -> served.held("responses") > 5_400_000 && served.running() > WORKERS);
+    awaitUntil(() -> served.held("responses") > 5_400_000 && served.running() > WORKERS);
 
     assertThat(client.call("POST /archive/_mget?_source=title&timeout=1m", six).reason())
         .contains("holds its limit");
 
     first.close();
-    await().until(() -> served.held("responses") == 0);
+    awaitUntil(() -> served.held("responses") == 0);
   }
 
   @ParameterizedTest
@@ -194,7 +215,7 @@ class LanesTest {
     RawClient feed = another();
     feed.sendHead("POST /archive/_bulk", deletes.length + 1);
     feed.write(deletes);
-    await().until(() -> served.held("removals") > ROOM_BYTES / 4);
+    awaitUntil(() -> served.held("removals") > ROOM_BYTES / 4);
     String takedowns =
         new Random(1)
             .longs(4_000)
@@ -213,7 +234,7 @@ class LanesTest {
         "POST /archive/_bulk",
         json("{'delete':{'_id':'1'}}\n".repeat(4_000) + "{'index':{}}\n{}\n"));
 
-    await().until(() -> served.collection.slowWrites.size() == 1);
+    awaitUntil(() -> served.collection.slowWrites.size() == 1);
     assertThat(served.held("removals")).isZero();
     assertThat(served.held("bulks")).isPositive();
   }
@@ -223,7 +244,7 @@ class LanesTest {
     RawClient large = another();
     large.sendHead("PUT /archive/_doc/large", 4_000_000);
     large.write(new byte[3_000_000]);
-    await().until(() -> served.held("writes") == 3_000_000);
+    awaitUntil(() -> served.held("writes") == 3_000_000);
 
     assertThat(client.call("POST /archive/_doc", document(400_000)).status()).isEqualTo(201);
   }
@@ -235,7 +256,7 @@ class LanesTest {
       hog.sendHead("POST /_search", 2_000_000);
       hog.write(new byte[1_500_000]);
       long heldBytes = hogs * 1_500_000L;
-      await().until(() -> served.held("searches") == heldBytes);
+      awaitUntil(() -> served.held("searches") == heldBytes);
     }
 
     assertThat(client.call("POST /_search", LONG_SEARCH).reason()).contains("holds its limit");
@@ -255,16 +276,28 @@ class LanesTest {
       served.server.serve(List.of(Route.of("PUT", "/_" + lane, Access.WRITE, parses).in(lane)));
       another().send("PUT /_" + lane, new byte[2_000_000]);
     }
-    await().until(() -> served.running() == lanes.size() && begun.get() > 0);
+    awaitUntil(() -> served.running() == lanes.size() && begun.get() > 0);
 
     assertThat(client.call("POST /_search?timeout=1m", LONG_SEARCH).status()).isEqualTo(200);
-    Thread.sleep(500);
+    awaitUntil(() -> workersWaitingToParse() == lanes.size() - 1);
     assertThat(begun).hasValue(1);
 
     unblock.complete(Response.acknowledged());
     for (RawClient other : others) {
       assertThat(other.read().status()).isEqualTo(200);
     }
+  }
+
+  private static boolean noInflaterWorks() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("http-inflaters-"))
+        .allMatch(thread -> thread.getState() == Thread.State.TIMED_WAITING);
+  }
+
+  private static long workersWaitingToParse() {
+    return Thread.getAllStackTraces().values().stream()
+        .filter(stack -> Arrays.toString(stack).matches(".*\\.park.*Semaphore.*TreeBudget.*"))
+        .count();
   }
 
   private void fillWithBulksOf(int bytes) throws IOException {
@@ -282,9 +315,8 @@ class LanesTest {
             }
           });
       int expected = sent;
-      await()
-          .until(
-              () -> served.collection.slowWrites.size() + served.waitingForRoom(lane) == expected);
+      awaitUntil(
+          () -> served.collection.slowWrites.size() + served.waitingForRoom(lane) == expected);
     }
     served.collection.slowness = null;
   }
@@ -310,7 +342,7 @@ class LanesTest {
     for (int i = 0; i < WORKERS; i++) {
       another().send("PUT /_block", json("x".repeat(large ? 600_000 : 20_000)));
     }
-    await().until(() -> blocked.get() == WORKERS);
+    awaitUntil(() -> blocked.get() == WORKERS);
   }
 
   private static String withTimeoutLast(String timeout) {

@@ -2,7 +2,7 @@ package quillstone.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
+import static quillstone.api.Served.awaitUntil;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -55,12 +55,12 @@ class PipelinedWriteTest {
       try (var client = SocketChannel.open(address)) {
         client.configureBlocking(false);
         client.write(ByteBuffer.wrap((write + READ.repeat(reads)).getBytes(UTF_8)));
-        await().until(() -> served.collection.calls.size() == 1);
+        awaitUntil(() -> served.collection.calls.size() == 1);
       }
 
       served.collection.survey.complete(null);
 
-      await().until(() -> served.collection.calls.element().isDone());
+      awaitUntil(() -> served.collection.calls.element().isDone());
       assertThat(served.collection.size()).isZero();
     }
   }
@@ -106,12 +106,12 @@ class PipelinedWriteTest {
   @ParameterizedTest
   @ValueSource(strings = {"POST /archive/_takedown/2", "DELETE /archive/_doc/2"})
   void theTimeoutOfAWriteBeginsWhenItsTurnComes(String line) throws Exception {
-    try (var served = Served.ready()) {
+    try (var served = Served.ready(true)) {
       served.client.call("PUT /archive/_doc/2", "{}");
       served.collection.survey = new CompletableFuture<>();
       served.client.write(PUT + request(line + "?timeout=2s", ""));
-      await().until(() -> served.collection.calls.size() == 2);
-      Thread.sleep(Duration.ofSeconds(2));
+      awaitUntil(() -> served.collection.calls.size() == 2);
+      served.clock.advance(Duration.ofSeconds(2));
 
       served.collection.survey.complete(null);
 
@@ -122,11 +122,11 @@ class PipelinedWriteTest {
 
   @Test
   void aBulkIsNotStoredAfterTheTimeoutThatItNames() throws Exception {
-    try (var served = Served.ready()) {
+    try (var served = Served.ready(true)) {
       served.collection.survey = new CompletableFuture<>();
       served.client.write(PUT + BULK.replace("_bulk", "_bulk?timeout=1s"));
-      await().until(() -> served.collection.calls.size() == 1);
-      Thread.sleep(Duration.ofSeconds(2));
+      awaitUntil(() -> served.collection.calls.size() == 1);
+      served.clock.advance(Duration.ofSeconds(2));
 
       served.collection.survey.complete(null);
 
@@ -137,12 +137,12 @@ class PipelinedWriteTest {
 
   @Test
   void laterRequestsDoNotShortenTheSilenceOfAPutThatLiesInTheSocket() throws Exception {
-    try (var served = Served.ready()) {
+    try (var served = Served.ready(true)) {
       served.collection.survey = new CompletableFuture<>();
       served.client.write(PUT + request("GET /archive", "").repeat(40));
-      await().until(() -> served.collection.calls.size() == 1);
+      awaitUntil(() -> served.collection.calls.size() == 1);
       served.client.write(request("PUT /archive/_doc/2", "{}"));
-      Thread.sleep(Duration.ofSeconds(10));
+      served.clock.advance(Duration.ofSeconds(10));
       served.client.write(request("GET /archive", ""));
 
       served.collection.survey.complete(null);
@@ -190,7 +190,7 @@ class PipelinedWriteTest {
       assertThat(served.client.finish()).isEmpty();
       served.collection.survey.complete(null);
 
-      await().until(() -> served.collection.calls.element().isDone());
+      awaitUntil(() -> served.collection.calls.element().isDone());
       assertThat(served.collection.size()).isZero();
     }
   }
@@ -230,7 +230,7 @@ class PipelinedWriteTest {
     try (var served = Served.withRoom(1 << 20, Duration.ofMinutes(5))) {
       served.collection.survey = new CompletableFuture<>();
       served.client.write(request("POST /archive/_takedown/1?timeout=1m", "").repeat(1_000));
-      await().until(() -> served.collection.calls.size() == 1);
+      awaitUntil(() -> served.collection.calls.size() == 1);
 
       served.collection.survey.complete(null);
 
@@ -240,16 +240,38 @@ class PipelinedWriteTest {
     }
   }
 
+  /** It stands for one that the full socket kept at its sender. */
+  @Test
+  void aPutThatFollowsAPipelineThatWasLeftUnreadIsAsOldAsThatWait() throws IOException {
+    try (var served = Served.withRoom(1 << 20, Duration.ofMinutes(5))) {
+      served.collection.survey = new CompletableFuture<>();
+      served.client.write(request("POST /archive/_takedown/2?timeout=1m", "").repeat(1_000));
+      awaitUntil(() -> served.collection.calls.size() == 1);
+      served.clock.advance(Duration.ofSeconds(12));
+      served.collection.survey.complete(null);
+      for (int i = 0; i < 1_000; i++) {
+        served.client.read();
+      }
+
+      served.clock.advance(Duration.ofSeconds(1));
+      assertThat(served.client.call("PUT /archive/_doc/1", "{}").status()).isEqualTo(429);
+      served.clock.advance(Duration.ofSeconds(12));
+      assertThat(served.client.call("PUT /archive/_doc/1", "{}").status()).isEqualTo(201);
+    }
+  }
+
   /** Each client sends a write for each answer, and keeps more in the socket than a read takes. */
   @Test
   void aWriteInASteadyPipelineIsNotAsOldAsThePipeline() throws Exception {
     try (var served = Served.withRoom(256 << 20, Duration.ofSeconds(30))) {
-      var later = CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS);
       Route.Handler tellsSilence =
           request -> {
             long nanos = request.sender().silentNanos();
             return CompletableFuture.supplyAsync(
-                () -> Response.json(200, json -> json.writeNumberField("silent", nanos)), later);
+                () -> Response.json(200, json -> json.writeNumberField("silent", nanos)),
+                task -> {
+                  var _ = request.loop().schedule(task, 10, TimeUnit.MILLISECONDS);
+                });
           };
       served.server.serve(List.of(Route.of("POST", "/_silence", Access.WRITE, tellsSilence)));
       var clients = new ArrayDeque<RawClient>();
@@ -260,15 +282,18 @@ class PipelinedWriteTest {
       long mostExcessNanos = 0;
 
       for (int i = 0; i < 1_200; i++) {
-        sentNanos.add(System.nanoTime());
+        sentNanos.add(served.clock.nanos());
         for (RawClient client : clients) {
           client.write(request("POST /_silence", " ".repeat(15_000)));
         }
         if (sentNanos.size() > 100) {
           long sent = sentNanos.remove();
+          awaitUntil(() -> served.running() == clients.size());
+          served.clock.advance(Duration.ofMillis(10));
           for (RawClient client : clients) {
             long silentNanos = client.read().at("/silent").asLong();
-            mostExcessNanos = Math.max(mostExcessNanos, silentNanos - (System.nanoTime() - sent));
+            mostExcessNanos =
+                Math.max(mostExcessNanos, silentNanos - (served.clock.nanos() - sent));
           }
         }
       }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
@@ -39,15 +40,21 @@ final class Served implements AutoCloseable {
   final MemoryArchive collection = new MemoryArchive(COLLECTION);
   final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final HttpServer server;
+
+  /** Null if the server runs in real time. */
+  final ManualClock clock;
+
   final RawClient client;
   private final SocketThreads threads;
 
-  private Served(UnaryOperator<HttpServer.Settings> adjust) throws IOException {
-    this(adjust, Epoll.isAvailable());
-  }
-
-  private Served(UnaryOperator<HttpServer.Settings> adjust, boolean epoll) throws IOException {
-    threads = new SocketThreads("test", 1, epoll);
+  private Served(UnaryOperator<HttpServer.Settings> adjust, boolean epoll, ManualClock clock)
+      throws IOException {
+    this.clock = clock;
+    boolean onEpoll = epoll && Epoll.isAvailable();
+    threads =
+        clock == null
+            ? new SocketThreads("test", 1, onEpoll)
+            : new SocketThreads("test", onEpoll, clock::newLoop);
     var settings = adjust.apply(HttpServer.Settings.open(new Address("127.0.0.1", 0)));
     server = new HttpServer(settings, threads, meters);
     server.serve(CollectionApi.routes(COLLECTION, collection, collection));
@@ -55,7 +62,7 @@ final class Served implements AutoCloseable {
   }
 
   static Served starting() throws IOException {
-    return new Served(settings -> settings);
+    return new Served(settings -> settings, true, null);
   }
 
   static Served ready() throws IOException {
@@ -63,21 +70,65 @@ final class Served implements AutoCloseable {
   }
 
   static Served ready(UnaryOperator<HttpServer.Settings> adjust) throws IOException {
-    var served = new Served(adjust);
-    served.server.ready();
-    return served;
+    return inRealTime(adjust);
   }
 
   /** With epoll if it is wanted and there is one. */
   static Served ready(boolean epoll) throws IOException {
-    var served = new Served(settings -> settings, epoll && Epoll.isAvailable());
-    served.server.ready();
-    return served;
+    return new Served(settings -> settings, epoll, new ManualClock()).opened();
   }
 
   static Served withRoom(long bytes, Duration stall) throws IOException {
-    return ready(
-        s -> new HttpServer.Settings(s.address(), null, s.authenticator(), 99, bytes, stall));
+    return new Served(room(bytes, stall), true, new ManualClock()).opened();
+  }
+
+  /** For what the kernel times. */
+  static Served inRealTime(UnaryOperator<HttpServer.Settings> adjust) throws IOException {
+    return new Served(adjust, true, null).opened();
+  }
+
+  static UnaryOperator<HttpServer.Settings> room(long bytes, Duration stall) {
+    return s -> new HttpServer.Settings(s.address(), null, s.authenticator(), 99, bytes, stall);
+  }
+
+  private Served opened() {
+    server.ready();
+    return this;
+  }
+
+  /** Waits for what other threads do, and lets no time pass on the {@link #clock}. */
+  static void awaitUntil(Callable<Boolean> condition) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(1))
+        .until(condition);
+  }
+
+  /** Sends a request, and lets the time pass once its handler has been called for. */
+  RawClient.Reply callAndWait(String line, String body, Duration time) throws IOException {
+    int before = running();
+    client.send(line, body.replace('\'', '"').getBytes(UTF_8));
+    awaitUntil(() -> running() > before);
+    clock.advance(time);
+    return client.read();
+  }
+
+  /** Stops the server, and lets the time pass for which it waits for its clients. */
+  void stop() {
+    untilDone(server::close);
+  }
+
+  private void untilDone(Runnable closing) {
+    var done = CompletableFuture.runAsync(closing, Thread::startVirtualThread);
+    awaitUntil(
+        () -> {
+          if (clock != null) {
+            clock.jump(Duration.ofMillis(100));
+          }
+          return done.isDone();
+        });
+    done.join();
   }
 
   long loopThreadId() {
@@ -125,19 +176,43 @@ final class Served implements AutoCloseable {
   }
 
   /**
-   * Why the search gets a 400. The workers may spend on it what the default timeout leaves them,
-   * but in processor time, which a busy machine does not stretch.
+   * Why the search gets a 400. The workers may spend on it what the default timeout leaves them on
+   * an ordinary machine. That is counted in processor time, against a fixed piece of work. A second
+   * or third try leaves out the loading and compiling of code.
    */
   String quickRefusal(String search) throws IOException {
-    Map<Thread, Long> before = workerNanos();
-    var reply = client.call("POST /archive/_search?timeout=1m", search);
-    long spentNanos =
-        workerNanos().entrySet().stream()
-            .mapToLong(now -> Math.max(0, now.getValue() - before.getOrDefault(now.getKey(), 0L)))
-            .sum();
-    assertThat(reply.status()).as(reply.body()).isEqualTo(400);
-    assertThat(Duration.ofNanos(spentNanos)).isLessThan(Duration.ofMillis(200));
-    return reply.reason();
+    for (int tries = 1; ; tries++) {
+      Map<Thread, Long> before = workerNanos();
+      var reply = client.call("POST /archive/_search?timeout=1m", search);
+      long spentNanos =
+          workerNanos().entrySet().stream()
+              .mapToLong(now -> Math.max(0, now.getValue() - before.getOrDefault(now.getKey(), 0L)))
+              .sum();
+      assertThat(reply.status()).as(reply.body()).isEqualTo(400);
+      if (spentNanos < Yardstick.NANOS || tries == 3) {
+        assertThat(spentNanos).as("processor time").isLessThan(Yardstick.NANOS);
+        return reply.reason();
+      }
+    }
+  }
+
+  /** The processor time of 300 million cycles: 0.1 s at 3 GHz. */
+  private static final class Yardstick {
+    static final long NANOS = measure();
+
+    private static long measure() {
+      var clocks = ManagementFactory.getThreadMXBean();
+      long beforeNanos = clocks.getCurrentThreadCpuTime();
+      long bits = 1;
+      // Each of these six operations waits for the one before it.
+      for (int i = 0; i < 50_000_000; i++) {
+        bits ^= bits << 13;
+        bits ^= bits >>> 7;
+        bits ^= bits << 17;
+      }
+      assertThat(bits).isNotZero();
+      return clocks.getCurrentThreadCpuTime() - beforeNanos;
+    }
   }
 
   private static Map<Thread, Long> workerNanos() {
@@ -172,10 +247,11 @@ final class Served implements AutoCloseable {
   @Override
   public void close() throws IOException {
     client.close();
-    server.close();
-    try (threads) {
+    stop();
+    try {
       await()
           .pollDelay(Duration.ZERO)
+          .pollInterval(Duration.ofMillis(1))
           .untilAsserted(
               () ->
                   assertThat(
@@ -185,6 +261,8 @@ final class Served implements AutoCloseable {
                               .filter(gauge -> gauge.value() != 0)
                               .map(Gauge::getId))
                       .isEmpty());
+    } finally {
+      untilDone(threads::close);
     }
   }
 }

@@ -3,11 +3,13 @@ package quillstone.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static quillstone.api.Served.awaitUntil;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import quillstone.http.Access;
 import quillstone.http.Response;
@@ -26,7 +28,7 @@ class SlowClientTest {
 
   @Test
   void aClientThatPipelinesBulksAndReadsNothingIsDroppedThoughItWaitsForRoom() throws IOException {
-    try (var served = Served.withRoom(4 << 20, STALL);
+    try (var served = Served.inRealTime(Served.room(4 << 20, STALL));
         var loader = served.connect()) {
       served.client.close();
       byte[] bulk = "{\"index\":{}}\n{}\n".repeat(5_000).getBytes(UTF_8);
@@ -55,15 +57,19 @@ class SlowClientTest {
         assertThat(loader.read().status()).isEqualTo(100);
       }
       served.client.sendHead("POST /archive/_bulk", bulk.length());
+      served.clock.awaitRound();
 
-      served.stallLoop(stall.plusSeconds(1));
-      for (RawClient loader : loaders) {
-        loader.write(bulk);
+      try (var _ = served.holdLoop()) {
+        served.clock.jump(stall.plusSeconds(1));
+        for (RawClient loader : loaders) {
+          loader.write(bulk);
+        }
       }
 
       for (RawClient loader : loaders) {
         assertThat(loader.read().status()).isEqualTo(200);
       }
+      served.clock.advance(stall.multipliedBy(2));
       assertThat(served.client.closedByServer()).isTrue();
     } finally {
       for (RawClient loader : loaders) {
@@ -109,41 +115,50 @@ class SlowClientTest {
 
   @Test
   void aCrawlingReaderIsDroppedOnlyOnceAnotherIsRefusedItsRoom() throws Exception {
-    try (var served = Served.withRoom(48 << 20, Duration.ofSeconds(5));
+    try (var served = Served.withRoom(48 << 20, Duration.ofSeconds(30));
         var crawler = served.connect()) {
       Response large = Response.bytes("text/plain", new byte[30 << 20]);
       served.server.serve(
           List.of(Route.of("GET", "/_large", Access.READ, Route.Handler.now(_ -> large))));
       crawler.send("GET /_large", NO_BODY);
-      untilClosed(
+      awaitUntil(() -> served.held("responses") > 0);
+      Step crawl =
           () -> {
             crawler.skip(5_000);
-            Thread.sleep(100);
-          });
-      await().until(() -> served.held("responses") > 0);
-      Thread.sleep(Duration.ofSeconds(11));
+            served.clock.advance(Duration.ofMillis(100));
+          };
+      for (int i = 0; i < 650; i++) {
+        crawl.run();
+      }
       assertThat(served.client.call("HEAD /_large").status()).isEqualTo(429);
 
-      await().atMost(PATIENCE).until(() -> served.client.call("HEAD /_large").status() == 200);
+      for (int i = 0; i < 300 && served.held("responses") > 1 << 20; i++) {
+        crawl.run();
+      }
+      assertThat(served.client.call("HEAD /_large").status()).isEqualTo(200);
     }
   }
 
   @Test
-  void aCrawlingSenderDoesNotKeepOtherBodiesWaiting() throws IOException {
+  void aCrawlingSenderDoesNotKeepOtherBodiesWaiting() throws Exception {
     try (var served = Served.withRoom(1 << 20, STALL);
         var crawler = served.connect()) {
       crawler.sendHead("PUT /archive/_doc/1", 1_000_000);
       crawler.write(new byte[500_000]);
-      untilClosed(
-          () -> {
-            crawler.write(" ");
-            Thread.sleep(50);
-          });
-      await().until(() -> served.held("writes") >= 500_000);
-
+      awaitUntil(() -> served.held("writes") >= 500_000);
       String document = "{'notes':'" + "x".repeat(600_000) + "'}";
-      assertThat(served.client.call("PUT /archive/_doc/2?timeout=1m", document).status())
-          .isEqualTo(201);
+      var put =
+          new FutureTask<>(() -> served.client.call("PUT /archive/_doc/2?timeout=1m", document));
+      Thread.startVirtualThread(put);
+      awaitUntil(() -> served.waitingForRoom("writes") == 1);
+
+      for (int i = 0; i < 60 && served.connections() == 2; i++) {
+        crawler.write(" ");
+        served.clock.advance(Duration.ofMillis(50));
+      }
+
+      assertThat(served.connections()).isOne();
+      assertThat(put.get().status()).isEqualTo(201);
     }
   }
 

@@ -3,7 +3,7 @@ package quillstone.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
+import static quillstone.api.Served.awaitUntil;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -12,23 +12,31 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import quillstone.http.HttpServer.Settings;
 
 /** A stock client sends a silent request again, so none may be silent for long and yet run. */
 class SlowWriteTest {
   private static final int BUDGET_BYTES = 1 << 20;
 
   @Test
-  void aSlowBulkOutlastsItsClientsReadTimeout() throws IOException {
-    try (var served = Served.ready()) {
-      served.collection.slowness =
-          new CompletableFuture<Void>().completeOnTimeout(null, 8, SECONDS);
+  void aSlowBulkIsNeverSilentForOverThreeSeconds() throws IOException {
+    try (var served = Served.ready(true)) {
+      served.collection.slowness = new CompletableFuture<>();
       var url = URI.create("http://127.0.0.1:" + served.server.port() + "/archive/_bulk").toURL();
       var client = (HttpURLConnection) url.openConnection();
-      client.setReadTimeout(6_000);
+      client.setReadTimeout(60_000);
       client.setDoOutput(true);
+      client.setFixedLengthStreamingMode(bulk(1).length);
       client.setRequestProperty("Content-Type", "application/x-ndjson");
-      client.getOutputStream().write(bulk(1));
+      try (var body = client.getOutputStream()) {
+        body.write(bulk(1));
+      }
+      awaitUntil(() -> served.collection.slowWrites.size() == 1);
+
+      for (int i = 0; i < 20; i++) {
+        served.clock.advance(Duration.ofSeconds(3));
+        assertThat(client.getInputStream().read()).isEqualTo(' ');
+      }
+      served.collection.slowness.complete(null);
 
       assertThat(client.getResponseCode()).isEqualTo(200);
       var answer = new ObjectMapper().readTree(client.getInputStream().readAllBytes());
@@ -39,25 +47,21 @@ class SlowWriteTest {
 
   @Test
   void aBulkWhoseSenderHungUpWhileItWaitedForRoomNeverBegins() throws Exception {
-    try (var served =
-            Served.ready(
-                s ->
-                    new Settings(
-                        s.address(), null, s.authenticator(), 9, BUDGET_BYTES, s.stall()));
+    try (var served = Served.withRoom(BUDGET_BYTES, Duration.ofSeconds(30));
         var second = served.connect()) {
       served.collection.slowness = new CompletableFuture<>();
       served.client.send("POST /archive/_bulk", bulk(900_000));
-      await().until(() -> served.collection.slowWrites.size() == 1);
+      awaitUntil(() -> served.collection.slowWrites.size() == 1);
       second.send("POST /archive/_bulk", bulk(900_000));
-      await().until(() -> served.collection.slowWrites.size() == 2);
+      awaitUntil(() -> served.collection.slowWrites.size() == 2);
       try (var impatient = served.connect()) {
         impatient.send("POST /archive/_bulk", bulk(700_000));
-        await().until(() -> gauge(served, "quillstone.http.uploads.waiting") == 1);
-        Thread.sleep(Duration.ofSeconds(4));
+        awaitUntil(() -> gauge(served, "quillstone.http.uploads.waiting") == 1);
+        served.clock.advance(Duration.ofSeconds(4));
       }
 
       served.collection.slowness.complete(null);
-      await().until(() -> gauge(served, "quillstone.http.bytes.in.flight") == 0);
+      awaitUntil(() -> gauge(served, "quillstone.http.bytes.in.flight") == 0);
 
       assertThat(served.collection.slowWrites).hasSize(2);
     }
@@ -65,21 +69,21 @@ class SlowWriteTest {
 
   @Test
   void aBulkIsAbandonedWhenItsSenderHangsUp() throws IOException {
-    try (var served = Served.ready()) {
+    try (var served = Served.ready(true)) {
       served.collection.slowness = new CompletableFuture<>();
       served.client.send("POST /archive/_bulk", bulk(600_000));
-      await().until(() -> served.collection.slowWrites.size() == 1);
+      awaitUntil(() -> served.collection.slowWrites.size() == 1);
 
       served.client.close();
 
-      await().until(served.collection.slowWrites.getFirst()::isCompletedExceptionally);
-      await().until(() -> gauge(served, "quillstone.http.bytes.in.flight") == 0);
+      awaitUntil(served.collection.slowWrites.getFirst()::isCompletedExceptionally);
+      awaitUntil(() -> gauge(served, "quillstone.http.bytes.in.flight") == 0);
     }
   }
 
   @Test
   void aPutWithoutAnIdIsAnsweredBeforeAStockClientWouldResendIt() throws IOException {
-    try (var served = Served.ready()) {
+    try (var served = Served.ready(true)) {
       assertThat(served.client.call("POST /archive/_doc?timeout=1m", "{}").status()).isEqualTo(201);
       assertThat(served.collection.lastWriteTimeoutNanos).isLessThan(SECONDS.toNanos(26));
 

@@ -10,10 +10,12 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class AnswerBudget {
   private final long capacity;
+  private final ServerClock clock;
   private final AtomicLong held = new AtomicLong();
   private volatile long lastRefusalNanos = Long.MIN_VALUE;
 
-  AnswerBudget(String what, long capacity, MeterRegistry meters) {
+  AnswerBudget(String what, long capacity, ServerClock clock, MeterRegistry meters) {
+    this.clock = clock;
     this.capacity = capacity;
     meters.gauge("quillstone.http.bytes.in.flight", Tags.of("of", what), held);
   }
@@ -50,7 +52,7 @@ final class AnswerBudget {
       }
       long before = held.getAndUpdate(b -> exempt || b + moreBytes <= capacity ? b + moreBytes : b);
       if (!exempt && before + moreBytes > capacity) {
-        lastRefusalNanos = System.nanoTime();
+        lastRefusalNanos = clock.nanos();
         throw ApiException.overloaded(
             "this node holds its limit of " + capacity + " bytes of responses: try again shortly");
       }

@@ -18,16 +18,18 @@ final class ArrivalClock {
   private static final long TICK_MILLIS = 4;
 
   private final Channel channel;
+  private final ServerClock clock;
   private final EpollTcpInfo info = new EpollTcpInfo();
 
-  ArrivalClock(Channel channel) {
+  ArrivalClock(Channel channel, ServerClock clock) {
+    this.clock = clock;
     this.channel = channel;
   }
 
-  /** On {@link System#nanoTime}. Only epoll knows, and elsewhere it is now. */
+  /** Only epoll knows, and elsewhere it is now. */
   long nanos() {
     long waitedNanos = MILLISECONDS.toNanos(Math.max(0, waitedMillis() - TICK_MILLIS));
-    return System.nanoTime() - waitedNanos;
+    return clock.nanos() - waitedNanos;
   }
 
   /** Whether the kernel has sent data this recently. Only epoll knows, and elsewhere it has not. */

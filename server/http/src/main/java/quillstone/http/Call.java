@@ -52,7 +52,7 @@ final class Call {
     this.answerShare = exchange.admitted().answerShare();
     this.arrivalNanos = arrival.arrivalNanos();
     this.channel = channel;
-    this.sender = new Sender(channel, exchange, arrival);
+    this.sender = new Sender(channel, exchange, arrival, resources.clock);
     this.resources = resources;
     this.loop = resources.paced(channel.eventLoop());
     this.workers = resources.workers(upload.lane());
@@ -68,7 +68,7 @@ final class Call {
     loop.noteRequest();
     if (upload.hidesTimeout()) {
       // Its time so far may be past the default, and yet well within what its body asks for.
-      limitParsing(System.nanoTime());
+      limitParsing(resources.clock.nanos());
       enqueue(resources.inflaters, this::inflate);
     } else if (upload.isLarge()) {
       limitParsing(arrivalNanos);
@@ -148,7 +148,8 @@ final class Call {
               arrivalNanos,
               pass.elapsedMillis(),
               pass.cluster(),
-              channel.eventLoop());
+              channel.eventLoop(),
+              resources.clock);
       Route route = pass.route();
       var response =
           resources.trees.parse(route, body.length, () -> route.handler().handle(request));
@@ -190,7 +191,8 @@ final class Call {
   }
 
   private FullHttpResponse render(Response response) {
-    return new Renderer(channel.alloc(), pass.pretty(), answerShare).render(response);
+    return new Renderer(channel.alloc(), pass.pretty(), answerShare, resources.clock)
+        .render(response);
   }
 
   /** As a task it would wait for all the reads of this round of the loop. */
@@ -226,7 +228,7 @@ final class Call {
 
   private void setTimer(long dueNanos, Runnable onDue) {
     cancelTimer();
-    timer = channel.eventLoop().schedule(onDue, dueNanos - System.nanoTime(), NANOSECONDS);
+    timer = channel.eventLoop().schedule(onDue, dueNanos - resources.clock.nanos(), NANOSECONDS);
   }
 
   private void cancelTimer() {
@@ -263,7 +265,7 @@ final class Call {
     int status = response.status().code();
     exchange.answer(response);
     onAnswer.run();
-    long tookNanos = System.nanoTime() - arrivalNanos;
+    long tookNanos = resources.clock.nanos() - arrivalNanos;
     pass.endpoint().record(status, tookNanos);
     loop.noteAnswer(tookNanos);
   }

@@ -68,7 +68,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** The exchanges whose answers the channel has, and has not yet sent in full. */
   private final Queue<Exchange> sending = new ArrayDeque<>();
 
-  private final LeastRate leastRate = new LeastRate();
+  private final LeastRate leastRate;
 
   /** Of bodies received, and of answers given to the channel. */
   private long passedBytes;
@@ -96,7 +96,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     this.stall = stall;
     this.headCheck = headCheck;
     this.resources = resources;
-    this.arrivalClock = new ArrivalClock(channel);
+    this.arrivalClock = new ArrivalClock(channel, resources.clock);
+    this.leastRate = new LeastRate(resources.clock.nanos());
     this.holdups = holdups;
     this.kept = new ReadAhead(Limits.READ_AHEAD_BYTES, resources.readAheadRoom);
     this.discarded = new ReadAhead(Limits.DISCARD_BYTES, resources.discardRoom);
@@ -188,7 +189,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Nothing has moved for a stall. Whether that is the client's doing. */
   private boolean isStalled() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = resources.clock.nanos();
     if (resources.paced(channel.eventLoop()).pauses.wasBehindSince(nowNanos, nowNanos)) {
       return false; // After a pause, timers run before the sockets have been read.
     }
@@ -199,11 +200,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
     boolean working =
         lacksRoom() || unanswered.stream().anyMatch(next -> next.stage() instanceof Running);
-    return !working && (incoming != null || stalls >= IDLE_STALLS);
+    // A wait for room may just have ended, with the socket still to be read.
+    return !working && (incoming != null ? !UnreadBytes.lieIn(channel) : stalls >= IDLE_STALLS);
   }
 
   private void review() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = resources.clock.nanos();
     PauseWatch pauses = resources.paced(channel.eventLoop()).pauses;
     if (pauses.wasBehindSince(leastRate.lastReviewNanos(), nowNanos)) {
       leastRate.excuse();
@@ -422,7 +424,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       return false;
     }
     var _ = removeFirst();
-    turnNanos = System.nanoTime();
+    turnNanos = resources.clock.nanos();
     FullHttpResponse response = whole;
     if (first.headOnly) {
       response = response.replace(Unpooled.EMPTY_BUFFER);

@@ -42,6 +42,7 @@ final class EarlyAnswer {
 
   private final Channel channel;
   private final Exchange exchange;
+  private final ServerClock clock;
   private long lastSignNanos;
   private int probesLeft;
   private CompletableFuture<Void> probing = new CompletableFuture<>();
@@ -51,7 +52,8 @@ final class EarlyAnswer {
   private boolean headSent;
   private boolean ended;
 
-  EarlyAnswer(Channel channel, Exchange exchange, long silentSinceNanos) {
+  EarlyAnswer(Channel channel, Exchange exchange, ServerClock clock, long silentSinceNanos) {
+    this.clock = clock;
     this.channel = channel;
     this.exchange = exchange;
     this.lastSignNanos = silentSinceNanos;
@@ -60,7 +62,7 @@ final class EarlyAnswer {
 
   void start() {
     started = true;
-    sendSpaceIn(lastSignNanos + SPACE_EVERY_NANOS - System.nanoTime());
+    sendSpaceIn(lastSignNanos + SPACE_EVERY_NANOS - clock.nanos());
   }
 
   /** Completes once a client that gave up during a silence would have closed the connection. */
@@ -105,7 +107,7 @@ final class EarlyAnswer {
   }
 
   private boolean isTrusted() {
-    return System.nanoTime() - trustedUntilNanos < 0;
+    return clock.nanos() - trustedUntilNanos < 0;
   }
 
   private void sendSpaceIn(long nanos) {
@@ -123,7 +125,7 @@ final class EarlyAnswer {
 
   private void sendSpace() {
     var _ = writeSpace().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.nanos();
     probesLeft = nowNanos - lastSignNanos >= DOUBT_NANOS ? PROBES : Math.max(0, probesLeft - 1);
     lastSignNanos = nowNanos;
     if (probesLeft > 0) {

@@ -136,8 +136,8 @@ public final class HttpServer implements AutoCloseable {
   public void close() {
     headCheck.enter(HeadCheck.Phase.STOPPING);
     listener.close().awaitUninterruptibly(DRAIN.toMillis());
-    long start = System.nanoTime();
-    while (worthWaiting(System.nanoTime() - start)) {
+    long start = resources.clock.nanos();
+    while (worthWaiting(resources.clock.nanos() - start)) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     }
     reviews.cancel(false);
@@ -168,9 +168,9 @@ public final class HttpServer implements AutoCloseable {
       var holdups =
           new Holdups(
               resources.paced(channel.eventLoop()).pauses,
-              System::nanoTime,
-              new ArrivalClock(channel)::nanos,
-              new LinkWatch(channel, System::nanoTime));
+              resources.clock::nanos,
+              new ArrivalClock(channel, resources.clock)::nanos,
+              new LinkWatch(channel, resources.clock::nanos));
       channel
           .pipeline()
           .addLast(

@@ -9,8 +9,12 @@ import java.util.List;
  */
 final class LeastRate {
   private List<Exchange> awaited = List.of();
-  private long reviewNanos = System.nanoTime();
+  private long reviewNanos;
   private long movedBytesAtReview;
+
+  LeastRate(long nowNanos) {
+    reviewNanos = nowNanos;
+  }
 
   long lastReviewNanos() {
     return reviewNanos;

@@ -9,7 +9,7 @@ final class PacedLoop {
   /** A round with this many requests may have left sockets unread, so no rest follows it. */
   private static final int FULL_ROUND = SocketThreads.SOCKETS_PER_ROUND / 2;
 
-  final PauseWatch pauses = new PauseWatch(System.nanoTime());
+  final PauseWatch pauses;
 
   private final SingleThreadEventLoop loop;
   private final RoundPacer pacer = new RoundPacer(System.nanoTime());
@@ -18,7 +18,8 @@ final class PacedLoop {
   private boolean restIsDue;
   private int requestsInRound;
 
-  PacedLoop(SingleThreadEventLoop loop) {
+  PacedLoop(SingleThreadEventLoop loop, ServerClock clock) {
+    this.pauses = new PauseWatch(clock.nanos());
     this.loop = loop;
   }
 

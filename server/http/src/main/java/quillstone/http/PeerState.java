@@ -61,7 +61,7 @@ final class PeerState {
     var open = new CompletableFuture<Boolean>();
     try {
       // A loop serves a round of sockets between a task and whatever that task schedules.
-      channel.eventLoop().execute(() -> after(0, open, () -> look(open, /* probed= */ false)));
+      channel.eventLoop().execute(() -> afterRound(open, () -> look(open, /* probed= */ false)));
     } catch (RejectedExecutionException _) {
       open.complete(false); // The node is stopping, and the connection is closed with it.
     }
@@ -73,10 +73,10 @@ final class PeerState {
     if (exchange.stage() instanceof Exchange.Over || (mustSee && !channel.config().isAutoRead())) {
       open.complete(false);
     } else if (mustSee && UnreadBytes.lieIn(channel)) {
-      after(0, open, () -> look(open, probed));
+      afterRound(open, () -> look(open, probed));
     } else if (exchange.behind == Exchange.Behind.REQUESTS && !probed) {
       Runnable lookAgain = () -> look(open, /* probed= */ true);
-      afterByte(open, () -> after(resetNanos(), open, () -> afterByte(open, lookAgain)));
+      afterByte(open, () -> afterReset(open, () -> afterByte(open, lookAgain)));
     } else {
       open.complete(looksOpen(askKernel()));
     }
@@ -120,14 +120,28 @@ final class PeerState {
             });
   }
 
-  private void after(long nanos, CompletableFuture<Boolean> open, Runnable next) {
+  private void afterRound(CompletableFuture<Boolean> open, Runnable next) {
     var _ =
         channel
             .eventLoop()
-            .schedule(next, nanos, NANOSECONDS)
+            .schedule(next, 0, NANOSECONDS)
             .addListener(
                 ran -> {
                   if (!ran.isSuccess()) {
+                    open.complete(false);
+                  }
+                });
+  }
+
+  /** This is the network's time, and so is not taken from the server's clock. */
+  private void afterReset(CompletableFuture<Boolean> open, Runnable next) {
+    var _ =
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, resetNanos(), NANOSECONDS)
+            .thenRunAsync(next, channel.eventLoop())
+            .whenComplete(
+                (_, rejected) -> {
+                  if (rejected != null) {
                     open.complete(false);
                   }
                 });

@@ -25,8 +25,13 @@ import org.jspecify.annotations.Nullable;
  * Turns a {@link Response} into bytes.
  *
  * @param share is charged for them as they are written
+ * @param clock tells when a large body is overdue
  */
-record Renderer(ByteBufAllocator allocator, boolean pretty, AnswerBudget.@Nullable Share share) {
+record Renderer(
+    ByteBufAllocator allocator,
+    boolean pretty,
+    AnswerBudget.@Nullable Share share,
+    @Nullable ServerClock clock) {
   /** Netty checks and writes any other text one character at a time. */
   private static final AsciiString JSON_TYPE = AsciiString.cached(Response.JSON_TYPE);
 
@@ -38,7 +43,7 @@ record Renderer(ByteBufAllocator allocator, boolean pretty, AnswerBudget.@Nullab
 
   /** Renders a refusal by the server itself, which is too short to need room. */
   static FullHttpResponse refusal(ByteBufAllocator allocator, ApiException refusal) {
-    return new Renderer(allocator, false, null).render(responseTo(refusal));
+    return new Renderer(allocator, false, null, null).render(responseTo(refusal));
   }
 
   /** What the client is told of a failure. */
@@ -100,7 +105,10 @@ record Renderer(ByteBufAllocator allocator, boolean pretty, AnswerBudget.@Nullab
     try {
       OutputStream out = new ByteBufOutputStream(buffer);
       out = share == null ? out : new ChargedOutput(out, share);
-      body.writeTo(timed ? new TimeLimitedOutput(out, response.dueNanos().getAsLong()) : out);
+      if (timed && clock != null) {
+        out = new TimeLimitedOutput(out, clock, response.dueNanos().getAsLong());
+      }
+      body.writeTo(out);
       return buffer.retain();
     } finally {
       buffer.release();

@@ -1,5 +1,6 @@
 package quillstone.http;
 
+import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters those of the query string and the variables of the path
  * @param body decompressed, and empty if there is none
  * @param namesTimeout whether it is a search whose body may ask for a time of its own
- * @param arrivalNanos {@link System#nanoTime} when its last byte reached this machine
+ * @param arrivalNanos on the {@code clock}, when its last byte reached this machine
  * @param elapsedMillis how long its client says that it had waited for an earlier attempt
  * @param cluster the {@code cluster_uuid} of the cluster that serves it, once the node has joined
  * @param loop the connection's event loop, which must not be blocked
@@ -23,4 +24,10 @@ public record Request(
     long arrivalNanos,
     long elapsedMillis,
     @Nullable String cluster,
-    ScheduledExecutorService loop) {}
+    ScheduledExecutorService loop,
+    ServerClock clock) {
+  /** The time since it arrived. */
+  public long tookMillis() {
+    return Duration.ofNanos(clock.nanos() - arrivalNanos).toMillis();
+  }
+}

@@ -30,6 +30,7 @@ final class Resources implements AutoCloseable {
   /** Requests refused before they reached a handler. */
   final Counter turnedAway;
 
+  final ServerClock clock;
   final TreeBudget trees;
 
   /** The bytes that are left for the {@link ReadAhead} of all connections. */
@@ -49,14 +50,15 @@ final class Resources implements AutoCloseable {
   private final List<Future<?>> ticks = new ArrayList<>();
 
   Resources(long bytesInFlight, EventLoopGroup group, MeterRegistry meters) {
+    clock = new ServerClock(group.next().ticker());
     // Every loop from the start: a connection's first request may have waited through a pause.
     group.forEach(loop -> watchForPauses((EventLoop) loop));
     for (Lane lane : Lane.values()) {
-      uploads.put(lane, new UploadBudget(lane, lane.roomBytes(bytesInFlight), meters));
+      uploads.put(lane, new UploadBudget(lane, lane.roomBytes(bytesInFlight), clock, meters));
       workers.put(lane, pool("http-" + lane.label().replace(' ', '-') + "-"));
     }
-    searchAnswers = new AnswerBudget("search responses", bytesInFlight, meters);
-    otherAnswers = new AnswerBudget("responses", bytesInFlight, meters);
+    searchAnswers = new AnswerBudget("search responses", bytesInFlight, clock, meters);
+    otherAnswers = new AnswerBudget("responses", bytesInFlight, clock, meters);
     trees = new TreeBudget(bytesInFlight);
     readAheadRoom = new AtomicLong(bytesInFlight / 4);
     discardRoom = new AtomicLong(bytesInFlight * 2);
@@ -65,14 +67,14 @@ final class Resources implements AutoCloseable {
   }
 
   PacedLoop paced(EventLoop loop) {
-    return loops.computeIfAbsent((SingleThreadEventLoop) loop, PacedLoop::new);
+    return loops.computeIfAbsent((SingleThreadEventLoop) loop, each -> new PacedLoop(each, clock));
   }
 
   private void watchForPauses(EventLoop loop) {
     PauseWatch pauses = paced(loop).pauses;
     ticks.add(
         loop.scheduleWithFixedDelay(
-            () -> pauses.tick(System.nanoTime()), 0, PauseWatch.TICK_NANOS, TimeUnit.NANOSECONDS));
+            () -> pauses.tick(clock.nanos()), 0, PauseWatch.TICK_NANOS, TimeUnit.NANOSECONDS));
   }
 
   UploadBudget uploads(Lane lane) {

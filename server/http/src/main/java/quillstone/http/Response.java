@@ -17,7 +17,7 @@ import java.util.OptionalLong;
  * An answer whose body is yet to be written, straight into the socket's buffer.
  *
  * @param expectedBytes a guess at the body's size, which decides the thread that writes it
- * @param dueNanos the {@link System#nanoTime} at which a large body is given up for a 429
+ * @param dueNanos the time on the {@link ServerClock} at which a large body is given up for a 429
  */
 public record Response(
     int status,

@@ -17,23 +17,25 @@ import quillstone.model.document.Requester;
  */
 public final class Sender implements Requester {
   private final Channel channel;
+  private final ServerClock clock;
   private final long silentSinceNanos;
   private final EarlyAnswer earlyAnswer;
   private final PeerState peer;
   private final CompletableFuture<Void> hungUp = new CompletableFuture<>();
   private volatile boolean keptWaiting;
 
-  Sender(Channel channel, Exchange exchange, Exchange.Waiting arrival) {
+  Sender(Channel channel, Exchange exchange, Exchange.Waiting arrival, ServerClock clock) {
+    this.clock = clock;
     this.channel = channel;
     this.silentSinceNanos = arrival.silentSinceNanos() + arrival.chosenNanos();
     // An early answer can find out whether the client is there, so it need excuse no gap.
-    this.earlyAnswer = new EarlyAnswer(channel, exchange, arrival.silentSinceNanos());
+    this.earlyAnswer = new EarlyAnswer(channel, exchange, clock, arrival.silentSinceNanos());
     this.peer = new PeerState(channel, exchange, earlyAnswer);
   }
 
   /** How long it may have waited, counting any pause here and any wait for room for its body. */
   public long silentNanos() {
-    return System.nanoTime() - silentSinceNanos;
+    return clock.nanos() - silentSinceNanos;
   }
 
   @Override

@@ -6,10 +6,12 @@ import java.io.OutputStream;
 
 /** Ends the writing of a response once it is due, so that a refusal leaves in its place. */
 final class TimeLimitedOutput extends FilterOutputStream {
+  private final ServerClock clock;
   private final long dueNanos;
 
-  TimeLimitedOutput(OutputStream out, long dueNanos) {
+  TimeLimitedOutput(OutputStream out, ServerClock clock, long dueNanos) {
     super(out);
+    this.clock = clock;
     this.dueNanos = dueNanos;
     requireTimeLeft();
   }
@@ -21,7 +23,7 @@ final class TimeLimitedOutput extends FilterOutputStream {
   }
 
   private void requireTimeLeft() {
-    if (System.nanoTime() - dueNanos > 0) {
+    if (clock.nanos() - dueNanos > 0) {
       throw tooLate();
     }
   }

@@ -18,6 +18,7 @@ final class UploadBudget {
   private static final int REFUSE_AT = 2;
 
   private final long capacity;
+  private final ServerClock clock;
   private final boolean mayWait;
   private final NavigableSet<Share> waiting =
       new TreeSet<>(Comparator.comparingLong(share -> share.number));
@@ -26,7 +27,8 @@ final class UploadBudget {
   private long shares;
   private long lastShortNanos = Long.MIN_VALUE;
 
-  UploadBudget(Lane lane, long capacity, MeterRegistry meters) {
+  UploadBudget(Lane lane, long capacity, ServerClock clock, MeterRegistry meters) {
+    this.clock = clock;
     String what = lane.label();
     this.mayWait = lane != Lane.SEARCHES;
     this.capacity = capacity;
@@ -87,7 +89,7 @@ final class UploadBudget {
         }
         boolean full = heldBytes > capacity && overdrawn != this;
         if (full) {
-          lastShortNanos = System.nanoTime();
+          lastShortNanos = clock.nanos();
         }
         long othersBytes = heldBytes - (overdrawn == null ? 0 : overdrawn.bytes);
         if (full && (!mayWait || othersBytes > REFUSE_AT * capacity)) {

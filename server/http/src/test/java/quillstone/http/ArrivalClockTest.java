@@ -11,6 +11,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.Socket;
+import io.netty.util.concurrent.Ticker;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import quillstone.transport.thread.SocketThreads;
 
 class ArrivalClockTest {
+  private static final ServerClock CLOCK = new ServerClock(Ticker.systemTicker());
+
   @BeforeAll
   static void onlyOnEpoll() {
     assumeTrue(Epoll.isAvailable());
@@ -42,7 +45,8 @@ class ArrivalClockTest {
         long askedNanos = System.nanoTime();
 
         long tickNanos = MILLISECONDS.toNanos(10);
-        assertThat(new ArrivalClock(channel).nanos()).isBetween(sentNanos - tickNanos, askedNanos);
+        assertThat(new ArrivalClock(channel, CLOCK).nanos())
+            .isBetween(sentNanos - tickNanos, askedNanos);
       }
     }
   }
@@ -57,6 +61,6 @@ class ArrivalClockTest {
 
     assertThat(channel.isActive()).isTrue();
     assertThatThrownBy(channel::tcpInfo).isInstanceOf(ChannelException.class);
-    assertThat(new ArrivalClock(channel).nanos()).isGreaterThanOrEqualTo(askedNanos);
+    assertThat(new ArrivalClock(channel, CLOCK).nanos()).isGreaterThanOrEqualTo(askedNanos);
   }
 }

@@ -29,7 +29,7 @@ public final class Timeouts {
   /** What is left of the request's timeout. If nothing is, the request is refused untried. */
   public static long remainingNanos(Request request, int items) {
     long timeoutNanos = request.parameters().timeout(byDefault(request, items)).toNanos();
-    long spentNanos = System.nanoTime() - request.arrivalNanos();
+    long spentNanos = request.clock().nanos() - request.arrivalNanos();
     return requireLeft(timeoutNanos - timeoutNanos / MARGIN_DIVISOR - spentNanos);
   }
 
@@ -71,7 +71,7 @@ public final class Timeouts {
     long marginNanos = timeoutNanos / MARGIN_DIVISOR;
     long dueNanos = request.arrivalNanos() + timeoutNanos - marginNanos / 2;
     // One that a pause has made late already still gets some time, as a refusal would be late too.
-    return () -> Math.max(dueNanos, System.nanoTime() + marginNanos);
+    return () -> Math.max(dueNanos, request.clock().nanos() + marginNanos);
   }
 
   private static long requireLeft(long remainingNanos) {

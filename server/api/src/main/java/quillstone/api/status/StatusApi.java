@@ -136,7 +136,9 @@ public final class StatusApi {
             snapshot -> {
               var health = new Health(snapshot);
               boolean met = wanted.test(health);
-              if (met || System.nanoTime() - deadlineNanos >= 0 || request.sender().hasHungUp()) {
+              if (met
+                  || request.clock().nanos() - deadlineNanos >= 0
+                  || request.sender().hasHungUp()) {
                 return CompletableFuture.completedFuture(healthResponse(health, !met));
               }
               return new CompletableFuture<Boolean>()

@@ -19,6 +19,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Netty's event loops, on epoll where there is one. Nothing that runs on them may block. */
 public final class SocketThreads implements AutoCloseable {
@@ -43,14 +44,23 @@ public final class SocketThreads implements AutoCloseable {
 
   /** Without epoll they work as they do on any other system. */
   public SocketThreads(String name, int threads, boolean epoll) {
+    this(name, epoll, handlers -> loops(name, threads, handlers));
+  }
+
+  /** With loops that the caller makes, and that may so have a clock of their own. */
+  public SocketThreads(
+      String name, boolean epoll, Function<IoHandlerFactory, EventLoopGroup> newLoops) {
     this.epoll = epoll;
-    var factory = new DefaultThreadFactory(name, true);
     IoHandlerFactory handlers =
         epoll
             ? EpollIoHandler.newFactory(SOCKETS_PER_ROUND, DefaultSelectStrategyFactory.INSTANCE)
             : NioIoHandler.newFactory();
-    group = new MultiThreadIoEventLoopGroup(threads, factory, handlers);
-    acceptor = new MultiThreadIoEventLoopGroup(1, factory, handlers);
+    group = newLoops.apply(handlers);
+    acceptor = loops(name, 1, handlers);
+  }
+
+  private static EventLoopGroup loops(String name, int threads, IoHandlerFactory handlers) {
+    return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), handlers);
   }
 
   static IoHandlerFactory handlerFactory() {
