@@ -39,7 +39,7 @@ final class ManualClock {
                 return ticker;
               }
 
-              /** Netty passes the system's time here, and would never sleep. */
+              // Netty passes the system's time here, and would never sleep.
               @Override
               protected long delayNanos(long systemNanos) {
                 return super.delayNanos(ticker.nanoTime());
