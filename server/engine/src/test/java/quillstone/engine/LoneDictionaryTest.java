@@ -25,6 +25,8 @@ import quillstone.index.io.BlockPool;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.runtime.DiskGate;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 import quillstone.store.disk.IndexFolder;
 import quillstone.store.disk.Manifest;
 import quillstone.store.disk.SegmentRemains;
@@ -38,6 +40,16 @@ class LoneDictionaryTest {
   private static final String SEGMENT = "3.segment";
   private static final String MAGIC = new String(HexFormat.of().parseHex("37a430ec"), ISO_8859_1);
   private static final Changes CHANGES = new Changes(96);
+  private static final CollectionSpec COLLECTION =
+      new CollectionSpec(
+          "archive",
+          96,
+          new Mapping(
+              Mapping.DEFAULT.fields().stream()
+                  .map(field -> Mapping.Field.of(field.name(), field.type()))
+                  .toList(),
+              Mapping.DEFAULT.k1(),
+              Mapping.DEFAULT.b()));
   private static final List<Change> STORED = puts();
 
   @TempDir Path folder;
@@ -78,7 +90,7 @@ class LoneDictionaryTest {
 
   @Test
   void theSegmentIsSoonRewrittenAndThenOutlastsTheLossOfThatDictionary() throws IOException {
-    try (var _ = LoneNode.open(folder, CHANGES.collection)) {
+    try (var _ = LoneNode.open(folder, COLLECTION)) {
       Awaitility.await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> Files.notExists(folder.resolve(SEGMENT)));
@@ -93,7 +105,7 @@ class LoneDictionaryTest {
   }
 
   private void assertSalvagesAll() throws IOException {
-    try (var store = LoneNode.open(folder, CHANGES.collection)) {
+    try (var store = LoneNode.open(folder, COLLECTION)) {
       assertThat(store.incomplete()).isEqualTo(ShardSet.of(0));
       await(store.create(ShardSet.of(0)));
       assertThat(LoneNode.contentsOf(store).size()).isEqualTo(STORED.size());

@@ -40,7 +40,7 @@ public final class MappingJson {
   }
 
   /** The object with the properties, which {@link #parse} reads back. */
-  static byte[] format(Mapping mapping) {
+  public static byte[] format(Mapping mapping) {
     ObjectNode root = JsonNodeFactory.instance.objectNode().put("dynamic", "false");
     Set<String> paths = mapping.declared().stream().map(Field::path).collect(toSet());
     var leaves = new HashSet<>(paths);
@@ -62,7 +62,7 @@ public final class MappingJson {
   }
 
   /** The settings that are not the defaults, which {@link #parse} reads back. */
-  static ObjectNode formatSettings(Mapping mapping) {
+  public static ObjectNode formatSettings(Mapping mapping) {
     ObjectNode root = JsonNodeFactory.instance.objectNode();
     if (mapping.k1() != Mapping.DEFAULT.k1() || mapping.b() != Mapping.DEFAULT.b()) {
       root.withObject("/index/similarity/default")
