@@ -18,8 +18,8 @@ import quillstone.index.analysis.AnalyzedDocument;
 import quillstone.index.analysis.DocumentAnalyzer;
 import quillstone.index.buffer.WriteBuffer;
 import quillstone.index.format.DocOrder;
-import quillstone.index.format.MappedSegment;
 import quillstone.index.format.SegmentWriter;
+import quillstone.index.format.WrittenSegment;
 import quillstone.index.io.BlockPool;
 import quillstone.index.io.ByteSource.Route;
 import quillstone.index.io.FileSource;
@@ -60,7 +60,7 @@ final class EngineIndexer {
       starts[i] = starts[i - 1] + (int) (written * shares.get(i - 1) / whole);
     }
     starts[shares.size()] = written;
-    List<MappedSegment> opened =
+    List<WrittenSegment> opened =
         IntStream.range(0, shares.size())
             .parallel()
             .mapToObj(i -> segment(starts[i], starts[i + 1]))
@@ -89,7 +89,7 @@ final class EngineIndexer {
     return new SegmentView(segment, Deletions.of(dead));
   }
 
-  private MappedSegment segment(int from, int to) {
+  private WrittenSegment segment(int from, int to) {
     Path file = workload.folder().resolve("%d-%d-in-%d".formatted(from, to, workload.shards()));
     if (Files.exists(file)) {
       return read(file, kept);
@@ -127,7 +127,7 @@ final class EngineIndexer {
     return buffer.snapshot();
   }
 
-  private MappedSegment write(List<Segment> sources, Path file, OwnedSections sections) {
+  private WrittenSegment write(List<Segment> sources, Path file, OwnedSections sections) {
     Path unfinished = Path.of(file + ".tmp");
     try {
       try (OutputStream out = Files.newOutputStream(unfinished)) {
@@ -140,12 +140,12 @@ final class EngineIndexer {
   }
 
   /** All of it is in memory, as on a node that has room, and stays so without a lease. */
-  private MappedSegment read(Path file, OwnedSections sections) {
+  private WrittenSegment read(Path file, OwnedSections sections) {
     try (var source = new FileSource(file, DiskGate.OPEN)) {
       Section section = sections.shared(SectionFile.read(source, 0, source.size(), Route.CACHED));
       section.wantFrom(0);
       section.pin(0, section.size());
-      return new MappedSegment(mapping, section);
+      return new WrittenSegment(mapping, section);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

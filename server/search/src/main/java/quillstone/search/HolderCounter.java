@@ -3,7 +3,7 @@ package quillstone.search;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.format.MappedSegment;
+import quillstone.index.format.WrittenSegment;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.Postings;
@@ -49,7 +49,7 @@ final class HolderCounter {
 
   /** A write buffer's are not, and it may read them all to find any range of them. */
   boolean hasSortedTerms() {
-    return view.segment() instanceof MappedSegment;
+    return view.segment() instanceof WrittenSegment;
   }
 
   @Nullable FieldIndex field(int number) {

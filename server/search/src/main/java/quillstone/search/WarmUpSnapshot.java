@@ -14,8 +14,8 @@ import java.util.function.Supplier;
 import quillstone.index.analysis.DocumentAnalyzer;
 import quillstone.index.buffer.WriteBuffer;
 import quillstone.index.format.DocOrder;
-import quillstone.index.format.MappedSegment;
 import quillstone.index.format.SegmentWriter;
+import quillstone.index.format.WrittenSegment;
 import quillstone.index.io.Section;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
@@ -60,7 +60,8 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource {
     var order = new DocOrder(List.of(buffer(count, sources)), _ -> true);
     SegmentWriter.write(collection.mapping(), order, bytes);
     var section = Section.of(MemorySegment.ofArray(bytes.toByteArray()));
-    var written = new SegmentView(new MappedSegment(collection.mapping(), section), Deletions.NONE);
+    var written =
+        new SegmentView(new WrittenSegment(collection.mapping(), section), Deletions.NONE);
     for (int doc = 0; doc < count; doc += DELETED_ONE_IN) {
       written = written.without(doc);
     }

@@ -13,8 +13,8 @@ import java.util.Set;
 import quillstone.index.analysis.DocumentAnalyzer;
 import quillstone.index.buffer.WriteBuffer;
 import quillstone.index.format.DocOrder;
-import quillstone.index.format.MappedSegment;
 import quillstone.index.format.SegmentWriter;
+import quillstone.index.format.WrittenSegment;
 import quillstone.index.io.AnonymousPages;
 import quillstone.index.io.BlockPool;
 import quillstone.index.io.ByteSource;
@@ -117,7 +117,7 @@ public final class TestSegments {
   /** Writes the write buffer and up to so many of the newest segments as one. */
   public void flush(int merged) {
     List<SegmentView> sources = views.subList(Math.max(0, views.size() - 1 - merged), views.size());
-    var segment = new MappedSegment(mapping, open(write(mapping, sources)));
+    var segment = new WrittenSegment(mapping, open(write(mapping, sources)));
     sources.clear();
     // The two kinds of buffer take turns.
     buffer =

@@ -10,7 +10,7 @@ import quillstone.index.io.SectionOutput;
 import quillstone.index.segment.Column;
 import quillstone.index.segment.FieldIndex;
 
-/** Gathers a {@link MappedColumn} on the heap, and then writes it. */
+/** Gathers a {@link WrittenColumn} on the heap, and then writes it. */
 final class ColumnWriter {
   private final int[] starts;
   private final int[] ends;

@@ -12,7 +12,7 @@ import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
 import quillstone.model.schema.Mapping;
 
-/** Writes one {@link MappedField}. */
+/** Writes one {@link WrittenField}. */
 final class FieldWriter {
   private final Mapping.Type type;
   private final DocOrder order;

@@ -173,7 +173,7 @@ abstract class PairFinder {
     }
 
     private void fillWindow() {
-      if (MappedField.trim(field)) {
+      if (WrittenField.trim(field)) {
         openTerms();
       }
       Arrays.fill(held, 0);

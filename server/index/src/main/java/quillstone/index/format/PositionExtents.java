@@ -24,9 +24,10 @@ final class PositionExtents {
   }
 
   /** Takes what {@link PositionsWriter#write} returned for a term with so many postings. */
-  MappedPositions open(Section section, long place, int size) {
-    int shift = (int) place & ((1 << MappedPositions.SHIFT_BITS) - 1);
-    return new MappedPositions(section, locate(place >>> MappedPositions.SHIFT_BITS), size, shift);
+  WrittenPositions open(Section section, long place, int size) {
+    int shift = (int) place & ((1 << WrittenPositions.SHIFT_BITS) - 1);
+    return new WrittenPositions(
+        section, locate(place >>> WrittenPositions.SHIFT_BITS), size, shift);
   }
 
   /** The offset in the section of the byte with so many bytes of positions before it. */

@@ -7,7 +7,7 @@ import org.apache.lucene.util.ArrayUtil;
 import quillstone.index.io.BitPacker;
 import quillstone.index.io.SectionOutput;
 
-/** Writes {@link MappedPositions}, one term after another, in {@link PositionExtents}. */
+/** Writes {@link WrittenPositions}, one term after another, in {@link PositionExtents}. */
 final class PositionsWriter {
   private static final int EXTENT_BYTES = 4 << 20;
 
@@ -34,7 +34,7 @@ final class PositionsWriter {
   private long drainedUpTo = -1;
 
   // The block at hand: where each posting's positions end, and those.
-  private final int[] ends = new int[1 << MappedPositions.MAX_SHIFT];
+  private final int[] ends = new int[1 << WrittenPositions.MAX_SHIFT];
   private int[] positions = new int[BLOCK_POSITIONS];
   private int[] buckets = new int[BLOCK_POSITIONS];
   private int postingCount;
@@ -65,7 +65,7 @@ final class PositionsWriter {
     if (start < drainedBytes) {
       drain();
     }
-    return table << MappedPositions.SHIFT_BITS | shift;
+    return table << WrittenPositions.SHIFT_BITS | shift;
   }
 
   void finish(DataOutput directory) throws IOException {
@@ -90,7 +90,7 @@ final class PositionsWriter {
     long most =
         Math.min(
             (long) BLOCK_POSITIONS * postings / occurrences, MAX_BLOCK_POSITIONS / maxFrequency);
-    return Math.clamp(BitPacker.widthOf(most) - 1, 0, MappedPositions.MAX_SHIFT);
+    return Math.clamp(BitPacker.widthOf(most) - 1, 0, WrittenPositions.MAX_SHIFT);
   }
 
   private void readBlock(int[] frequencies, int from, Source source) {
@@ -111,7 +111,7 @@ final class PositionsWriter {
   private void writeBlock() throws IOException {
     int width = EliasFano.lowWidth(positionCount, span - 1);
     blockStarts.add(size());
-    packer.add(width, MappedPositions.WIDTH_BITS);
+    packer.add(width, WrittenPositions.WIDTH_BITS);
     writeRepeats();
     writeNumbers(width);
     packer.finish();
@@ -123,14 +123,14 @@ final class PositionsWriter {
   private void writeRepeats() {
     int repeats = positionCount - postingCount;
     int width = 0;
-    while (postingCount + (repeats >> width) > MappedPositions.MAX_REPEAT_HIGHS) {
+    while (postingCount + (repeats >> width) > WrittenPositions.MAX_REPEAT_HIGHS) {
       width++;
     }
     long highs = 0;
     for (int i = 0; i < postingCount; i++) {
       highs |= 1L << (((ends[i] - i - 1) >> width) + i);
     }
-    packer.add(width, MappedPositions.WIDTH_BITS);
+    packer.add(width, WrittenPositions.WIDTH_BITS);
     packer.add(highs, BitPacker.widthOf(highs));
     for (int i = 0; i < postingCount && width > 0; i++) {
       packer.add((ends[i] - i - 1) & ((1 << width) - 1), width);

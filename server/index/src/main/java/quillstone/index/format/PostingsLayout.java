@@ -2,7 +2,7 @@ package quillstone.index.format;
 
 /** How a term's postings are laid out. It follows from their number and the segment's size. */
 enum PostingsLayout {
-  /** {@link MappedListPostings}. */
+  /** {@link WrittenListPostings}. */
   LIST,
 
   /** {@link BucketPostings}. */

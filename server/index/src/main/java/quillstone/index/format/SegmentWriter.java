@@ -7,10 +7,10 @@ import quillstone.index.io.SectionOutput;
 import quillstone.model.schema.Mapping;
 
 /**
- * Writes a {@link MappedSegment}. A flush, a merge and an erasure are all this one operation, on
+ * Writes a {@link WrittenSegment}. A flush, a merge and an erasure are all this one operation, on
  * different sources. Nothing of a document that is left out reaches the new section.
  *
- * <p>{@link MappedSegment#writerBytes} tells the heap that it needs.
+ * <p>{@link WrittenSegment#writerBytes} tells the heap that it needs.
  */
 public final class SegmentWriter {
   private SegmentWriter() {}
@@ -20,7 +20,7 @@ public final class SegmentWriter {
       throws IOException {
     var out = new SectionOutput(stream);
     var directory = new ByteBuffersDataOutput();
-    directory.writeVInt(MappedSegment.VERSION);
+    directory.writeVInt(WrittenSegment.VERSION);
     directory.writeVInt(order.size());
     directory.writeVInt(mapping.fields().size());
     for (int field = 0; field < mapping.fields().size(); field++) {

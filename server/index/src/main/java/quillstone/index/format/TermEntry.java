@@ -64,7 +64,7 @@ record TermEntry(
 
   Postings open(FieldData field) {
     return switch (PostingsLayout.of(size, field.documents())) {
-      case LIST -> new MappedListPostings(field, this);
+      case LIST -> new WrittenListPostings(field, this);
       case BUCKETS -> new BucketPostings(field, this);
       case BITMAP -> new BitmapPostings(field, this);
     };
@@ -76,7 +76,7 @@ record TermEntry(
       return null;
     }
     int tier = field.section().getInt(tiersOffset);
-    return new MappedListPostings(
+    return new WrittenListPostings(
         field,
         new TermEntry(
             ListPostings.docOf(tier),

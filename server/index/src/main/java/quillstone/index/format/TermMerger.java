@@ -66,7 +66,7 @@ final class TermMerger implements TermSource {
     size = 0;
     while (size == 0) {
       for (Source source : current) {
-        var _ = MappedField.trim(source.field);
+        var _ = WrittenField.trim(source.field);
         if (source.terms.next()) {
           ahead.add(source);
         }

@@ -73,7 +73,7 @@ class NumberRangeTest {
     }
     var view = new SegmentView(buffer.snapshot(), Deletions.NONE);
     var segment =
-        new MappedSegment(MAPPING, Section.of(TestSegments.write(MAPPING, List.of(view))));
+        new WrittenSegment(MAPPING, Section.of(TestSegments.write(MAPPING, List.of(view))));
     return requireNonNull(segment.field(0)).column();
   }
 

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.index.analysis.DocumentAnalyzer;
 import quillstone.index.buffer.WriteBuffer;
-import quillstone.index.format.MappedSegment;
+import quillstone.index.format.WrittenSegment;
 import quillstone.index.io.Section;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.DocWindow;
@@ -70,7 +70,7 @@ class TieModelTest {
     }
     var view = new SegmentView(buffer.snapshot(), Deletions.NONE);
     var segment =
-        new MappedSegment(mapping, Section.of(TestSegments.write(mapping, List.of(view))));
+        new WrittenSegment(mapping, Section.of(TestSegments.write(mapping, List.of(view))));
     return requireNonNull(segment.field(mapping.numberOf("body")));
   }
 }

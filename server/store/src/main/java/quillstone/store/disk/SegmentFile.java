@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.format.MappedSegment;
+import quillstone.index.format.WrittenSegment;
 import quillstone.index.io.BlockPool;
 import quillstone.index.io.ByteSource;
 import quillstone.index.io.ByteSource.Route;
@@ -41,7 +41,7 @@ public final class SegmentFile implements VersionSource {
   private final BlockPool pool;
   private final ByteSource file;
   private final OwnedSections memory;
-  private final @Nullable MappedSegment index;
+  private final @Nullable WrittenSegment index;
   private final Section versions;
   private final VersionDirectory contents;
   private final VersionTable all;
@@ -89,11 +89,11 @@ public final class SegmentFile implements VersionSource {
   }
 
   /** No search reads tombstones, so only the rows of documents are wanted in memory. */
-  private MappedSegment openIndex(long indexBytes) throws IOException {
+  private WrittenSegment openIndex(long indexBytes) throws IOException {
     Section section = memory.shared(SectionFile.read(file, 0, indexBytes, Route.CACHED));
     versions.wantFrom(all.start());
     section.wantFrom(0);
-    return new MappedSegment(mapping, section);
+    return new WrittenSegment(mapping, section);
   }
 
   public String name() {
@@ -125,13 +125,13 @@ public final class SegmentFile implements VersionSource {
   }
 
   @Override
-  public @Nullable MappedSegment index() {
+  public @Nullable WrittenSegment index() {
     return index;
   }
 
   /** Its index for one merge, which reads it from the file again. */
-  public MappedSegment copyOfIndex(OwnedSections copies) {
-    return new MappedSegment(mapping, copies.exclusive(requireNonNull(index).section().file()));
+  public WrittenSegment copyOfIndex(OwnedSections copies) {
+    return new WrittenSegment(mapping, copies.exclusive(requireNonNull(index).section().file()));
   }
 
   @Override

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import quillstone.index.format.MappedSegment;
+import quillstone.index.format.WrittenSegment;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
@@ -80,8 +80,8 @@ public record MaskedSource(
     }
     BitSet dead = deletions.toBitSet();
     Segment index = source.index();
-    if (index instanceof MappedSegment mapped) {
-      dropped.forEach(shard -> dead.set(mapped.start(shard), mapped.start(shard + 1)));
+    if (index instanceof WrittenSegment written) {
+      dropped.forEach(shard -> dead.set(written.start(shard), written.start(shard + 1)));
     } else if (index != null) {
       IntStream.range(0, index.size())
           .filter(doc -> dropped.contains(index.shard(doc)))

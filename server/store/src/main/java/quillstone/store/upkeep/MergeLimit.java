@@ -1,7 +1,7 @@
 package quillstone.store.upkeep;
 
 import java.util.List;
-import quillstone.index.format.MappedSegment;
+import quillstone.index.format.WrittenSegment;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.store.state.MaskedSource;
 
@@ -35,7 +35,7 @@ record MergeLimit(long heapBytes, long documentBytes, int documents, int tombsto
     long documentCount = 0;
     long tombstoneCount = 0;
     for (MaskedSource source : sources) {
-      MappedSegment index = source.file().index();
+      WrittenSegment index = source.file().index();
       if (index == null) {
         tombstoneCount += source.keptVersions();
       } else {

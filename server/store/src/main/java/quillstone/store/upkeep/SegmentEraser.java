@@ -12,7 +12,7 @@ import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quillstone.index.format.MappedSegment;
+import quillstone.index.format.WrittenSegment;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.RedactedFailure;
 import quillstone.store.disk.SegmentFile;
@@ -134,7 +134,7 @@ public final class SegmentEraser implements AutoCloseable {
   }
 
   private static boolean hasTakenDown(Catalog catalog, MaskedSource masked, int shard) {
-    MappedSegment index = masked.file().index();
+    WrittenSegment index = masked.file().index();
     return index != null
         && masked.deletions().count() > 0
         && IntStream.range(index.start(shard), index.start(shard + 1))

@@ -21,8 +21,8 @@ import quillstone.index.segment.Postings;
 import quillstone.index.segment.TermCursor;
 import quillstone.model.schema.Mapping;
 
-/** One field of a {@link MappedSegment}. */
-final class MappedField implements FieldIndex {
+/** One field of a {@link WrittenSegment}. */
+final class WrittenField implements FieldIndex {
   private static final int SKETCH_BITS = 10;
 
   private final Section section;
@@ -41,7 +41,7 @@ final class MappedField implements FieldIndex {
   private final Column column;
   private volatile @Nullable DocWindow withValue;
 
-  MappedField(Section section, int documents, Mapping mapping, int field, SectionInput directory) {
+  WrittenField(Section section, int documents, Mapping mapping, int field, SectionInput directory) {
     this.section = section;
     this.documents = documents;
     var data = new FieldData(section, documents, new PositionExtents(directory));
@@ -56,13 +56,13 @@ final class MappedField implements FieldIndex {
     terms = new TermDictionary(data, directory);
     pairs = new TermDictionary(data, directory);
     type = mapping.fields().get(field).type();
-    column = new MappedColumn(section, documents, type.isTextual() ? terms : null, directory);
+    column = new WrittenColumn(section, documents, type.isTextual() ? terms : null, directory);
     section.pin(norms, directory.readVLong());
   }
 
   /** Says whether postings and positions that were opened before must be opened again. */
   static boolean trim(@Nullable FieldIndex field) {
-    return field instanceof MappedField written && written.section.trim();
+    return field instanceof WrittenField written && written.section.trim();
   }
 
   /** About the heap that a {@link FieldWriter} takes to write it again. */

@@ -18,7 +18,7 @@ import quillstone.index.io.SectionOutput;
 import quillstone.index.segment.Positions;
 
 /** A term's positions read as the arrays that were written, however unlike its documents are. */
-class MappedPositionsTest {
+class WrittenPositionsTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   @ParameterizedTest(name = "{0} postings of up to 2^{1} positions, up to 2^{2} apart")

@@ -27,7 +27,7 @@ import quillstone.search.TestSegments;
 import quillstone.testkit.search.RandomCorpus;
 import quillstone.testkit.search.RandomQueries;
 
-class MappedSegmentTest {
+class WrittenSegmentTest {
   private static final CollectionSpec COLLECTION = new CollectionSpec("test", 4, Mapping.DEFAULT);
 
   private final SplittableRandom random = new SplittableRandom(3);
@@ -144,7 +144,7 @@ class MappedSegmentTest {
 
   private static SegmentView open(CollectionSpec collection, MemorySegment memory) {
     return new SegmentView(
-        new MappedSegment(collection.mapping(), Section.of(memory)), Deletions.NONE);
+        new WrittenSegment(collection.mapping(), Section.of(memory)), Deletions.NONE);
   }
 
   private static List<String> rank(CollectionSpec collection, Query query, MemorySegment memory) {

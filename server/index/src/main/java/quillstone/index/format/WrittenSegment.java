@@ -16,17 +16,17 @@ import quillstone.model.schema.Mapping;
  * of it, may throw what {@link Section#check} does. Its postings and positions are good only under
  * the {@link quillstone.index.io.Lease} in which they were opened.
  */
-public final class MappedSegment implements Segment {
+public final class WrittenSegment implements Segment {
   static final int VERSION = 4;
 
   private final Section section;
   private final int size;
-  private final MappedField[] fields;
+  private final WrittenField[] fields;
   private final IdTable ids;
   private final long writerBytes;
 
   /** The mapping may have more fields at its end than when the segment was written. */
-  public MappedSegment(Mapping mapping, Section section) {
+  public WrittenSegment(Mapping mapping, Section section) {
     this.section = section;
     section.pin(section.root(), section.size());
     var directory = new SectionInput(section, section.root());
@@ -37,16 +37,16 @@ public final class MappedSegment implements Segment {
           "the segment is of version " + version + ", not " + VERSION);
     }
     size = directory.readVInt();
-    fields = new MappedField[directory.readVInt()];
+    fields = new WrittenField[directory.readVInt()];
     for (int i = 0; i < fields.length; i++) {
       String name = directory.readString();
       if (i >= mapping.fields().size() || !mapping.fields().get(i).name().equals(name)) {
         throw new IllegalArgumentException("the mapping lacks the segment's field [" + name + "]");
       }
-      fields[i] = new MappedField(section, size, mapping, i, directory);
+      fields[i] = new WrittenField(section, size, mapping, i, directory);
     }
     ids = new IdTable(section, directory);
-    long mostOfFields = Arrays.stream(fields).mapToLong(MappedField::writerBytes).max().orElse(0);
+    long mostOfFields = Arrays.stream(fields).mapToLong(WrittenField::writerBytes).max().orElse(0);
     writerBytes = 12L * size + Math.max(mostOfFields, ids.writerBytes(size));
   }
 

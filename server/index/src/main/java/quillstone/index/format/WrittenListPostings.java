@@ -14,7 +14,7 @@ import quillstone.index.segment.Positions;
 import quillstone.index.segment.Postings;
 
 /** A short list or a tier: an int for each posting. */
-final class MappedListPostings extends ListPostings {
+final class WrittenListPostings extends ListPostings {
   private static final int MAX_PREFETCHED_POSTINGS = 1024;
 
   /** A posting is mostly within so many of where it would be if they were evenly spread. */
@@ -25,7 +25,7 @@ final class MappedListPostings extends ListPostings {
   private final TermEntry term;
   private final long offset;
 
-  MappedListPostings(FieldData field, TermEntry term) {
+  WrittenListPostings(FieldData field, TermEntry term) {
     super(term.size(), term.maxImpact());
     this.field = field;
     this.term = term;

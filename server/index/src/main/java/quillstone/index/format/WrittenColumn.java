@@ -13,8 +13,8 @@ import quillstone.index.segment.Column;
 import quillstone.index.segment.NumberRange;
 import quillstone.model.search.Value;
 
-/** A column of a {@link MappedSegment}. A keyword's ordinal is its place in the dictionary. */
-final class MappedColumn implements Column {
+/** A column of a {@link WrittenSegment}. A keyword's ordinal is its place in the dictionary. */
+final class WrittenColumn implements Column {
   private final Section section;
   private final @Nullable TermDictionary keywords;
 
@@ -27,7 +27,7 @@ final class MappedColumn implements Column {
   private final long numbers;
   private final RangeBitmaps ranges;
 
-  MappedColumn(
+  WrittenColumn(
       Section section, int documents, @Nullable TermDictionary keywords, SectionInput directory) {
     this.section = section;
     this.keywords = keywords;

@@ -16,7 +16,7 @@ import quillstone.index.segment.Positions;
  * <p>Several blocks are followed by a table, in which an int for each tells how far before the
  * table it starts. Only the blocks that are read are checked.
  */
-final class MappedPositions implements Positions {
+final class WrittenPositions implements Positions {
   /** A block has 2 to the power of the term's <em>shift</em> postings. */
   static final int MAX_SHIFT = 5;
 
@@ -58,7 +58,7 @@ final class MappedPositions implements Positions {
   private long base;
 
   /** Takes the offset of the table, or of the only block. */
-  MappedPositions(Section section, long table, int size, int shift) {
+  WrittenPositions(Section section, long table, int size, int shift) {
     this.section = section;
     this.size = size;
     this.shift = shift;
