@@ -74,14 +74,32 @@ final class TermDictionary {
   }
 
   @Nullable Postings find(HashedTerm term) {
+    TermEntry entry = entryOf(term);
+    return entry == null ? null : entry.open(field);
+  }
+
+  private @Nullable TermEntry entryOf(HashedTerm term) {
     int hash = term.hash(seed);
     for (int at = nextSlot(hash, home(hash, slotCount)); at >= 0; at = nextSlot(hash, at + 1)) {
       var in = new SectionInput(section, entryOf(at));
       if (readAndMatch(in, term)) {
-        return TermEntry.read(in).open(field);
+        return TermEntry.read(in);
       }
     }
     return null;
+  }
+
+  /** Reads the starts of these terms' postings in one batch. */
+  private void readPostings(HashedTerm[] terms, int count) {
+    long[] starts = new long[count];
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      TermEntry entry = entryOf(terms[i]);
+      if (entry != null) {
+        starts[found++] = entry.postingsOffset();
+      }
+    }
+    section.readTogether(starts, found);
   }
 
   void prefetchSlots(HashedTerm[] terms, int count, Prefetcher prefetcher) {
@@ -91,6 +109,10 @@ final class TermDictionary {
   }
 
   void prefetchEntries(HashedTerm[] terms, int count, Prefetcher prefetcher) {
+    if (count > 1 && section.isCrowded()) {
+      readPostings(terms, count);
+      return;
+    }
     for (int i = 0; i < count; i++) {
       int hash = terms[i].hash(seed);
       int at = nextSlot(hash, home(hash, slotCount));

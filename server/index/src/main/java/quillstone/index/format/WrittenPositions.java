@@ -1,5 +1,6 @@
 package quillstone.index.format;
 
+import java.util.Arrays;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.io.Section;
 import quillstone.index.segment.Positions;
@@ -71,6 +72,11 @@ final class WrittenPositions implements Positions {
   public void prefetch(int[] ranks, int count) {
     if (blocks == 1 || ranks[count - 1] - ranks[0] < count * DENSE_SPACING) {
       return;
+    }
+    if (section.isCrowded()) {
+      long[] starts = new long[count];
+      Arrays.setAll(starts, i -> startOfBlock(ranks[i] >> shift));
+      section.readTogether(starts, count);
     }
     int loaded = 0;
     for (int i = 0; i < count; i++) {

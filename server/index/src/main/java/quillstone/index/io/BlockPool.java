@@ -151,9 +151,9 @@ public final class BlockPool {
     return isCrowded() ? Route.DIRECT : Route.CACHED;
   }
 
-  /** Lets a reader's miss go on, unless that would take the node far over its budget. */
-  void admitMiss() {
-    misses.increment();
+  /** Lets a reader's misses go on, unless that would take the node far over its budget. */
+  void admitMisses(int count) {
+    misses.add(count);
     long deadlineNanos = System.nanoTime() + MAX_WAIT_NANOS;
     while (!hasRoomFor(-2 * slackBytes())) {
       if (System.nanoTime() - deadlineNanos > 0) {

@@ -19,7 +19,18 @@ public interface ByteSource extends AutoCloseable {
     DIRECT
   }
 
+  /** Is lent the bytes of one of several blocks. */
+  interface BlockConsumer {
+    void accept(int index, MemorySegment bytes);
+  }
+
   long size();
+
+  /**
+   * Reads up to {@link Section#MAX_BATCH} whole blocks together, past the cache. It may leave out
+   * any, and reports no failure, so each must be read again if it is needed.
+   */
+  default void readBlocks(long[] offsets, BlockConsumer action) {}
 
   /** Lends the action up to {@link #MAX_READ_BYTES}. The action must make no other read. */
   void read(long offset, int bytes, Route route, Consumer<MemorySegment> action) throws IOException;

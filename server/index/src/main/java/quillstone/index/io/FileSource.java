@@ -7,6 +7,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystems;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -32,6 +33,9 @@ public final class FileSource implements ByteSource {
 
   /** Opened at its first use. It stays null if the file system has no direct reads. */
   private volatile @Nullable FileChannel direct;
+
+  /** For batches, which no channel can read. It is opened with that one, or stays negative. */
+  private volatile int descriptor = -1;
 
   private boolean triedDirect;
 
@@ -70,6 +74,14 @@ public final class FileSource implements ByteSource {
     }
   }
 
+  @Override
+  public void readBlocks(long[] offsets, BlockConsumer action) {
+    if (direct() != null && descriptor >= 0) {
+      gate.passRead();
+      BatchReader.read(descriptor, offsets, action);
+    }
+  }
+
   /** Whether the device itself delivers this byte. */
   public boolean isDelivered(long offset) {
     MemorySegment sector = sectorsFor(offset, 1);
@@ -82,6 +94,10 @@ public final class FileSource implements ByteSource {
   public synchronized void close() {
     triedDirect = true;
     IOUtils.closeWhileHandlingException(cached, direct);
+    if (descriptor >= 0) {
+      Libc.close(descriptor);
+      descriptor = -1;
+    }
   }
 
   private static MemorySegment sectorsFor(long offset, int bytes) {
@@ -98,7 +114,7 @@ public final class FileSource implements ByteSource {
   }
 
   private boolean readDirect(long offset, int bytes, MemorySegment sectors) {
-    FileChannel channel = direct == null ? openDirect() : direct;
+    FileChannel channel = direct();
     long skipped = offset % SECTOR_BYTES;
     try {
       return channel != null
@@ -108,11 +124,18 @@ public final class FileSource implements ByteSource {
     }
   }
 
+  private @Nullable FileChannel direct() {
+    return direct == null ? openDirect() : direct;
+  }
+
   private synchronized @Nullable FileChannel openDirect() {
     if (!triedDirect) {
       triedDirect = true;
       try {
         direct = FileChannel.open(path, READ, DIRECT);
+        if (path.getFileSystem().equals(FileSystems.getDefault())) {
+          descriptor = BatchReader.open(path);
+        }
       } catch (IOException | UnsupportedOperationException _) {
         // Every read goes through the cache.
       }

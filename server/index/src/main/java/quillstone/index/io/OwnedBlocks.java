@@ -7,6 +7,7 @@ import static quillstone.index.io.Section.BLOCK_BYTES;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
+import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +62,7 @@ final class OwnedBlocks {
       for (int word = from / Long.SIZE; word * Long.SIZE < to; word++) {
         for (long absent = table.use(word, mask(word, from, to), pin); absent != 0; ) {
           if (!pin && !exclusive) {
-            pool.admitMiss();
+            pool.admitMisses(1);
           }
           long ahead = exclusive && !pin ? lowestBits(absent, READ_AHEAD_BLOCKS) : 0;
           long wanted = absent | (ahead & mask(word, 0, blocks) & ~table.present(word));
@@ -70,6 +71,25 @@ final class OwnedBlocks {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** See {@link Section#readTogether}. */
+  void readTogether(long[] offsets, int count) {
+    int[] absent = new int[Math.min(count, Section.MAX_BATCH)];
+    int found = 0;
+    for (int i = 0; i < count && found < absent.length; i++) {
+      long block = offsets[i] / BLOCK_BYTES;
+      if (block < file.size() / BLOCK_BYTES
+          && (table.present((int) block / Long.SIZE) >>> block & 1) == 0) {
+        absent[found++] = (int) block;
+      }
+    }
+    if (found > 1) {
+      int[] batch = Arrays.stream(absent, 0, found).distinct().toArray();
+      pool.admitMisses(batch.length);
+      file.readBatch(batch, (i, bytes) -> table.install(batch[i], bytes, -1, /* pin= */ false));
+      pool.makeRoom();
     }
   }
 

@@ -27,6 +27,8 @@ public final class Section {
   private static final int BLOCK_SHIFT = 14;
   public static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
 
+  public static final int MAX_BATCH = BatchReader.MAX_READS;
+
   /** A word or a vector that starts in a checked range may be loaded whole. */
   static final int PADDING_BYTES = 64;
 
@@ -91,6 +93,19 @@ public final class Section {
       }
       block += sound;
     }
+  }
+
+  /** Whether memory is so short that it is worth a reader's while to {@link #readTogether}. */
+  public boolean isCrowded() {
+    return pool.isCrowded();
+  }
+
+  /**
+   * Reads in one batch the absent blocks at up to {@link #MAX_BATCH} of so many offsets. It only
+   * spares their checks a read each, and does not replace them.
+   */
+  public void readTogether(long[] offsets, int count) {
+    blocks.readTogether(offsets, count);
   }
 
   /** Like {@link #check}, but it stays until the section is closed. */

@@ -5,6 +5,7 @@ import static quillstone.index.io.Section.BLOCK_BYTES;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +116,25 @@ public final class SectionFile {
     watcher.begin(/* likelyCached= */ false);
     try {
       read(file, from, to, route, action);
+    } finally {
+      watcher.end();
+    }
+  }
+
+  /** Lends the action those of some whole blocks that one batch reads, and that are sound. */
+  void readBatch(int[] blocks, ByteSource.BlockConsumer action) {
+    long[] offsets = new long[blocks.length];
+    Arrays.setAll(offsets, i -> start + (long) blocks[i] * BLOCK_BYTES);
+    ReadWatcher watcher = ReadWatcher.current();
+    watcher.begin(/* likelyCached= */ false);
+    try {
+      file.readBlocks(
+          offsets,
+          (i, bytes) -> {
+            if (isSound(blocks[i], bytes)) {
+              action.accept(i, bytes);
+            }
+          });
     } finally {
       watcher.end();
     }

@@ -2,12 +2,18 @@ package quillstone.index.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -43,5 +49,27 @@ class FileSourceTest {
       assertThatThrownBy(() -> file.readBytes(4000, 2000, route))
           .isInstanceOf(CorruptSectionException.class);
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aBatchGivesEachWholeBlockAndLeavesOutOneThatIsCutShort() throws IOException {
+    byte[] bytes = new byte[10 * Section.BLOCK_BYTES];
+    new SplittableRandom(1).nextBytes(bytes);
+    long[] offsets = {70_001, 0, bytes.length - 100, 8192};
+    var found = new TreeMap<Integer, byte[]>();
+    try (var file = new FileSource(Files.write(folder.resolve("file"), bytes), DiskGate.OPEN)) {
+      assumeTrue(file.isDelivered(0), "this file system has no direct reads");
+
+      file.readBlocks(offsets, (i, block) -> found.put(i, block.toArray(ValueLayout.JAVA_BYTE)));
+    }
+
+    assertThat(found).containsOnlyKeys(0, 1, 3);
+    found.forEach(
+        (i, block) ->
+            assertThat(block)
+                .isEqualTo(
+                    Arrays.copyOfRange(
+                        bytes, (int) offsets[i], (int) offsets[i] + Section.BLOCK_BYTES)));
   }
 }

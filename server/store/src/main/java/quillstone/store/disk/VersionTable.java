@@ -149,6 +149,9 @@ final class VersionTable {
     }
     var versions = new ArrayList<StoredVersion>(docs.length);
     try (Lease _ = section.lease()) {
+      if (section.isCrowded()) {
+        section.readTogether(starts, starts.length);
+      }
       int touched = 0;
       for (long start : starts) {
         for (int line = 0; line < ROW_LINES; line++) {
