@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.model.runtime.MemoryPlan;
@@ -19,20 +19,22 @@ final class PoolKeeper {
   private static final long IDLE_NANOS = MILLISECONDS.toNanos(1000);
   private static final long BUSY_NANOS = MILLISECONDS.toNanos(20);
 
-  static final BlockPool OF_PROCESS = start(() -> MemoryPlan.ofThisProcess().indexBytes());
+  static final BlockPool OF_PROCESS =
+      start(owned -> MemoryPlan.ofThisProcess().indexBytesNow(owned));
 
   private final BlockPool pool;
-  private final LongSupplier budget;
+  private final LongUnaryOperator budget;
 
-  PoolKeeper(BlockPool pool, LongSupplier budget) {
+  /** The budget is told what the pool has at present. */
+  PoolKeeper(BlockPool pool, LongUnaryOperator budget) {
     this.pool = pool;
     this.budget = budget;
   }
 
   /** Says whether there is more to do soon. */
   boolean tend() {
-    // A container's limit can change while the node runs.
-    pool.setBudget(budget.getAsLong());
+    // A container's limit can change while the node runs, and so can what others take.
+    pool.setBudget(budget.applyAsLong(pool.usedBytes()));
     boolean pending = !pool.shrink();
     List<OwnedBlocks> sections = List.copyOf(pool.sections());
     if (!pool.hasRoomFor(sections.stream().mapToLong(OwnedBlocks::lackingBytes).sum())) {
@@ -51,8 +53,8 @@ final class PoolKeeper {
     return pending;
   }
 
-  private static BlockPool start(LongSupplier budget) {
-    var pool = new BlockPool(budget.getAsLong());
+  private static BlockPool start(LongUnaryOperator budget) {
+    var pool = new BlockPool(budget.applyAsLong(0));
     Thread thread =
         Thread.ofPlatform().daemon().name("index-cache-1").start(new PoolKeeper(pool, budget)::run);
     pool.onChange(() -> LockSupport.unpark(thread));

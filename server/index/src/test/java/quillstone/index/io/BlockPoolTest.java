@@ -25,7 +25,7 @@ class BlockPoolTest {
 
   private final AtomicLong budget = new AtomicLong(4 * MB);
   private final BlockPool pool = new BlockPool(budget.get(), 0, new AnonymousPages());
-  private final PoolKeeper keeper = new PoolKeeper(pool, budget::get);
+  private final PoolKeeper keeper = new PoolKeeper(pool, _ -> budget.get());
   private final OwnedSections sections = new OwnedSections(pool);
 
   @AfterEach

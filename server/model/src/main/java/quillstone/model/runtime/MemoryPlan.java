@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 
 /**
  * How a node divides its memory between the heap, the JVM and sockets, and the index off the heap.
@@ -14,6 +15,8 @@ import java.nio.file.Path;
  *     a machine with no container's limit, whose heaps are seldom all full.
  */
 public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit) {
+  private static final String MEMINFO = "/proc/meminfo";
+
   /** Compiled code, classes and stacks. */
   private static final long FIXED_BYTES = 256L << 20;
 
@@ -25,7 +28,9 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
     int nodes = Math.max(1, Integer.getInteger("quillstone.nodesOnMachine", 1));
     long total = totalBytes();
     return new MemoryPlan(
-        total / nodes, Runtime.getRuntime().maxMemory(), nodes > 1 && total >= machineBytes());
+        total / nodes,
+        Runtime.getRuntime().maxMemory(),
+        nodes > 1 && total >= bytesIn(MEMINFO, "MemTotal").orElse(0));
   }
 
   /** The container's limit, or else the machine's memory. */
@@ -38,11 +43,32 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
     return mayOvercommit || spareBytes() >= 0;
   }
 
-  /**
-   * The budget of the index's own memory. The rest is for the system's cache of sources and logs.
-   */
+  /** The budget of the index's own memory. The rest is a margin, and the system's cache. */
   public long indexBytes() {
-    return Math.max(mayOvercommit ? limitBytes / 4 : 0, spareBytes() / 4 * 3);
+    return Math.max(mayOvercommit ? limitBytes / 4 : 0, indexShareOf(spareBytes()));
+  }
+
+  /**
+   * Like {@link #indexBytes()}, but less if this process or others take more than was planned.
+   *
+   * @param ownedBytes what the index has now
+   */
+  public long indexBytesNow(long ownedBytes) {
+    return indexBytes(
+        ownedBytes,
+        bytesIn("/proc/self/status", "RssAnon").orElse(0),
+        bytesIn(MEMINFO, "MemAvailable").orElse(limitBytes));
+  }
+
+  /**
+   * @param takenBytes all that the process has, but for the cache
+   * @param availableBytes what the machine could still give to any process
+   */
+  long indexBytes(long ownedBytes, long takenBytes, long availableBytes) {
+    long room =
+        ownedBytes
+            + (mayOvercommit ? availableBytes : Math.min(availableBytes, limitBytes - takenBytes));
+    return Math.clamp(indexShareOf(room), 0, indexBytes());
   }
 
   /** What the JVM takes when its heap is full. */
@@ -50,17 +76,23 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
     return heapBytes + heapBytes / HEAP_PER_OVERHEAD + FIXED_BYTES;
   }
 
+  private static long indexShareOf(long bytes) {
+    return bytes / 8 * 7;
+  }
+
   private long spareBytes() {
     return limitBytes - processBytes();
   }
 
-  /** Only Linux has containers, and there the first line is "MemTotal: N kB". */
-  private static long machineBytes() {
+  /** From one of Linux's lines such as "MemTotal: N kB". */
+  private static OptionalLong bytesIn(String file, String name) {
     try {
-      String total = Files.readAllLines(Path.of("/proc/meminfo")).getFirst();
-      return 1024 * Long.parseLong(total.replaceAll("\\D", ""));
+      return Files.readAllLines(Path.of(file)).stream()
+          .filter(line -> line.startsWith(name + ":"))
+          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .findFirst();
     } catch (IOException _) {
-      return 0;
+      return OptionalLong.empty();
     }
   }
 }

@@ -1,0 +1,34 @@
+package quillstone.model.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class MemoryPlanTest {
+  private static final long GB = 1 << 30;
+  private static final long PLENTY = 100 * GB;
+
+  private final MemoryPlan plan = new MemoryPlan(16 * GB, 4 * GB, false);
+
+  @Test
+  void theIndexLeavesRoomForAHeapThatIsNotFullYet() {
+    long budget = plan.indexBytes(GB, 2 * GB, PLENTY);
+
+    assertThat(budget + plan.processBytes()).isBetween(14 * GB, 15 * GB);
+  }
+
+  @Test
+  void itYieldsIfTheRestOfTheProcessTakesMoreThanWasPlanned() {
+    assertThat(plan.indexBytes(8 * GB, 16 * GB, PLENTY)).isEqualTo(7 * GB);
+  }
+
+  @Test
+  void itYieldsIfOtherProcessesFillTheMachine() {
+    assertThat(plan.indexBytes(8 * GB, 12 * GB, 0)).isEqualTo(7 * GB);
+  }
+
+  @Test
+  void nodesWhoseHeapsTogetherExceedTheMachineStillGetSome() {
+    assertThat(new MemoryPlan(GB, GB, true).indexBytes(0, GB, PLENTY)).isEqualTo(GB / 4);
+  }
+}
