@@ -1,5 +1,6 @@
 /**
- * What a search reads of a segment, whether it is mapped from a file or still in the write buffer.
+ * What a search reads of a segment, whether it has been written to a file or is still in the write
+ * buffer.
  *
  * <p>A {@link quillstone.index.segment.Segment} numbers its documents from 0, and never changes.
  * Which of them are dead is kept beside it, in {@link quillstone.index.segment.Deletions}. Sets of
