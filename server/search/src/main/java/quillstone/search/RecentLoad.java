@@ -9,7 +9,11 @@ final class RecentLoad {
   private static final double MEMORY_NANOS = (double) TimeUnit.MILLISECONDS.toNanos(200);
 
   private double busyThreads;
-  private long atNanos = System.nanoTime();
+  private long atNanos;
+
+  RecentLoad(long nowNanos) {
+    atNanos = nowNanos;
+  }
 
   void add(long workedNanos, long nowNanos) {
     busyThreads = busyThreads(nowNanos) + (double) workedNanos / MEMORY_NANOS;

@@ -66,7 +66,8 @@ final class SearchScheduler implements AutoCloseable {
   private static final long SPARE_IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final DiskWaits waits = new DiskWaits(this::standIn);
-  private final RecentLoad load = new RecentLoad();
+  private final SchedulerClock clock;
+  private final RecentLoad load;
   private final int threads;
   private final int parallelism;
   private final ReentrantLock lock = new ReentrantLock();
@@ -88,12 +89,19 @@ final class SearchScheduler implements AutoCloseable {
   private long startedNanos;
   private long lastTurnNanos;
   private int costlyRunning;
-  private long nextCostlyNanos = System.nanoTime();
+  private long nextCostlyNanos;
   private long batches;
   private long meanNanos = MIN_FIRST_TURN_NANOS / FIRST_TURN_IN_MEANS;
   private boolean closed;
 
   SearchScheduler(int threads, double costlyCores, MeterRegistry meters) {
+    this(threads, costlyCores, meters, SchedulerClock.SYSTEM);
+  }
+
+  SearchScheduler(int threads, double costlyCores, MeterRegistry meters, SchedulerClock clock) {
+    this.clock = clock;
+    nextCostlyNanos = clock.nanos();
+    load = new RecentLoad(nextCostlyNanos);
     this.threads = threads;
     parallelism = Math.min(threads, Runtime.getRuntime().availableProcessors());
     maxCostlyRunning = Math.max(1, (int) costlyCores);
@@ -124,7 +132,7 @@ final class SearchScheduler implements AutoCloseable {
         batch.forEach(fresh::add);
         if (freshWorking() == 0
             || needsHelp()
-            || System.nanoTime() - startedNanos > WORTH_WAKING_NANOS) {
+            || clock.nanos() - startedNanos > WORTH_WAKING_NANOS) {
           wakeOne();
         }
         return;
@@ -176,7 +184,7 @@ final class SearchScheduler implements AutoCloseable {
     for (boolean needed = true; needed && !closed; ) {
       boolean mayRun = hasFreePlace();
       boolean costlyWaits = mayRun && costlyMayRun();
-      long dueForNanos = costlyWaits ? System.nanoTime() - nextCostlyNanos : -1;
+      long dueForNanos = costlyWaits ? clock.nanos() - nextCostlyNanos : -1;
       watcher.costly = dueForNanos >= (fresh.isEmpty() ? 0 : MAX_NEGLECT_NANOS);
       if (watcher.costly) {
         runCostly(backlog.next());
@@ -185,9 +193,9 @@ final class SearchScheduler implements AutoCloseable {
       } else {
         idle.push(workCame);
         if (costlyWaits) {
-          var _ = workCame.awaitNanos(-dueForNanos);
+          clock.rest(workCame, -dueForNanos);
         } else if (spare) {
-          var _ = workCame.awaitNanos(SPARE_IDLE_NANOS);
+          clock.rest(workCame, SPARE_IDLE_NANOS);
         } else {
           workCame.await();
         }
@@ -247,7 +255,7 @@ final class SearchScheduler implements AutoCloseable {
 
   private boolean isQuiet() {
     return freshRunning + fresh.size() + backlog.size() == 0
-        && load.busyThreads(System.nanoTime()) < QUIET_SHARE * threads;
+        && load.busyThreads(clock.nanos()) < QUIET_SHARE * threads;
   }
 
   private void runFreshOrSplit(ScheduledWork work) {
@@ -266,7 +274,7 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   private Progress runFirstTurn(ScheduledWork work, long nanos) {
-    startedNanos = System.nanoTime();
+    startedNanos = clock.nanos();
     freshRunning++;
     if (needsHelp()) {
       wakeOne();
@@ -299,7 +307,7 @@ final class SearchScheduler implements AutoCloseable {
 
   /** Returns whether the backlog took it. */
   private boolean demote(ScheduledWork work, long ranNanos) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.nanos();
     if (backlog.size() == 0 && nowNanos - nextCostlyNanos > 0) {
       nextCostlyNanos = nowNanos;
     }
@@ -312,7 +320,7 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   private void runCostly(CostlyBacklog.Entry entry) {
-    long start = System.nanoTime();
+    long start = clock.nanos();
     long batchesBefore = batches;
     Progress progress = Progress.DROPPED;
     nextCostlyNanos = start;
@@ -326,7 +334,7 @@ final class SearchScheduler implements AutoCloseable {
       progress = runUnlocked(entry.work, TURN_NANOS);
       costlyRunning--;
     }
-    long now = System.nanoTime();
+    long now = clock.nanos();
     if (batches > batchesBefore || !fresh.isEmpty()) {
       nextCostlyNanos = now + Math.min(MAX_PAUSE_NANOS, (long) ((now - start) * pausePerTurn));
     }
@@ -335,7 +343,7 @@ final class SearchScheduler implements AutoCloseable {
 
   private Progress runUnlocked(ScheduledWork work, long nanos) {
     lock.unlock();
-    long start = System.nanoTime();
+    long start = clock.nanos();
     try {
       Progress progress = work.runFor(nanos);
       if (progress == Progress.UNFINISHED && work.hasLongSteps()) {
@@ -348,7 +356,7 @@ final class SearchScheduler implements AutoCloseable {
       LOG.error("A search failed, and could not be declined", e);
       return Progress.DROPPED;
     } finally {
-      long end = System.nanoTime();
+      long end = clock.nanos();
       lock.lock();
       lastTurnNanos = end - start;
       load.add(lastTurnNanos, end);
