@@ -18,7 +18,7 @@ import quillstone.model.search.Searches;
 public final class CollectionApi {
   private CollectionApi() {}
 
-  /** The routes. Deadlines given to {@code searches} are on System.nanoTime. */
+  /** The routes. Deadlines given to {@code searches} are on the server's clock. */
   public static List<Route> routes(
       CollectionSpec collection, Documents documents, Searches searches) {
     return routes(collection, documents, searches, () -> SearchDefaults.STANDARD);

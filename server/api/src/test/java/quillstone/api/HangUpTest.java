@@ -33,7 +33,7 @@ class HangUpTest {
   })
   void aWriteThatLiesInTheSocketBeforeItsClientsCloseIsNotStored(String line, String body)
       throws IOException {
-    try (var served = Served.ready(true)) {
+    try (var served = Served.ready()) {
       served.client.call("GET /archive");
       try (var _ = served.holdLoop()) {
         served.client.send(line, (body + "\n").getBytes(UTF_8));
@@ -49,7 +49,7 @@ class HangUpTest {
   @Test
   void aBulkThatWasSilentThroughAPauseIsNotStoredUntilSeveralSpacesHaveBeenTaken()
       throws Exception {
-    try (var served = Served.ready(true)) {
+    try (var served = Served.ready()) {
       byte[] bulk =
           "{\"index\":{}}\n{\"notes\":\"%s\"}\n".formatted("x".repeat(40_000)).getBytes(UTF_8);
       served.client.call("GET /archive");
@@ -76,7 +76,7 @@ class HangUpTest {
   @Test
   void aSingleWriteThatWasSilentForAStockClientsPatienceIsRefusedUnlessItIsATakedown()
       throws Exception {
-    try (var served = Served.ready(true);
+    try (var served = Served.ready();
         var takedown = served.connect();
         var patient = served.connect()) {
       served.collection.survey = new CompletableFuture<>();
@@ -98,8 +98,8 @@ class HangUpTest {
   /** A proxy may have held the one until a handshake could end, and a cut the other. */
   @Test
   void aSmallPutThatComesJustAfterALongPauseOrWithALongGapIsRefused() throws Exception {
-    try (var paused = Served.ready(true);
-        var cut = Served.ready(true)) {
+    try (var paused = Served.ready();
+        var cut = Served.ready()) {
       cut.client.call("GET /archive");
       cut.client.write("PUT /archive/_doc/1?timeout=8s HTTP/1.1\r\n");
       cut.clock.advance(Duration.ofSeconds(10));
@@ -115,7 +115,7 @@ class HangUpTest {
 
   @Test
   void anEmptyLineBetweenRequestsBeginsNoSilence() throws Exception {
-    try (var served = Served.ready(true)) {
+    try (var served = Served.ready()) {
       served.client.call("GET /archive");
       served.client.write("\r\n");
       served.clock.advance(Duration.ofSeconds(10));
@@ -128,7 +128,7 @@ class HangUpTest {
   @Test
   @EnabledIf("io.netty.channel.epoll.Epoll#isAvailable")
   void aPutThatItsClientSendsInBurstsIsStored() throws Exception {
-    try (var served = Served.ready(true)) {
+    try (var served = Served.ready()) {
       assertThat(putInBursts(served)).isEqualTo(201);
     }
   }
@@ -156,7 +156,7 @@ class HangUpTest {
   @Test
   @KnownBug("a-put-that-a-proxy-holds-undoes-a-later-delete")
   void aPutThatAProxyHeldWhileItsClientGaveUpDoesNotUndoADelete() throws IOException {
-    try (var served = Served.ready(true);
+    try (var served = Served.ready();
         var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         var upstream = served.connect()) {
       served.client.call("PUT /archive/_doc/1", "{}");
@@ -179,7 +179,7 @@ class HangUpTest {
   @Test
   void aBulkThatStoodStillUntilAStockClientWouldResendItGoesOnOnlyIfItIsOfTakedowns()
       throws IOException {
-    try (var served = Served.ready(true)) {
+    try (var served = Served.ready()) {
       served.collection.stalledNanos = Duration.ofSeconds(26).toNanos();
       String line = "POST /archive/_bulk?timeout=1m";
 
@@ -192,7 +192,7 @@ class HangUpTest {
 
   @Test
   void aSlowBulkOverHttp10IsAnsweredEarlyAndAsksNotToBeBuffered() throws IOException {
-    try (var served = Served.ready(true)) {
+    try (var served = Served.ready()) {
       served.collection.slowness = new CompletableFuture<>();
       served.client.write(
           "POST /archive/_bulk HTTP/1.0\r\nConnection: keep-alive\r\nContent-Length: %d\r\n\r\n"
@@ -219,7 +219,7 @@ class HangUpTest {
   /** Such a body ends with its connection, so a proxy would pass a plain close on as success. */
   @Test
   void anEarlyAnswerOverHttp10IsResetIfTheNodeStopsBeforeItIsWhole() throws IOException {
-    try (var served = Served.ready(true)) {
+    try (var served = Served.ready()) {
       served.collection.slowness = new CompletableFuture<>();
       served.client.write(
           "POST /archive/_bulk HTTP/1.0\r\nContent-Length: %d\r\n\r\n".formatted(BULK.length));

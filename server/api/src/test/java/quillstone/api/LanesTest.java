@@ -111,7 +111,7 @@ class LanesTest {
     String search = withTimeoutLast(inBody);
 
     send("POST /" + path, path.equals("_msearch") ? "{}\n" + search + "\n" : search, gzip);
-    awaitUntil(() -> served.running() > WORKERS);
+    awaitUntil(() -> served.running() > WORKERS || client.hasInput());
     served.clock.advance(Duration.ofMillis(100));
 
     assertThat(client.read().reason()).contains("the timeout passed");

@@ -29,7 +29,8 @@ class LargeResponseTest {
 
   LargeResponseTest() throws IOException {
     served =
-        Served.ready(s -> new Settings(s.address(), null, s.authenticator(), 9, 1 << 30, STALL));
+        Served.inRealTime(
+            s -> new Settings(s.address(), null, s.authenticator(), 9, 1 << 30, STALL));
     serve("/large", Response.bytes("text/plain", new byte[LARGE_BYTES]));
     served.client.call("PUT /archive/_doc/old", "{'published':'1850-01-01'}");
     served.client.call("PUT /archive/_doc/new", "{'published':'2025-01-01'}");

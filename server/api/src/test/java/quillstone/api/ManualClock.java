@@ -8,24 +8,39 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.MockTicker;
 import io.netty.util.concurrent.Ticker;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The time of one event loop on real sockets, which passes only when a test says so. */
 final class ManualClock {
   /** Far less than the server takes for a pause. */
   private static final Duration STEP = Duration.ofMillis(50);
 
-  /** Ahead of the system's clock, by which searches still count their time. */
-  private final MockTicker ticker = Ticker.newMockTicker();
+  private final AtomicLong nanos = new AtomicLong();
+  private volatile long nanosPerReading;
+
+  private final Ticker ticker =
+      new Ticker() {
+        @Override
+        public long initialNanoTime() {
+          return 0;
+        }
+
+        @Override
+        public long nanoTime() {
+          return nanos.addAndGet(nanosPerReading);
+        }
+
+        @Override
+        public void sleep(long delay, TimeUnit unit) {
+          throw new UnsupportedOperationException("an event loop does not sleep");
+        }
+      };
 
   private EventLoopGroup loop;
-
-  ManualClock() {
-    jump(Duration.ofNanos(System.nanoTime()).plusDays(1));
-  }
 
   /** The loop that goes by this clock. Call it once. */
   EventLoopGroup newLoop(IoHandlerFactory sockets) {
@@ -58,14 +73,19 @@ final class ManualClock {
   void advance(Duration time) {
     awaitRound();
     for (long left = time.toNanos(); left > 0; left -= STEP.toNanos()) {
-      ticker.advance(Math.min(left, STEP.toNanos()), NANOSECONDS);
+      nanos.addAndGet(Math.min(left, STEP.toNanos()));
       awaitRound();
     }
   }
 
   /** Lets time pass all at once, as it does for a process that is paused. */
   void jump(Duration time) {
-    ticker.advance(time.toNanos(), NANOSECONDS);
+    nanos.addAndGet(time.toNanos());
+  }
+
+  /** From now on time passes whenever it is read, which whatever is stopping waits for. */
+  void letRun() {
+    nanosPerReading = STEP.toNanos();
   }
 
   /** The loop has then read its sockets, and done what that gave it to do. */

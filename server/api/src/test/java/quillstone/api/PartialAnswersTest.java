@@ -74,7 +74,8 @@ class PartialAnswersTest {
   void soItIsWhenTheCoordinatorItselfIsBehind() throws IOException {
     served.collection.forcedAnswer = new CompletableFuture<>();
 
-    Reply refused = client.call("POST /_search", "{'timeout':'50ms'}");
+    Reply refused =
+        served.callAndWait("POST /_search", "{'timeout':'50ms'}", Duration.ofMillis(50));
 
     assertThat(refused.status()).isEqualTo(429);
     assertThat(refused.at("/coverage/missing").asText()).isEqualTo("0-7");
@@ -136,8 +137,7 @@ class PartialAnswersTest {
     long before = System.nanoTime();
     client.call("POST /_search" + (url == null ? "" : url), body);
 
-    assertThat(served.collection.lastDeadlineNanos - Duration.ofMillis(shardMillis).toNanos())
-        .isBetween(before, System.nanoTime());
+    served.assertShardsGot(Duration.ofMillis(shardMillis), before);
   }
 
   private static String after(String sort, Reply page) {

@@ -106,7 +106,7 @@ class PipelinedWriteTest {
   @ParameterizedTest
   @ValueSource(strings = {"POST /archive/_takedown/2", "DELETE /archive/_doc/2"})
   void theTimeoutOfAWriteBeginsWhenItsTurnComes(String line) throws Exception {
-    try (var served = Served.ready(true)) {
+    try (var served = Served.ready()) {
       served.client.call("PUT /archive/_doc/2", "{}");
       served.collection.survey = new CompletableFuture<>();
       served.client.write(PUT + request(line + "?timeout=2s", ""));
@@ -122,7 +122,7 @@ class PipelinedWriteTest {
 
   @Test
   void aBulkIsNotStoredAfterTheTimeoutThatItNames() throws Exception {
-    try (var served = Served.ready(true)) {
+    try (var served = Served.ready()) {
       served.collection.survey = new CompletableFuture<>();
       served.client.write(PUT + BULK.replace("_bulk", "_bulk?timeout=1s"));
       awaitUntil(() -> served.collection.calls.size() == 1);
@@ -137,7 +137,7 @@ class PipelinedWriteTest {
 
   @Test
   void laterRequestsDoNotShortenTheSilenceOfAPutThatLiesInTheSocket() throws Exception {
-    try (var served = Served.ready(true)) {
+    try (var served = Served.ready()) {
       served.collection.survey = new CompletableFuture<>();
       served.client.write(PUT + request("GET /archive", "").repeat(40));
       awaitUntil(() -> served.collection.calls.size() == 1);

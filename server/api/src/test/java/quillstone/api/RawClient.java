@@ -113,6 +113,10 @@ final class RawClient implements AutoCloseable {
     return new String(in.readAllBytes(), UTF_8);
   }
 
+  boolean hasInput() throws IOException {
+    return in.available() > 0;
+  }
+
   /** Waits for the next byte. */
   int readByte() throws IOException {
     return in.read();

@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,11 +40,14 @@ class SearchApiTest {
       {'title':'Due process','body':'Process is due','kind':'Record*'}
       """;
 
-  @AutoClose private final Served served;
-  private final RawClient client;
+  private static final String REAL_TIME = "real-time";
 
-  SearchApiTest() throws IOException {
-    served = Served.ready();
+  @AutoClose private Served served;
+  private RawClient client;
+
+  @BeforeEach
+  void serve(TestInfo test) throws IOException {
+    served = test.getTags().contains(REAL_TIME) ? Served.inRealTime(s -> s) : Served.ready();
     client = served.client;
     assertThat(client.call("POST /archive/_bulk", DOCUMENTS).body()).contains("\"errors\":false");
   }
@@ -113,6 +119,7 @@ class SearchApiTest {
   }
 
   @Test
+  @Tag(REAL_TIME)
   void largeQueriesShareARoomUntilTheyAreAnswered() throws IOException {
     String large = "{'query':{'ids':{'values':[" + "1,".repeat(60_000) + "1]}}}";
     String many = ("{}\n" + large + "\n").repeat(16);
@@ -163,11 +170,11 @@ class SearchApiTest {
   void theShardsGetLessThanTheTimeoutAndASilentCoordinatorStillAnswers() throws IOException {
     served.collection.forcedAnswer = new CompletableFuture<>();
     long before = System.nanoTime();
-    Reply reply = client.call("GET /_search?search_type=dfs_query_then_fetch");
-    long after = System.nanoTime();
+    Reply reply =
+        served.callAndWait(
+            "GET /_search?search_type=dfs_query_then_fetch", "", Duration.ofMillis(250));
 
-    long arrival = served.collection.lastDeadlineNanos - Duration.ofMillis(200).toNanos();
-    assertThat(arrival).isBetween(before, after);
+    served.assertShardsGot(Duration.ofMillis(200).minusMillis(250), before);
     assertThat(served.collection.lastFresh).isTrue();
     assertThat(reply.at("/coverage/missing").asText()).isEqualTo("0-7");
   }
@@ -179,8 +186,7 @@ class SearchApiTest {
     long before = System.nanoTime();
     var _ = client.call("GET /_search" + url, "", "Quillstone-Elapsed-Millis: " + elapsed);
 
-    assertThat(served.collection.lastDeadlineNanos - Duration.ofMillis(shardMillis).toNanos())
-        .isBetween(before, System.nanoTime());
+    served.assertShardsGot(Duration.ofMillis(shardMillis), before);
   }
 
   @ParameterizedTest
@@ -191,8 +197,7 @@ class SearchApiTest {
     long before = System.nanoTime();
     var _ = client.call("POST /_search", "{\"timeout\":\"" + timeoutMillis + "ms\"}");
 
-    assertThat(served.collection.lastDeadlineNanos - Duration.ofMillis(shardMillis).toNanos())
-        .isBetween(before, System.nanoTime());
+    served.assertShardsGot(Duration.ofMillis(shardMillis), before);
   }
 
   @Test
@@ -210,6 +215,7 @@ class SearchApiTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
+  @Tag(REAL_TIME)
   void theTimeInASocketsBufferCountsAgainstTheTimeout() throws Exception {
     try (RawClient patient = served.connect()) {
       assertThat(patient.call("GET /_count?timeout=1m").status()).isEqualTo(200);
@@ -226,6 +232,7 @@ class SearchApiTest {
 
   @Test
   @KnownBug("a-flood-makes-a-coordinators-refusals-late")
+  @Tag(REAL_TIME)
   void aSearchIsRefusedInTimeWhileItsLoopIsBusyWithOthers() throws Exception {
     assertThat(client.call("GET /_count?timeout=1m").status()).isEqualTo(200);
     long before = System.nanoTime();

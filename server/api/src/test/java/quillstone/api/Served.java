@@ -23,7 +23,10 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.transport.net.Address;
 import quillstone.transport.thread.SocketThreads;
 
-/** The real server and API on one event loop, over a {@link MemoryArchive}. */
+/**
+ * The real server and API on one event loop, over a {@link MemoryArchive}. Its time stands still
+ * unless a test moves its {@link #clock}.
+ */
 final class Served implements AutoCloseable {
   static final String MAPPING =
       """
@@ -62,7 +65,7 @@ final class Served implements AutoCloseable {
   }
 
   static Served starting() throws IOException {
-    return new Served(settings -> settings, true, null);
+    return new Served(settings -> settings, true, new ManualClock());
   }
 
   static Served ready() throws IOException {
@@ -70,7 +73,7 @@ final class Served implements AutoCloseable {
   }
 
   static Served ready(UnaryOperator<HttpServer.Settings> adjust) throws IOException {
-    return inRealTime(adjust);
+    return new Served(adjust, true, new ManualClock()).opened();
   }
 
   /** With epoll if it is wanted and there is one. */
@@ -79,7 +82,7 @@ final class Served implements AutoCloseable {
   }
 
   static Served withRoom(long bytes, Duration stall) throws IOException {
-    return new Served(room(bytes, stall), true, new ManualClock()).opened();
+    return ready(room(bytes, stall));
   }
 
   /** For what the kernel times. */
@@ -109,26 +112,26 @@ final class Served implements AutoCloseable {
   RawClient.Reply callAndWait(String line, String body, Duration time) throws IOException {
     int before = running();
     client.send(line, body.replace('\'', '"').getBytes(UTF_8));
-    awaitUntil(() -> running() > before);
+    awaitUntil(() -> running() > before || client.hasInput());
     clock.advance(time);
     return client.read();
   }
 
-  /** Stops the server, and lets the time pass for which it waits for its clients. */
-  void stop() {
-    untilDone(server::close);
+  /**
+   * Checks that the last search came just now, and that its shards got this long. The kernel dates
+   * its arrival, and may put that as far back as {@code sentNanos}, on the system's clock.
+   */
+  void assertShardsGot(Duration time, long sentNanos) {
+    assertThat(collection.lastDeadlineNanos - time.toNanos())
+        .isBetween(clock.nanos() - (System.nanoTime() - sentNanos), clock.nanos());
   }
 
-  private void untilDone(Runnable closing) {
-    var done = CompletableFuture.runAsync(closing, Thread::startVirtualThread);
-    awaitUntil(
-        () -> {
-          if (clock != null) {
-            clock.jump(Duration.ofMillis(100));
-          }
-          return done.isDone();
-        });
-    done.join();
+  /** Stops the server, and lets the time pass for which it waits for its clients. */
+  void stop() {
+    if (clock != null) {
+      clock.letRun();
+    }
+    server.close();
   }
 
   long loopThreadId() {
@@ -248,7 +251,7 @@ final class Served implements AutoCloseable {
   public void close() throws IOException {
     client.close();
     stop();
-    try {
+    try (threads) {
       await()
           .pollDelay(Duration.ZERO)
           .pollInterval(Duration.ofMillis(1))
@@ -261,8 +264,6 @@ final class Served implements AutoCloseable {
                               .filter(gauge -> gauge.value() != 0)
                               .map(Gauge::getId))
                       .isEmpty());
-    } finally {
-      untilDone(threads::close);
     }
   }
 }

@@ -39,7 +39,7 @@ class ServerBenchmark {
   @AutoClose private final Served served;
 
   ServerBenchmark() throws IOException {
-    served = Served.ready();
+    served = Served.inRealTime(settings -> settings);
     byte[] source = "{\"title\":\"An order to seal the records of a court\"}".getBytes(UTF_8);
     List<Hit> hits =
         IntStream.range(0, 20)

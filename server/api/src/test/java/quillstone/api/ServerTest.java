@@ -40,7 +40,7 @@ class ServerTest {
     try (var served = Served.ready()) {
       assertThat(served.client.call("PUT /archive/_doc/1", "{}").status()).isEqualTo(201);
 
-      served.server.close();
+      served.stop();
       var refusal = served.client.call("PUT /archive/_doc/2", "{}");
 
       assertThat(refusal.status()).isEqualTo(503);

@@ -19,7 +19,7 @@ class SlowWriteTest {
 
   @Test
   void aSlowBulkIsNeverSilentForOverThreeSeconds() throws IOException {
-    try (var served = Served.ready(true)) {
+    try (var served = Served.ready()) {
       served.collection.slowness = new CompletableFuture<>();
       var url = URI.create("http://127.0.0.1:" + served.server.port() + "/archive/_bulk").toURL();
       var client = (HttpURLConnection) url.openConnection();
@@ -69,7 +69,7 @@ class SlowWriteTest {
 
   @Test
   void aBulkIsAbandonedWhenItsSenderHangsUp() throws IOException {
-    try (var served = Served.ready(true)) {
+    try (var served = Served.ready()) {
       served.collection.slowness = new CompletableFuture<>();
       served.client.send("POST /archive/_bulk", bulk(600_000));
       awaitUntil(() -> served.collection.slowWrites.size() == 1);
@@ -83,7 +83,7 @@ class SlowWriteTest {
 
   @Test
   void aPutWithoutAnIdIsAnsweredBeforeAStockClientWouldResendIt() throws IOException {
-    try (var served = Served.ready(true)) {
+    try (var served = Served.ready()) {
       assertThat(served.client.call("POST /archive/_doc?timeout=1m", "{}").status()).isEqualTo(201);
       assertThat(served.collection.lastWriteTimeoutNanos).isLessThan(SECONDS.toNanos(26));
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -89,7 +90,9 @@ class StatusApiTest {
 
   @Test
   void healthIsRedWhileAShardLacksAMajorityAndCanBeAwaited() throws IOException {
-    Reply red = client.call("GET /_cluster/health?wait_for_status=yellow&timeout=1ms");
+    Reply red =
+        served.callAndWait(
+            "GET /_cluster/health?wait_for_status=yellow&timeout=1ms", "", Duration.ofMillis(1));
     assertThat(red.status()).isEqualTo(408);
     assertThat(red.body()).contains("\"red\"", "\"unassigned_shards\":8", "\"active_shards\":9");
 

@@ -2,6 +2,7 @@ package quillstone.http;
 
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +27,10 @@ public record Request(
     @Nullable String cluster,
     ScheduledExecutorService loop,
     ServerClock clock) {
-  /** The time since it arrived. */
-  public long tookMillis() {
-    return Duration.ofNanos(clock.nanos() - arrivalNanos).toMillis();
+  /** Tells the milliseconds since it arrived, and does not keep its body in memory. */
+  public LongSupplier stopwatch() {
+    ServerClock time = clock;
+    long startNanos = arrivalNanos;
+    return () -> Duration.ofNanos(time.nanos() - startNanos).toMillis();
   }
 }

@@ -8,10 +8,10 @@ import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 
 /**
  * An answer whose body is yet to be written, straight into the socket's buffer.
@@ -100,8 +100,8 @@ public record Response(
   }
 
   /** Writes {@code took}. As a search's last field, it counts the time spent on the others. */
-  public static void writeTook(JsonGenerator json, long arrivalNanos) throws IOException {
-    json.writeNumberField("took", Duration.ofNanos(System.nanoTime() - arrivalNanos).toMillis());
+  public static void writeTook(JsonGenerator json, LongSupplier millis) throws IOException {
+    json.writeNumberField("took", millis.getAsLong());
   }
 
   public Response expecting(long bytes) {

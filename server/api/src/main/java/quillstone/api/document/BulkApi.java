@@ -2,11 +2,11 @@ package quillstone.api.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.BulkParser.Invalid;
 import quillstone.api.document.BulkParser.Item;
@@ -60,10 +60,10 @@ public final class BulkApi {
       }
     }
     CompletableFuture<List<Outcome>> outcomes = submit(request, writes);
-    long arrivalNanos = request.arrivalNanos();
+    LongSupplier tookMillis = request.stopwatch();
     return outcomes.thenApply(
         done ->
-            Response.json(200, json -> write(json, rows(items, done.iterator()), arrivalNanos))
+            Response.json(200, json -> write(json, rows(items, done.iterator()), tookMillis))
                 .expecting(ITEM_RESPONSE_BYTES * items.size() + receiptBytes(done)));
   }
 
@@ -83,14 +83,14 @@ public final class BulkApi {
         patient
             ? Timeouts.patienceNanos(request, writes.size())
             : Timeouts.remainingNanos(request, writes.size());
-    long askedNanos = System.nanoTime();
+    long askedNanos = request.clock().nanos();
     Requester requester = Timeouts.requesterOfMany(request, writes);
     return request
         .sender()
         .keepWaiting()
         .thenCompose(
             _ -> {
-              long leftNanos = patient ? nanos : nanos - (System.nanoTime() - askedNanos);
+              long leftNanos = patient ? nanos : nanos - (request.clock().nanos() - askedNanos);
               return documents.write(writes, new WriteTerms(leftNanos, patient, requester));
             });
   }
@@ -113,9 +113,9 @@ public final class BulkApi {
     return rows;
   }
 
-  private static void write(JsonGenerator json, List<Row> rows, long arrivalNanos)
+  private static void write(JsonGenerator json, List<Row> rows, LongSupplier tookMillis)
       throws IOException {
-    json.writeNumberField("took", Duration.ofNanos(System.nanoTime() - arrivalNanos).toMillis());
+    Response.writeTook(json, tookMillis);
     json.writeBooleanField(
         "errors", rows.stream().anyMatch(row -> row.result instanceof WriteResult.Failed));
     json.writeArrayFieldStart("items");

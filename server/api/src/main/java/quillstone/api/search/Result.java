@@ -10,9 +10,9 @@ import quillstone.http.Response;
  * @param dueNanos when writing it must end, if it is large
  */
 record Result(int status, long expectedBytes, Response.JsonWriter fields, long dueNanos) {
-  /** A result that is due at once. */
+  /** A result with no time of its own, which any other in its {@code _msearch} outlasts. */
   Result(int status, long expectedBytes, Response.JsonWriter fields) {
-    this(status, expectedBytes, fields, System.nanoTime());
+    this(status, expectedBytes, fields, Long.MIN_VALUE);
   }
 
   static Result failed(ApiException error) {

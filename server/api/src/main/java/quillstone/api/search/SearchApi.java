@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import quillstone.api.input.Lines;
 import quillstone.api.input.Names;
@@ -137,7 +138,7 @@ public final class SearchApi {
         .thenApply(
             _ -> {
               List<Result> results = pending.stream().map(CompletableFuture::join).toList();
-              return Response.json(200, json -> writeMany(json, results, request.arrivalNanos()))
+              return Response.json(200, json -> writeMany(json, results, request.stopwatch()))
                   .expecting(results.stream().mapToLong(Result::expectedBytes).sum())
                   .dueBy(results.stream().mapToLong(Result::dueNanos).max().orElseThrow());
             });
@@ -183,7 +184,7 @@ public final class SearchApi {
     }
   }
 
-  private static void writeMany(JsonGenerator json, List<Result> results, long arrivalNanos)
+  private static void writeMany(JsonGenerator json, List<Result> results, LongSupplier tookMillis)
       throws IOException {
     json.writeArrayFieldStart("responses");
     for (Result result : results) {
@@ -195,7 +196,7 @@ public final class SearchApi {
       json.writeEndObject();
     }
     json.writeEndArray();
-    Response.writeTook(json, arrivalNanos);
+    Response.writeTook(json, tookMillis);
   }
 
   private SearchPolicy policy(Request request, SearchPolicy base) {
@@ -214,7 +215,7 @@ public final class SearchApi {
         search,
         others,
         found -> {
-          var result = SearchResult.of(collection.name(), search, found, request.arrivalNanos());
+          var result = SearchResult.of(collection.name(), search, found, request.stopwatch());
           onFound.accept(result.found().ranked());
           return result.toResult();
         });

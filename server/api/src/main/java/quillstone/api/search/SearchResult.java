@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import quillstone.http.ApiException;
 import quillstone.http.Response;
 import quillstone.model.search.Answer;
@@ -24,7 +25,7 @@ record SearchResult(
     SearchRequest request,
     Answer.Found found,
     List<Aggregation.Choice> choices,
-    long arrivalNanos) {
+    LongSupplier tookMillis) {
   private static final int HIT_FRAME_BYTES = 120;
   private static final int BUCKET_BYTES = 80;
 
@@ -37,9 +38,9 @@ record SearchResult(
 
   /** Chooses the buckets. Throws if the aggregations have too many. */
   static SearchResult of(
-      String index, SearchRequest request, Answer.Found found, long arrivalNanos) {
+      String index, SearchRequest request, Answer.Found found, LongSupplier tookMillis) {
     if (request.aggregations().isEmpty()) {
-      return new SearchResult(index, request, found, List.of(), arrivalNanos);
+      return new SearchResult(index, request, found, List.of(), tookMillis);
     }
     var choices = new ArrayList<Aggregation.Choice>();
     Finding.Ranked all = found.ranked();
@@ -60,7 +61,7 @@ record SearchResult(
         request,
         new Answer.Found(shown, found.coverage(), found.statistics()),
         choices,
-        arrivalNanos);
+        tookMillis);
   }
 
   Result toResult() {
@@ -110,7 +111,7 @@ record SearchResult(
     if (!choices.isEmpty()) {
       writeAggregations(json);
     }
-    Response.writeTook(json, arrivalNanos);
+    Response.writeTook(json, tookMillis);
   }
 
   private void writeTotal(JsonGenerator json) throws IOException {

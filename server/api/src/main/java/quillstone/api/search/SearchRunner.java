@@ -36,7 +36,7 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
   /** Whether to refuse the request unread. A body that may ask for more time is always read. */
   boolean turnsAway(Request request, SearchPolicy policy) {
     long timeoutNanos = policy.timeout().toNanos();
-    long waitedNanos = System.nanoTime() - request.arrivalNanos();
+    long waitedNanos = request.clock().nanos() - request.arrivalNanos();
     boolean expired =
         waitedNanos > Math.max(timeoutNanos - Margin.nanos(timeoutNanos), HARMLESS_NANOS);
     return !request.namesTimeout()
@@ -76,15 +76,15 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
             .loop()
             .schedule(
                 () -> answer.complete(nothing(search)),
-                cutoffNanos + graceNanos - System.nanoTime(),
+                cutoffNanos + graceNanos - request.clock().nanos(),
                 TimeUnit.NANOSECONDS);
     return answer.thenApplyAsync(
         done -> {
           boolean behind = !backstop.cancel(false);
           // Half of the margin is for sending. A result that a pause has made late already
           // still gets the usual time to be written, as a refusal would be late too.
-          long leftNanos = request.arrivalNanos() + timeoutNanos - System.nanoTime();
-          long dueNanos = System.nanoTime() + Math.max(leftNanos - graceNanos, graceNanos);
+          long leftNanos = request.arrivalNanos() + timeoutNanos - request.clock().nanos();
+          long dueNanos = request.clock().nanos() + Math.max(leftNanos - graceNanos, graceNanos);
           return resultOf(done, parsed, behind, present).dueBy(dueNanos);
         },
         request.loop());
