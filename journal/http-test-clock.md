@@ -13,7 +13,7 @@ The server's rules are about seconds of silence, so its tests slept: 195 s for t
 | A real clock that tests can skip forward | Quick, but a slow machine would still add its own seconds. |
 | **Real sockets on an event loop whose `Ticker` stands still** | Chosen. The server reads its time from its loops, so every timer follows, and a node runs the same code on the system's ticker. |
 
-Two things in Netty needed care. Its loop works out how long to sleep from the system's time, whatever the ticker, and so spins unless `delayNanos` is overridden. And it never finishes shutting down while no time passes.
+Three things in Netty needed care. A timer that is due when another thread sets it runs as a plain task, so waiting for one showed no round of the loop, and now and then the server saw a pause that no test had made. Its loop works out how long to sleep from the system's time, whatever the ticker, and so spins unless `delayNanos` is overridden. And it never finishes shutting down while no time passes.
 
 ## What stays in real time
 

@@ -91,7 +91,11 @@ final class ManualClock {
   /** The loop has then read its sockets, and done what that gave it to do. */
   void awaitRound() {
     for (int i = 0; i < 2; i++) {
-      loop.schedule(() -> {}, 0, NANOSECONDS).syncUninterruptibly();
+      // From another thread it would run as a mere task, with neither sockets nor timers served.
+      loop.submit(() -> loop.schedule(() -> {}, 0, NANOSECONDS))
+          .syncUninterruptibly()
+          .getNow()
+          .syncUninterruptibly();
     }
   }
 }
