@@ -13,6 +13,7 @@ import quillstone.control.status.ClusterStatus;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
@@ -41,9 +42,9 @@ public record CollectionOrders(ControlClient client, Requester requester) {
             });
   }
 
-  /** For any command but a creation. */
-  public CompletableFuture<ClusterState> give(CollectionCommand command) {
-    return order(command).thenApply(Controllers.Receipt::state);
+  /** For any command but a creation. It gives the shards of the collections that changed. */
+  public CompletableFuture<ShardSet> give(CollectionCommand command) {
+    return order(command).thenApply(receipt -> ((ShardOutcome.Changed) receipt.outcome()).shards());
   }
 
   /** It needs no guard, and so never makes another command start again. */

@@ -82,7 +82,10 @@ final class CoordinatorRole {
             new MarkReader(controllers, System::nanoTime, settings, metrics));
     var means =
         new Registrar.Means(
-            controllers, documents, () -> controllers.status(STATUS_NANOS), InstantSource.system());
+            controllers,
+            coordinator::documentsOf,
+            () -> controllers.status(STATUS_NANOS),
+            InstantSource.system());
     controllers.reportProblemsFrom(
         Registrar.start(writes, network, means, eraseWithin, metrics)::problems);
     controllers.reportProblemsFrom(

@@ -13,13 +13,14 @@ import quillstone.control.shards.ShardLedger;
 import quillstone.control.shards.ShardLifecycle;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.CollectionCommand.Create;
-import quillstone.control.state.CollectionCommand.Delete;
 import quillstone.control.state.CollectionCommand.Join;
+import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.CollectionCommand.Settle;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
@@ -72,7 +73,7 @@ final class CatalogTransition {
     ShardSet changed =
         switch (command) {
           case Create create -> create(create);
-          case Delete(List<Integer> ids) -> delete(ids);
+          case Rename rename -> rename(rename);
           case Join(List<Integer> ids) -> join(ids);
           case Settle settle -> settle(settle);
         };
@@ -100,20 +101,40 @@ final class CatalogTransition {
     }
     return switch (command) {
       case Create create -> objectionTo(create);
-      case Delete(List<Integer> ids) -> objectionTo(ids);
-      case Join(List<Integer> ids) -> objectionTo(ids);
+      case Rename rename -> objectionTo(rename);
+      case Join(List<Integer> ids) ->
+          entries.keySet().containsAll(ids) ? null : "an index has been deleted meanwhile";
       case Settle _ -> null;
     };
   }
 
-  private @Nullable String objectionTo(List<Integer> ids) {
-    return ids.stream().allMatch(id -> entries.containsKey(id) && entry(id).isListed())
-        ? null
-        : "an index has been deleted meanwhile";
+  private @Nullable String objectionTo(Rename rename) {
+    AliasChange change;
+    try {
+      change = changeOf(rename);
+    } catch (IllegalArgumentException refusal) {
+      return String.valueOf(refusal.getMessage());
+    }
+    if (!rename.separate() && change.moves().stream().anyMatch(AliasChange.Move::plain)) {
+      return "an alias has moved meanwhile: send the request again";
+    }
+    // Two lineages that have just been joined have yet to exchange their takedowns.
+    boolean early =
+        rename.actions().stream()
+            .anyMatch(
+                action ->
+                    action instanceof Alias.Add
+                        && unsettled.contains(entry(action.collection()).lineage()));
+    return early
+        ? "an index is still taking in the takedowns of its lineage: send the request again later"
+        : null;
   }
 
   private @Nullable String objectionTo(Create create) {
     CollectionSpec spec = create.spec();
+    if (!before.catalog().withAlias(spec.name()).isEmpty()) {
+      return "[%s] is the name of an alias".formatted(spec.name());
+    }
     if (before.catalog().named(spec.name()) != null) {
       return "index [%s] already exists".formatted(spec.name());
     }
@@ -134,22 +155,26 @@ final class CatalogTransition {
   private ShardSet create(Create create) {
     CollectionSpec spec = seat(create.spec(), create.copysets());
     int lineage = requireNonNullElse(formerNames.remove(spec.name()), spec.firstShard());
-    membersOf(lineage).stream()
-        .filter(CollectionEntry::isKeeper)
-        .forEach(keeper -> put(keeper.in(Phase.CLOSING)));
-    put(new CollectionEntry(spec, Phase.OPENING, lineage, 0, create.createdMillis()));
+
+    put(CollectionEntry.opening(spec, lineage, create.createdMillis()));
+    closeKeepers(lineage);
     unsettle(lineage);
     return spec.shards();
   }
 
-  private ShardSet delete(List<Integer> ids) {
-    for (int id : ids) {
-      CollectionEntry entry = entry(id);
-      put(entry.in(Phase.CLOSING));
-      formerNames.put(entry.name(), entry.lineage());
-      unsettle(entry.lineage());
-    }
-    return ShardSet.unionOf(ids, id -> entry(id).shards());
+  private AliasChange changeOf(Rename rename) {
+    return new AliasChange(before.catalog(), rename.actions(), before.groups().revision() + 1);
+  }
+
+  private ShardSet rename(Rename rename) {
+    AliasChange change = changeOf(rename);
+    change.updateFormerNames(formerNames);
+    List<CollectionEntry> affected = change.affected();
+    ShardSet changed = renew(affected);
+    affected.stream()
+        .filter(CollectionEntry::isClosing)
+        .forEach(entry -> unsettle(entry.lineage()));
+    return changed;
   }
 
   private ShardSet join(List<Integer> ids) {
@@ -163,6 +188,7 @@ final class CatalogTransition {
         (_, each) -> lineages.contains(each.lineage()) ? each.at(joined, each.revision()) : each);
     formerNames.replaceAll((_, lineage) -> lineages.contains(lineage) ? joined : lineage);
     unsettled.removeAll(lineages);
+    closeKeepers(joined);
     return unsettle(joined);
   }
 
@@ -191,6 +217,16 @@ final class CatalogTransition {
     return ShardSet.unionOf(members, CollectionEntry::shards);
   }
 
+  /** A lineage that has a listed member needs none. */
+  private void closeKeepers(int lineage) {
+    List<CollectionEntry> members = membersOf(lineage);
+    if (members.stream().anyMatch(CollectionEntry::isListed)) {
+      members.stream()
+          .filter(CollectionEntry::isKeeper)
+          .forEach(keeper -> put(keeper.in(Phase.CLOSING)));
+    }
+  }
+
   /** It goes on three nodes of which a majority has just answered. */
   private ShardSet addKeeper(CollectionEntry last) {
     List<NodeId> nodes =
@@ -203,7 +239,7 @@ final class CatalogTransition {
         seat(
             new CollectionSpec(CollectionEntry.KEEPER_NAME, 1, KEEPER_MAPPING),
             List.of(new Copyset(nodes, ShardSet.of(0))));
-    put(new CollectionEntry(spec, Phase.OPENING, last.lineage(), 0, last.createdMillis()));
+    put(CollectionEntry.opening(spec, last.lineage(), last.createdMillis()));
     return unsettle(last.lineage());
   }
 
@@ -223,10 +259,15 @@ final class CatalogTransition {
   }
 
   private ShardSet unsettle(int lineage) {
-    ShardSet all = ShardSet.unionOf(membersOf(lineage), CollectionEntry::shards);
-    shards = ShardLifecycle.renew(shards, all);
-    membersOf(lineage).forEach(member -> put(member.at(lineage, shards.groups().revision())));
     unsettled.add(lineage);
+    return renew(membersOf(lineage));
+  }
+
+  /** Takes these entries, in a new view. */
+  private ShardSet renew(List<CollectionEntry> changed) {
+    ShardSet all = ShardSet.unionOf(changed, CollectionEntry::shards);
+    shards = ShardLifecycle.renew(shards, all);
+    changed.forEach(entry -> put(entry.at(entry.lineage(), shards.groups().revision())));
     return all;
   }
 

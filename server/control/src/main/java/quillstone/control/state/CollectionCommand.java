@@ -2,6 +2,7 @@ package quillstone.control.state;
 
 import java.util.List;
 import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.wire.Tag;
 
@@ -16,9 +17,18 @@ public sealed interface CollectionCommand {
   record Create(CollectionSpec spec, List<Copyset> copysets, long createdMillis)
       implements CollectionCommand {}
 
-  /** Closes collections, which are dropped once their lineages are settled. */
+  /**
+   * Changes aliases and deletes collections, all at once. A deleted one is dropped once its lineage
+   * is settled.
+   *
+   * @param separate whether an alias may move to a lineage that has not been joined with its last
+   */
   @Tag(2)
-  record Delete(List<Integer> ids) implements CollectionCommand {}
+  record Rename(List<Alias.Action> actions, boolean separate) implements CollectionCommand {
+    public static Rename deleting(List<Integer> ids) {
+      return new Rename(ids.stream().<Alias.Action>map(Alias.RemoveIndex::new).toList(), false);
+    }
+  }
 
   /** Makes one lineage of those of these collections, for good. */
   @Tag(3)

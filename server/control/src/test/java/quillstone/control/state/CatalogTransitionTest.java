@@ -16,6 +16,7 @@ import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
@@ -55,7 +56,7 @@ class CatalogTransitionTest {
 
   @Test
   void theLastMemberOfALineageLeavesItsTakedownsToAKeeper() {
-    apply(new CollectionCommand.Delete(List.of(0)));
+    apply(CollectionCommand.Rename.deleting(List.of(0)));
     settle(0, true);
     assertThat(ledger.catalog().entries())
         .extracting(CollectionEntry::phase)
@@ -74,7 +75,7 @@ class CatalogTransitionTest {
 
   @Test
   void aLateSettlementDropsNothing() {
-    apply(new CollectionCommand.Delete(List.of(0)));
+    apply(CollectionCommand.Rename.deleting(List.of(0)));
     var late = new CollectionCommand.Settle(0, ledger.catalog().revisionOf(0), false);
     create("archive", 1);
 
@@ -92,7 +93,7 @@ class CatalogTransitionTest {
 
     apply(new CollectionCommand.Join(List.of(next.id(), 0)));
     assertThat(ledger.groups().list()).allMatch(group -> group.view() > before);
-    apply(new CollectionCommand.Delete(List.of(next.id())));
+    apply(CollectionCommand.Rename.deleting(List.of(next.id())));
     settle(0, true);
 
     assertThat(ledger.catalog().entries()).hasSize(1);
@@ -104,12 +105,12 @@ class CatalogTransitionTest {
     int bytes = Codec.of(CollectionCatalog.class).encode(ledger.catalog()).length;
     for (int round = 0; round < 100; round++) {
       CollectionEntry scratch = create("scratch" + round, 10_000);
-      apply(new CollectionCommand.Delete(List.of(scratch.id())));
+      apply(CollectionCommand.Rename.deleting(List.of(scratch.id())));
       settle(scratch.lineage(), false);
     }
 
     assertThat(create("last", 1).id()).isEqualTo(1_000_004);
-    apply(new CollectionCommand.Delete(List.of(1_000_004)));
+    apply(CollectionCommand.Rename.deleting(List.of(1_000_004)));
     settle(1_000_004, false);
     assertThat(Codec.of(CollectionCatalog.class).encode(ledger.catalog()))
         .hasSizeLessThan(bytes + 10);
@@ -133,7 +134,7 @@ class CatalogTransitionTest {
 
   @Test
   void smallCollectionsFillEveryNodeAlike() {
-    apply(new CollectionCommand.Delete(List.of(0)));
+    apply(CollectionCommand.Rename.deleting(List.of(0)));
     settle(0, false);
 
     IntStream.range(0, 10).forEach(i -> create("c" + i, 1));
@@ -141,6 +142,81 @@ class CatalogTransitionTest {
     assertThat(ledger.groups().shardsByNode().values())
         .hasSize(6)
         .allMatch(held -> held.size() == 5);
+  }
+
+  @Test
+  void anAliasMovesToAnotherLineageOnlyOnceTheTwoAreJoinedAndSettled() {
+    int next = open("next");
+    apply(rename(add(0, "current")));
+    var swap = rename(new Alias.Remove(0, "current"), add(next, "current"));
+
+    assertThat(apply(swap)).isInstanceOf(ShardOutcome.Rejected.class);
+    apply(new CollectionCommand.Join(List.of(0, next)));
+    assertThat(apply(swap)).isInstanceOf(ShardOutcome.Rejected.class);
+    settle(0, true);
+    CollectionEntry first = named("archive");
+    apply(swap);
+
+    assertThat(ledger.catalog().withAlias("current")).containsExactly(named("next"));
+    assertThat(ledger.catalog().isCurrent(first)).isFalse();
+  }
+
+  @Test
+  void aNameThatWentOutOfUseStillMoves() {
+    int next = open("next");
+    apply(rename(add(0, "current")));
+    apply(rename(new Alias.Remove(0, "current")));
+
+    assertThat(moves(add(next, "current")))
+        .containsExactly(new AliasChange.Move("current", List.of(0), List.of(next), true));
+    assertThat(moves(new Alias.RemoveIndex(0), add(next, "archive")))
+        .singleElement()
+        .matches(AliasChange.Move::plain);
+  }
+
+  @Test
+  void anAliasThatSpansLineagesNeverJoinsThem() {
+    int dockets = open("dockets");
+    apply(rename(add(0, "all")));
+    assertThat(moves(add(dockets, "all"))).isEmpty();
+    apply(rename(add(dockets, "all")));
+
+    assertThat(moves(new Alias.Remove(dockets, "all"))).isEmpty();
+    assertThat(moves(new Alias.Remove(0, "all"))).singleElement().matches(move -> !move.plain());
+    apply(rename(new Alias.Remove(0, "all")));
+    apply(rename(new Alias.Remove(dockets, "all")));
+    assertThat(moves(add(0, "all"))).isEmpty();
+  }
+
+  @Test
+  void aNameStandsForAnIndexOrAnAliasAndHasOneWriteIndex() {
+    int dockets = open("dockets");
+    apply(rename(new Alias.Add(0, "all", "", true)));
+
+    assertThat(
+            List.of(
+                apply(rename(add(0, "dockets"))),
+                apply(creation("all", 1)),
+                apply(rename(new Alias.Add(dockets, "all", "", true)))))
+        .allMatch(ShardOutcome.Rejected.class::isInstance);
+  }
+
+  private List<AliasChange.Move> moves(Alias.Action... actions) {
+    return new AliasChange(ledger.catalog(), List.of(actions), Long.MAX_VALUE).moves();
+  }
+
+  private static Alias.Action add(int collection, String alias) {
+    return new Alias.Add(collection, alias, "", null);
+  }
+
+  private static CollectionCommand rename(Alias.Action... actions) {
+    return new CollectionCommand.Rename(List.of(actions), false);
+  }
+
+  private int open(String name) {
+    CollectionEntry created = create(name, 2);
+    settle(created.lineage(), false);
+    return created.id();
   }
 
   private CollectionCommand creation(String name, int shards) {

@@ -131,7 +131,7 @@ class HistoryTest {
     }
     CollectionEntry entry = catalog.entries().get(random.nextInt(catalog.entries().size()));
     return random.nextInt(3) == 0
-        ? new CollectionCommand.Delete(List.of(entry.id()))
+        ? CollectionCommand.Rename.deleting(List.of(entry.id()))
         : new CollectionCommand.Settle(
             entry.lineage(), catalog.revisionOf(entry.lineage()), random.nextBoolean());
   }

@@ -35,6 +35,11 @@ public sealed interface Outcome {
     };
   }
 
+  /** Whether it is to be tried again, once its name has been looked up again. */
+  default boolean isIndexChanged() {
+    return this instanceof Refused refused && refused.reason() == Reason.INDEX_CHANGED;
+  }
+
   /** Why a request was refused. */
   enum Reason {
     VERSION_CONFLICT,

@@ -34,7 +34,7 @@ public record CollectionCatalog(
   public static CollectionCatalog of(CollectionSpec founding) {
     int first = founding.firstShard();
     return new CollectionCatalog(
-        List.of(new CollectionEntry(founding, CollectionEntry.Phase.OPEN, first, 0, 0)),
+        List.of(CollectionEntry.opening(founding, first, 0).in(CollectionEntry.Phase.OPEN)),
         List.of(),
         Map.of(),
         ShardSet.EMPTY,
@@ -69,6 +69,10 @@ public record CollectionCatalog(
         .filter(each -> each.isListed() && each.name().equals(name))
         .findFirst()
         .orElse(null);
+  }
+
+  public List<CollectionEntry> withAlias(String alias) {
+    return entries.stream().filter(each -> each.aliases().containsKey(alias)).toList();
   }
 
   public List<CollectionEntry> membersOf(int lineage) {

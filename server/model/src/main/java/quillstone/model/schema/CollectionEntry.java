@@ -1,5 +1,8 @@
 package quillstone.model.schema;
 
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.wire.Tag;
 
@@ -9,9 +12,15 @@ import quillstone.model.wire.Tag;
  * @param lineage shared by the collections in all of which a takedown holds
  * @param revision the view that its shards were moved to when this entry, or its lineage's members,
  *     last changed
+ * @param aliases in order of name
  */
 public record CollectionEntry(
-    CollectionSpec spec, Phase phase, int lineage, long revision, long createdMillis) {
+    CollectionSpec spec,
+    Phase phase,
+    int lineage,
+    long revision,
+    long createdMillis,
+    Map<String, Alias> aliases) {
   /** No user's collection has a name that begins with a dot. */
   public static final String KEEPER_NAME = ".takedowns";
 
@@ -25,6 +34,10 @@ public record CollectionEntry(
     /** It has been deleted, and stays until the rest of its lineage has its takedowns. */
     @Tag(2)
     CLOSING
+  }
+
+  public static CollectionEntry opening(CollectionSpec spec, int lineage, long createdMillis) {
+    return new CollectionEntry(spec, Phase.OPENING, lineage, 0, createdMillis, Map.of());
   }
 
   /** Tells it from every other collection that the cluster ever has. */
@@ -59,10 +72,20 @@ public record CollectionEntry(
   }
 
   public CollectionEntry in(Phase next) {
-    return new CollectionEntry(spec, next, lineage, revision, createdMillis);
+    return new CollectionEntry(spec, next, lineage, revision, createdMillis, aliases);
   }
 
   public CollectionEntry at(int newLineage, long newRevision) {
-    return new CollectionEntry(spec, phase, newLineage, newRevision, createdMillis);
+    return new CollectionEntry(spec, phase, newLineage, newRevision, createdMillis, aliases);
+  }
+
+  public CollectionEntry with(Map<String, Alias> others) {
+    return new CollectionEntry(
+        spec,
+        phase,
+        lineage,
+        revision,
+        createdMillis,
+        Collections.unmodifiableMap(new TreeMap<>(others)));
   }
 }

@@ -59,7 +59,12 @@ final class UnreachedHolders {
     state
         .formerHolders()
         .byNode()
-        .forEach((n, shards) -> holders.merge(n, shards, ShardSet::union));
+        .forEach(
+            (n, shards) ->
+                holders.merge(
+                    n,
+                    shards.intersects(state.catalog().dropped()) ? ShardSet.ALL : shards,
+                    ShardSet::union));
     status.nodes().stream()
         .filter(node -> node.alive() && node.member().has(Role.DATA))
         .forEach(node -> holders.remove(node.member().id()));

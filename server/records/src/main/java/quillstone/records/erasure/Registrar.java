@@ -4,9 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,11 +12,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quillstone.api.document.Receipt;
 import quillstone.control.Controllers;
 import quillstone.control.shards.Group;
 import quillstone.control.state.ClusterState;
@@ -27,14 +25,12 @@ import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
-import quillstone.model.document.Outcome;
-import quillstone.model.document.Write;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.RedactedFailure;
+import quillstone.model.schema.CollectionEntry;
 
 /**
  * Writes into receipts when their text was erased. Each <em>round</em> takes the groups in turn,
@@ -52,20 +48,20 @@ import quillstone.model.runtime.RedactedFailure;
 public final class Registrar {
   private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
   private static final long READ_NANOS = SECONDS.toNanos(5);
-  private static final long WRITE_NANOS = SECONDS.toNanos(20);
+
   private static final long LONGEST_PAUSE_NANOS = SECONDS.toNanos(60);
   private static final int ROUNDS_PER_PERIOD = 8;
   private static final int ROUNDS_PER_EXTRA = 4;
-  private static final int RECEIPTS_PER_WRITE = 250;
 
   /**
    * What it uses of its coordinator.
    *
+   * @param documents each collection's own, which reach no other
    * @param clock only dates the amendments
    */
   public record Means(
       Controllers controllers,
-      Documents documents,
+      Function<CollectionEntry, Documents> documents,
       Supplier<CompletableFuture<ClusterStatus>> status,
       InstantSource clock) {}
 
@@ -130,16 +126,6 @@ public final class Registrar {
         .minus(state.formerHolders().shards());
   }
 
-  private static List<Write> amendments(List<Outcome> found, Instant erased) {
-    var writes = new ArrayList<Write>();
-    for (Outcome outcome : found) {
-      if (outcome instanceof Outcome.Found(Change change) && change.version().takenDown()) {
-        writes.add(Receipt.parse(change.body()).withErased(erased).takedown(change.key().id()));
-      }
-    }
-    return writes;
-  }
-
   private static CompletableFuture<Void> done() {
     return CompletableFuture.completedFuture(null);
   }
@@ -149,6 +135,7 @@ public final class Registrar {
     private final ClusterStatus status;
     private final Set<NodeId> alive;
     private final Set<NodeId> silent = new TreeSet<>();
+    private final ReceiptAmender amender = new ReceiptAmender(loop, means.documents);
     private ShardSet heldUp = ShardSet.EMPTY;
     private long open;
 
@@ -164,7 +151,7 @@ public final class Registrar {
       for (Group group : acts ? means.controllers.state().groups().list() : List.<Group>of()) {
         steps = steps.thenComposeAsync(_ -> inspect(group, group.shards()), loop);
       }
-      return steps.thenRunAsync(this::publish, loop);
+      return steps.thenComposeAsync(_ -> finishShared(), loop).thenRunAsync(this::publish, loop);
     }
 
     private boolean isOnDuty() {
@@ -211,36 +198,29 @@ public final class Registrar {
           .thenComposeAsync(
               after -> {
                 ShardSet clean = confinedTo(view, after);
-                heldUp = heldUp.union(ShardSet.of(keys, Key::shard).minus(clean));
-                return amend(
+                heldUp =
+                    heldUp
+                        .union(ShardSet.of(keys, Key::shard).minus(clean))
+                        .union(ReceiptAmender.unpurged(after));
+                return amender.take(
                     keys.stream().filter(key -> clean.contains(key.shard())).toList(),
+                    after,
                     means.clock.instant());
               },
               loop);
     }
 
-    /**
-     * Reads each receipt from a majority, since one replica's may have lost to an overlapping one.
-     */
-    private CompletableFuture<Void> amend(List<Key> keys, Instant erased) {
-      if (keys.isEmpty()) {
-        return done();
-      }
-      int count = Math.min(keys.size(), RECEIPTS_PER_WRITE);
-      return means
-          .documents
-          .get(keys.subList(0, count).stream().map(Key::id).toList(), WRITE_NANOS)
-          .thenCompose(found -> means.documents.write(amendments(found, erased), WRITE_NANOS))
-          .thenComposeAsync(
-              outcomes -> {
-                open -= outcomes.stream().filter(Outcome.Written.class::isInstance).count();
-                return amend(keys.subList(count, keys.size()), erased);
-              },
-              loop);
+    private CompletableFuture<Void> finishShared() {
+      return amender.hasShared()
+          ? means
+              .controllers
+              .read(READ_NANOS)
+              .thenComposeAsync(state -> amender.finishShared(state, means.clock.instant()), loop)
+          : done();
     }
 
     private void publish() {
-      unerased.set(isOnDuty() ? open : 0);
+      unerased.set(isOnDuty() ? open - amender.amended() : 0);
       Map<NodeId, ShardSet> former = means.controllers.state().formerHolders().byNode();
       awaitedNanos.keySet().removeIf(node -> !isOnDuty() || !former.containsKey(node));
       former.forEach(

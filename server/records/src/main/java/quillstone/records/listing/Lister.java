@@ -142,13 +142,14 @@ public final class Lister implements Listings {
     }
 
     private void attempt() {
-      if (loop.nanos() - askedNanos >= GIVE_UP_NANOS) {
+      if (untried.isEmpty()) {
+        untried.addAll(replicasOf(after.shard()));
+      }
+      // A shard has no replicas once its collection is gone.
+      if (untried.isEmpty() || loop.nanos() - askedNanos >= GIVE_UP_NANOS) {
         asking.remove(id);
         result.completeExceptionally(new UnavailableException(after.shard()));
         return;
-      }
-      if (untried.isEmpty()) {
-        untried.addAll(replicasOf(after.shard()));
       }
       NodeId node = untried.remove();
       long asked = id;

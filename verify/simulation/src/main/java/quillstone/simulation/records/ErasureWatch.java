@@ -106,7 +106,7 @@ public final class ErasureWatch {
       var means =
           new Registrar.Means(
               control,
-              new Client(cluster, node),
+              _ -> new Client(cluster, node),
               () -> control.status(SECONDS),
               () -> Instant.ofEpochSecond(++amendments));
       var registrar = Registrar.start(node.boot().newLoop(), network, means, within, node.meters());

@@ -1,0 +1,190 @@
+package quillstone.control.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionEntry.Phase;
+
+/**
+ * What some actions would make of the aliases, and which of those they would move to other
+ * lineages. A join cannot be undone, and removes documents, so only a plain move leads to one.
+ */
+public final class AliasChange {
+  /**
+   * An alias that leaves some lineages for others.
+   *
+   * @param plain whether it stood for just one and will stand for just one. Otherwise it may be a
+   *     name for several, whose list changes.
+   */
+  public record Move(String alias, List<Integer> from, List<Integer> to, boolean plain) {}
+
+  private final CollectionCatalog before;
+  private final Map<Integer, CollectionEntry> after = new TreeMap<>();
+  private final Set<String> names = new TreeSet<>();
+  private final Set<Integer> deleted = new TreeSet<>();
+
+  /**
+   * Throws an {@link IllegalArgumentException} if the actions cannot be taken.
+   *
+   * @param revision above that of every alias
+   */
+  public AliasChange(CollectionCatalog before, List<Alias.Action> actions, long revision) {
+    this.before = before;
+    before.entries().stream()
+        .filter(CollectionEntry::isListed)
+        .forEach(entry -> after.put(entry.id(), entry));
+    actions.forEach(action -> take(action, revision));
+    deleted.forEach(
+        id -> after.put(id, requireNonNull(after.get(id)).with(Map.of()).in(Phase.CLOSING)));
+    names.forEach(this::finish);
+    boolean adds = actions.stream().anyMatch(Alias.Add.class::isInstance);
+    if (adds
+        && after.values().stream().mapToInt(entry -> entry.aliases().size()).sum()
+            > Alias.MAX_ALIASES) {
+      throw new IllegalArgumentException(
+          "a cluster may have at most %d aliases".formatted(Alias.MAX_ALIASES));
+    }
+  }
+
+  public List<Move> moves() {
+    return names.stream().map(this::moveOf).flatMap(Optional::stream).toList();
+  }
+
+  /** The collections, as they will be, to which a changed name has led or will lead. */
+  public List<CollectionEntry> affected() {
+    return after.values().stream()
+        .filter(
+            entry ->
+                entry.isClosing()
+                    || hasAChangedName(entry)
+                    || hasAChangedName(requireNonNull(before.ownerOf(entry.id()))))
+        .toList();
+  }
+
+  /** Notes the names that go out of use, and forgets those that come into it. */
+  void updateFormerNames(Map<String, Integer> formerNames) {
+    for (String name : names) {
+      List<Integer> lineages = lineagesBefore(name);
+      if (!holders(name).isEmpty()) {
+        formerNames.remove(name);
+      } else if (lineages.size() == 1 && !hadSpanned(name)) {
+        formerNames.put(name, lineages.getFirst());
+      }
+    }
+  }
+
+  private void take(Alias.Action action, long revision) {
+    CollectionEntry entry = after.get(action.collection());
+    if (entry == null) {
+      throw new IllegalArgumentException("an index has been deleted meanwhile");
+    }
+    var aliases = new TreeMap<>(entry.aliases());
+    switch (action) {
+      case Alias.Add add -> {
+        Alias old = requireNonNull(before.ownerOf(entry.id())).aliases().get(add.alias());
+        aliases.put(
+            add.alias(),
+            new Alias(add.filter(), add.writeIndex(), old == null ? revision : old.since(), false));
+        names.add(add.alias());
+      }
+      case Alias.Remove remove -> {
+        aliases.remove(remove.alias());
+        names.add(remove.alias());
+      }
+      case Alias.RemoveIndex _ -> {
+        deleted.add(entry.id());
+        names.add(entry.name());
+        names.addAll(aliases.keySet());
+      }
+    }
+    after.put(entry.id(), entry.with(aliases));
+  }
+
+  private void finish(String name) {
+    List<CollectionEntry> holders = holders(name);
+    if (!holders.isEmpty()
+        && after.values().stream()
+            .anyMatch(entry -> entry.isListed() && entry.name().equals(name))) {
+      throw new IllegalArgumentException(
+          "[%s] is the name of an index, so it cannot be an alias".formatted(name));
+    }
+    if (holders.stream()
+            .filter(entry -> Boolean.TRUE.equals(aliasOf(entry, name).writeIndex()))
+            .count()
+        > 1) {
+      throw new IllegalArgumentException(
+          "alias [%s] has more than one write index".formatted(name));
+    }
+    if (hadSpanned(name) || lineagesOf(holders).size() > 1) {
+      for (CollectionEntry entry : holders) {
+        var aliases = new TreeMap<>(entry.aliases());
+        aliases.put(name, aliasOf(entry, name).spanning());
+        after.put(entry.id(), entry.with(aliases));
+      }
+    }
+  }
+
+  private Optional<Move> moveOf(String name) {
+    List<Integer> from = lineagesBefore(name);
+    List<Integer> to = lineagesOf(holders(name));
+    List<Integer> left = from.stream().filter(lineage -> !to.contains(lineage)).toList();
+    List<Integer> come = to.stream().filter(lineage -> !from.contains(lineage)).toList();
+    if (left.isEmpty() || to.isEmpty()) {
+      return Optional.empty();
+    }
+    if (!come.isEmpty()) {
+      return Optional.of(new Move(name, left, come, from.size() == 1 && to.size() == 1));
+    }
+    // It was added to the one that stays, and is now taken from those that had it first.
+    boolean inTwoSteps =
+        to.size() == 1 && firstSince(name, to) > firstSince(name, left) && deleted.isEmpty();
+    return inTwoSteps ? Optional.of(new Move(name, left, to, false)) : Optional.empty();
+  }
+
+  private long firstSince(String name, List<Integer> lineages) {
+    return before.withAlias(name).stream()
+        .filter(entry -> lineages.contains(entry.lineage()))
+        .mapToLong(entry -> aliasOf(entry, name).since())
+        .min()
+        .orElse(0);
+  }
+
+  /** What the name stands for, as an alias or an index's own, or stood for last. */
+  private List<Integer> lineagesBefore(String name) {
+    CollectionEntry own = before.named(name);
+    List<CollectionEntry> holders = own == null ? before.withAlias(name) : List.of(own);
+    return holders.isEmpty()
+        ? Stream.ofNullable(before.formerNames().get(name)).toList()
+        : lineagesOf(holders);
+  }
+
+  private boolean hadSpanned(String name) {
+    return before.withAlias(name).stream().anyMatch(entry -> aliasOf(entry, name).hasSpanned());
+  }
+
+  private boolean hasAChangedName(CollectionEntry entry) {
+    return !Collections.disjoint(names, entry.aliases().keySet());
+  }
+
+  private List<CollectionEntry> holders(String name) {
+    return after.values().stream().filter(entry -> entry.aliases().containsKey(name)).toList();
+  }
+
+  private static Alias aliasOf(CollectionEntry entry, String name) {
+    return requireNonNull(entry.aliases().get(name));
+  }
+
+  private static List<Integer> lineagesOf(List<CollectionEntry> entries) {
+    return entries.stream().map(CollectionEntry::lineage).distinct().toList();
+  }
+}

@@ -1,0 +1,41 @@
+package quillstone.model.schema;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.model.wire.Tag;
+
+/**
+ * Another name for a collection, which others may share.
+ *
+ * @param filter the JSON of a query that limits what the name shows, or empty
+ * @param writeIndex whether writes to the name go here, or null if nobody has said
+ * @param since the revision at which this collection got the name
+ * @param hasSpanned whether the name has stood for several lineages at once, and so for none of
+ *     them
+ */
+public record Alias(String filter, @Nullable Boolean writeIndex, long since, boolean hasSpanned) {
+  /** Of all collections together. */
+  public static final int MAX_ALIASES = 5000;
+
+  public static final int MAX_FILTER_CHARS = 16 << 10;
+
+  /** One step of a change to the aliases. */
+  public sealed interface Action {
+    /** The id of the collection. */
+    int collection();
+  }
+
+  @Tag(1)
+  public record Add(int collection, String alias, String filter, @Nullable Boolean writeIndex)
+      implements Action {}
+
+  @Tag(2)
+  public record Remove(int collection, String alias) implements Action {}
+
+  /** Deletes the collection, so that an alias can take its name. */
+  @Tag(3)
+  public record RemoveIndex(int collection) implements Action {}
+
+  public Alias spanning() {
+    return new Alias(filter, writeIndex, since, true);
+  }
+}

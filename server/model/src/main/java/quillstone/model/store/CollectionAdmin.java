@@ -1,0 +1,36 @@
+package quillstone.model.store;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quillstone.model.document.Requester;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionSpec;
+
+/**
+ * Changes a cluster's collections. Any thread may call it, and no call blocks.
+ *
+ * <p>A call gives true once every request that starts later, on any coordinator, goes by the
+ * change. It gives false if the change is made, and has yet to get that far when the time is up. It
+ * fails with an {@link IllegalArgumentException} if it is refused, and with a {@link
+ * java.util.concurrent.TimeoutException} if it may or may not be made.
+ */
+public interface CollectionAdmin {
+  /** For how long a call waits, and for whom. */
+  record Terms(long timeoutNanos, Requester requester) {}
+
+  /** A name that was in use before joins the lineage that it had. */
+  CompletableFuture<Boolean> create(CollectionSpec spec, Terms terms);
+
+  CompletableFuture<Boolean> delete(List<Integer> ids, Terms terms);
+
+  /** Makes one lineage of those of these collections, for good. */
+  CompletableFuture<Boolean> join(List<Integer> ids, Terms terms);
+
+  /**
+   * Takes all the actions at once. Where an alias moves to another lineage, it joins the two first.
+   *
+   * @param separate the caller's word that they are unrelated, and are not to be joined
+   */
+  CompletableFuture<Boolean> changeAliases(
+      List<Alias.Action> actions, boolean separate, Terms terms);
+}

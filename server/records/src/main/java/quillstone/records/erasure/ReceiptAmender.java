@@ -1,0 +1,216 @@
+package quillstone.records.erasure;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import quillstone.api.document.Receipt;
+import quillstone.control.state.ClusterState;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.runtime.Loop;
+import quillstone.model.schema.CollectionEntry;
+
+/**
+ * Writes <em>erased</em> into the receipts of one round of the {@link Registrar}. In a lineage of
+ * several collections that waits until the text is gone from all, and it first takes the id down in
+ * any that an interrupted takedown did not reach. Its steps run on the loop.
+ */
+final class ReceiptAmender {
+  private static final long WRITE_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final int RECEIPTS_PER_WRITE = 250;
+
+  /** Of each lineage. Replicas report the first ids too, so the members' lists overlap. */
+  private static final int MAX_SHARED_IDS = 50_000;
+
+  private final Loop loop;
+  private final Function<CollectionEntry, Documents> documents;
+
+  /** By lineage and id, the members whose text is gone. */
+  private final Map<Integer, TreeMap<String, Set<Integer>>> shared = new TreeMap<>();
+
+  private long amended;
+
+  ReceiptAmender(Loop loop, Function<CollectionEntry, Documents> documents) {
+    this.loop = loop;
+    this.documents = documents;
+  }
+
+  /**
+   * The shards of deleted collections that some disk may still have. Any lineage's text may be
+   * among them.
+   */
+  static ShardSet unpurged(ClusterState state) {
+    return state.formerHolders().shards().intersect(state.catalog().dropped());
+  }
+
+  long amended() {
+    return amended;
+  }
+
+  boolean hasShared() {
+    return !shared.isEmpty();
+  }
+
+  /** Takes keys whose text is gone from their own shards, by a state that was read since. */
+  CompletableFuture<Void> take(List<Key> keys, ClusterState state, Instant erased) {
+    CompletableFuture<Void> steps = completedFuture(null);
+    for (CollectionEntry collection : state.catalog().entries()) {
+      List<String> ids =
+          keys.stream()
+              .filter(key -> collection.shards().contains(key.shard()))
+              .map(Key::id)
+              .toList();
+      if (ids.isEmpty() || !isReady(collection.lineage(), state)) {
+        continue;
+      }
+      if (state.catalog().membersOf(collection.lineage()).size() == 1) {
+        steps = steps.thenCompose(_ -> amend(List.of(collection), ids, (_, _) -> true, erased));
+      } else {
+        var clean = shared.computeIfAbsent(collection.lineage(), _ -> new TreeMap<>());
+        ids.forEach(id -> clean.computeIfAbsent(id, _ -> new HashSet<>()).add(collection.id()));
+        while (clean.size() > MAX_SHARED_IDS) {
+          clean.pollLastEntry();
+        }
+      }
+    }
+    return steps;
+  }
+
+  /** Amends what the lineages of several members have gathered, by a state that was read since. */
+  CompletableFuture<Void> finishShared(ClusterState state, Instant erased) {
+    CompletableFuture<Void> steps = completedFuture(null);
+    for (var lineage : shared.entrySet()) {
+      if (isReady(lineage.getKey(), state)) {
+        Map<String, Set<Integer>> clean = lineage.getValue();
+        steps =
+            steps.thenCompose(
+                _ ->
+                    amend(
+                        state.catalog().membersOf(lineage.getKey()),
+                        List.copyOf(clean.keySet()),
+                        (member, id) -> clean.getOrDefault(id, Set.of()).contains(member.id()),
+                        erased));
+      }
+    }
+    return steps;
+  }
+
+  /** An unsettled lineage may have a deleted member that is still on the disks. */
+  private static boolean isReady(int lineage, ClusterState state) {
+    return !state.catalog().unsettled().contains(lineage) && unpurged(state).isEmpty();
+  }
+
+  /**
+   * Reads each receipt from a majority, since one replica's may have lost to an overlapping one.
+   */
+  private CompletableFuture<Void> amend(
+      List<CollectionEntry> members,
+      List<String> ids,
+      BiPredicate<CollectionEntry, String> isClean,
+      Instant erased) {
+    if (ids.isEmpty()) {
+      return completedFuture(null);
+    }
+    List<String> some = ids.subList(0, Math.min(ids.size(), RECEIPTS_PER_WRITE));
+    var reads =
+        members.stream()
+            .map(member -> documents.apply(member).getWithoutSources(some, WRITE_NANOS))
+            .toList();
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .thenComposeAsync(
+            _ -> {
+              var writes = new LinkedHashMap<CollectionEntry, List<Write>>();
+              for (int i = 0; i < some.size(); i++) {
+                int place = i;
+                plan(
+                    members,
+                    reads.stream().map(read -> read.join().get(place)).toList(),
+                    isClean,
+                    erased,
+                    writes);
+              }
+              return CompletableFuture.allOf(
+                  writes.entrySet().stream()
+                      .map(each -> write(each.getKey(), each.getValue()))
+                      .toArray(CompletableFuture<?>[]::new));
+            },
+            loop)
+        .thenComposeAsync(
+            _ -> amend(members, ids.subList(some.size(), ids.size()), isClean, erased), loop);
+  }
+
+  /** Adds what one id needs, given what each member has of it. */
+  private static void plan(
+      List<CollectionEntry> members,
+      List<Outcome> read,
+      BiPredicate<CollectionEntry, String> isClean,
+      Instant erased,
+      Map<CollectionEntry, List<Write>> writes) {
+    List<Change> held =
+        read.stream()
+            .flatMap(
+                outcome ->
+                    outcome instanceof Outcome.Found(Change change)
+                        ? Stream.of(change)
+                        : Stream.empty())
+            .toList();
+    Change takedown =
+        held.stream().filter(change -> change.version().takenDown()).findFirst().orElse(null);
+    if (takedown == null || held.size() < members.size()) {
+      return;
+    }
+    String id = takedown.key().id();
+    boolean gone =
+        IntStream.range(0, held.size())
+            .allMatch(
+                i ->
+                    held.get(i).version().takenDown()
+                        && (saysErased(held.get(i)) || isClean.test(members.get(i), id)));
+    for (int i = 0; i < held.size(); i++) {
+      boolean reached = held.get(i).version().takenDown();
+      if (!reached || (gone && !saysErased(held.get(i)))) {
+        Receipt receipt = Receipt.parse((reached ? held.get(i) : takedown).body());
+        writes
+            .computeIfAbsent(members.get(i), _ -> new ArrayList<>())
+            .add(receipt.withErased(gone ? erased : null).takedown(id));
+      }
+    }
+  }
+
+  private CompletableFuture<Void> write(CollectionEntry member, List<Write> writes) {
+    return documents
+        .apply(member)
+        .write(writes, WRITE_NANOS)
+        .thenAcceptAsync(
+            outcomes ->
+                amended +=
+                    outcomes.stream()
+                        .filter(
+                            outcome ->
+                                outcome instanceof Outcome.Written done
+                                    && done.head().version().external() >= Receipt.ERASED_VERSION)
+                        .count(),
+            loop);
+  }
+
+  private static boolean saysErased(Change takedown) {
+    return takedown.version().external() >= Receipt.ERASED_VERSION;
+  }
+}

@@ -1,0 +1,253 @@
+package quillstone.records.lineage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import quillstone.control.CollectionOrders;
+import quillstone.control.ControlClient;
+import quillstone.control.state.AliasChange;
+import quillstone.control.state.CollectionCommand;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Key;
+import quillstone.model.document.Requester;
+import quillstone.model.runtime.Loop;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionEntry.Phase;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.search.Gate;
+import quillstone.model.search.Searches;
+import quillstone.model.store.CollectionAccess;
+import quillstone.model.store.CollectionAdmin;
+import quillstone.records.backup.RestoreGate;
+import quillstone.records.listing.Listings;
+import quillstone.records.listing.Selection;
+
+/** A coordinator's collections: the way to each, and the changes to them. Thread-safe. */
+public final class CollectionService implements CollectionAccess, CollectionAdmin {
+  /**
+   * What it uses of its coordinator.
+   *
+   * @param documents each collection's own, which reach no other
+   * @param clock only dates new collections
+   */
+  public record Means(
+      ControlClient controllers,
+      Function<CollectionEntry, Documents> documents,
+      Function<ShardSet, Searches> searches,
+      Gate gate,
+      Listings listings,
+      InstantSource clock) {}
+
+  private static final long FENCE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final Loop loop;
+  private final Means means;
+  private final LineageSteward steward;
+
+  /** Once the node has joined. */
+  public CollectionService(Loop loop, NodeId self, Means means) {
+    this.loop = loop;
+    this.means = means;
+    steward =
+        LineageSteward.start(
+            loop,
+            self,
+            new LineageSteward.Means(
+                new CollectionOrders(means.controllers, Requester.INSIDE),
+                means.documents,
+                means.listings));
+  }
+
+  @Override
+  public CollectionCatalog catalog() {
+    return means.controllers.state().catalog();
+  }
+
+  @Override
+  public CompletableFuture<CollectionCatalog> latest(long timeoutNanos) {
+    return means.controllers.read(timeoutNanos).handle((_, _) -> catalog());
+  }
+
+  @Override
+  public Documents documentsOf(CollectionEntry collection) {
+    return new RestoreGate(
+        new LineageDocuments(collection, means.documents, this::catalog, loop::nanos),
+        means.controllers);
+  }
+
+  @Override
+  public Searches searchesOf(CollectionEntry collection) {
+    return means.searches.apply(collection.shards());
+  }
+
+  @Override
+  public Gate gate() {
+    return means.gate;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> create(CollectionSpec spec, Terms terms) {
+    var call = new Call(terms);
+    return call.orders
+        .create(spec, means.clock.millis())
+        .thenCompose(
+            created -> call.await(List.of(created.id()), entry -> entry.phase() == Phase.OPENING));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> delete(List<Integer> ids, Terms terms) {
+    return new Call(terms).rename(CollectionCommand.Rename.deleting(ids));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> join(List<Integer> ids, Terms terms) {
+    return new Call(terms).join(ids);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> changeAliases(
+      List<Alias.Action> actions, boolean separate, Terms terms) {
+    var call = new Call(terms);
+    return completedFuture(actions)
+        .thenCompose(_ -> call.prepare(actions, separate))
+        .thenCompose(
+            _ ->
+                call.awaitSettled(
+                    actions.stream()
+                        .filter(Alias.Add.class::isInstance)
+                        .map(Alias.Action::collection)
+                        .toList()))
+        .thenCompose(_ -> call.rename(new CollectionCommand.Rename(actions, separate)));
+  }
+
+  private CompletableFuture<Boolean> anyTakedown(CollectionEntry collection, Key after) {
+    return means
+        .listings
+        .page(Selection.TAKEDOWNS, after, collection.id() + collection.spec().shardCount())
+        .thenCompose(
+            page ->
+                page.next() == null || !page.changes().isEmpty()
+                    ? completedFuture(!page.changes().isEmpty())
+                    : anyTakedown(collection, page.next()));
+  }
+
+  /** One caller's change, whose steps share its time. */
+  private final class Call {
+    private final CollectionOrders orders;
+    private final long deadlineNanos;
+
+    Call(Terms terms) {
+      orders = new CollectionOrders(means.controllers, terms.requester());
+      deadlineNanos = loop.nanos() + terms.timeoutNanos();
+    }
+
+    CompletableFuture<Boolean> join(List<Integer> ids) {
+      return orders.give(new CollectionCommand.Join(ids)).thenCompose(_ -> awaitSettled(ids));
+    }
+
+    /** Joins nothing unless the whole change can be made. */
+    CompletableFuture<?> prepare(List<Alias.Action> actions, boolean separate) {
+      CollectionCatalog catalog = catalog();
+      List<AliasChange.Move> moves = new AliasChange(catalog, actions, Long.MAX_VALUE).moves();
+      CompletableFuture<?> steps = completedFuture(moves);
+      for (AliasChange.Move move :
+          separate
+              ? List.<AliasChange.Move>of()
+              : moves.stream().sorted(Comparator.comparing(AliasChange.Move::plain)).toList()) {
+        List<CollectionEntry> left = membersOf(catalog, move.from());
+        List<CollectionEntry> both =
+            Stream.concat(left.stream(), membersOf(catalog, move.to()).stream()).toList();
+        if (move.plain()) {
+          steps = steps.thenCompose(_ -> join(both.stream().map(CollectionEntry::id).toList()));
+        } else {
+          for (CollectionEntry member : left) {
+            steps = steps.thenCompose(_ -> requireNoTakedown(member, move.alias()));
+          }
+        }
+      }
+      return steps;
+    }
+
+    CompletableFuture<Boolean> rename(CollectionCommand.Rename rename) {
+      return orders
+          .give(rename)
+          .thenCompose(
+              changed -> {
+                List<Integer> ids =
+                    catalog().entries().stream()
+                        .map(CollectionEntry::id)
+                        .filter(changed::contains)
+                        .toList();
+                CompletableFuture<Boolean> done = await(ids, CollectionEntry::isClosing);
+                for (int id : ids) {
+                  done = done.thenCompose(soFar -> soFar ? fence(id) : completedFuture(false));
+                }
+                return done;
+              });
+    }
+
+    CompletableFuture<Boolean> awaitSettled(List<Integer> ids) {
+      return await(ids, entry -> catalog().unsettled().contains(entry.lineage()));
+    }
+
+    /** Waits until each of the collections is gone, or no longer pending. */
+    CompletableFuture<Boolean> await(List<Integer> ids, Predicate<CollectionEntry> pending) {
+      return steward.settle(
+          ids,
+          catalog -> ids.stream().map(catalog::ownerOf).filter(Objects::nonNull).noneMatch(pending),
+          deadlineNanos - loop.nanos());
+    }
+
+    private CompletableFuture<Boolean> fence(int id) {
+      CollectionEntry entry = catalog().ownerOf(id);
+      if (entry == null) {
+        return completedFuture(true);
+      }
+      return ViewFence.raise(entry.spec(), means.documents.apply(entry))
+          .thenCompose(
+              raised ->
+                  raised || loop.nanos() - deadlineNanos >= 0
+                      ? completedFuture(raised)
+                      : pause().thenCompose(_ -> fence(id)));
+    }
+
+    private CompletableFuture<Boolean> pause() {
+      var over = new CompletableFuture<Boolean>();
+      loop.execute(() -> loop.schedule(FENCE_PAUSE_NANOS, () -> over.complete(true)));
+      return over;
+    }
+
+    /** A listing that fails counts as one that finds some. */
+    private CompletableFuture<Void> requireNoTakedown(CollectionEntry left, String alias) {
+      return anyTakedown(left, new Key(left.id(), ""))
+          .exceptionally(_ -> true)
+          .thenAccept(
+              any -> {
+                if (any) {
+                  throw new IllegalArgumentException(
+                      "alias [%s] would leave [%s] for an index of another lineage, where its takedowns do not hold. If that has the same documents, join the two first, with POST /OLD,NEW/_lineage. If they are unrelated, add ?lineage=separate"
+                          .formatted(alias, left.name()));
+                }
+              });
+    }
+
+    private static List<CollectionEntry> membersOf(
+        CollectionCatalog catalog, List<Integer> lineages) {
+      return catalog.entries().stream()
+          .filter(entry -> lineages.contains(entry.lineage()))
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package quillstone.records.lineage;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import quillstone.api.document.Receipt;
+import quillstone.control.state.CollectionCommand;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.runtime.Loop;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionEntry.Phase;
+import quillstone.records.listing.Selection;
+
+/**
+ * Settles one lineage at one revision: it fences the members, gives each the others' takedowns, and
+ * tells the controllers. It repeats a step that fails, until the lineage has changed. Owned by the
+ * loop.
+ */
+final class LineageSettlement {
+  private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long WRITE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int TAKEDOWNS_PER_WRITE = 500;
+
+  private final Loop loop;
+  private final LineageSteward.Means means;
+  private final int lineage;
+  private final long revision;
+  private final List<CollectionEntry> members;
+  private final List<CollectionEntry> heirs;
+  private final Deque<Runnable> steps = new ArrayDeque<>();
+  private boolean anyTakedown;
+
+  LineageSettlement(Loop loop, LineageSteward.Means means, CollectionCatalog catalog, int lineage) {
+    this.loop = loop;
+    this.means = means;
+    this.lineage = lineage;
+    this.revision = catalog.revisionOf(lineage);
+    this.members = catalog.membersOf(lineage);
+    this.heirs = catalog.heirsOf(lineage);
+  }
+
+  void start() {
+    for (CollectionEntry member : members) {
+      steps.add(
+          () ->
+              persist(
+                  () -> ViewFence.raise(member.spec(), means.documents().apply(member)),
+                  raised -> raised,
+                  _ -> proceed()));
+    }
+    for (CollectionEntry source : members) {
+      // One that has not opened was given each of its takedowns after another member had it.
+      if (source.phase() != Phase.OPENING && !heirs.equals(List.of(source))) {
+        steps.add(() -> list(source, new Key(source.id(), "")));
+      }
+    }
+    steps.add(
+        () ->
+            persist(
+                () ->
+                    means
+                        .orders()
+                        .settle(new CollectionCommand.Settle(lineage, revision, anyTakedown)),
+                _ -> true,
+                _ -> {}));
+    proceed();
+  }
+
+  boolean isWanted() {
+    CollectionCatalog catalog = means.catalog();
+    return catalog.unsettled().contains(lineage) && catalog.revisionOf(lineage) == revision;
+  }
+
+  private void proceed() {
+    loop.execute(steps.remove());
+  }
+
+  private void list(CollectionEntry source, Key after) {
+    persist(
+        () ->
+            means
+                .listings()
+                .page(Selection.TAKEDOWNS, after, source.id() + source.spec().shardCount()),
+        _ -> true,
+        page -> {
+          anyTakedown |= !page.changes().isEmpty();
+          Key next = page.next();
+          // With no heir yet, one takedown is enough to show that a keeper is needed.
+          if (next != null && !(anyTakedown && heirs.isEmpty())) {
+            steps.addFirst(() -> list(source, next));
+          }
+          heirs.stream()
+              .filter(heir -> !heir.equals(source))
+              .forEach(heir -> planCopies(page.changes(), heir));
+          proceed();
+        });
+  }
+
+  private void planCopies(List<Change> takedowns, CollectionEntry heir) {
+    for (int from = 0; from < takedowns.size(); from += TAKEDOWNS_PER_WRITE) {
+      List<Write> writes =
+          takedowns.stream()
+              .skip(from)
+              .limit(TAKEDOWNS_PER_WRITE)
+              .map(change -> copyFor(heir, change))
+              .toList();
+      steps.addFirst(
+          () ->
+              persist(
+                  () -> means.documents().apply(heir).write(writes, WRITE_NANOS),
+                  outcomes -> outcomes.stream().allMatch(Outcome.Written.class::isInstance),
+                  _ -> proceed()));
+    }
+  }
+
+  /**
+   * A collection that has not opened never had the text, so a receipt that says erased holds for it
+   * too.
+   */
+  private static Write copyFor(CollectionEntry heir, Change takedown) {
+    String id = takedown.key().id();
+    return heir.isOpen()
+        ? LineageDocuments.reopened(id, takedown.body())
+        : Receipt.parse(takedown.body()).takedown(id);
+  }
+
+  private <T> void persist(
+      Supplier<CompletableFuture<T>> step, Predicate<T> succeeded, Consumer<T> then) {
+    persist(step, succeeded, then, FIRST_PAUSE_NANOS);
+  }
+
+  private <T> void persist(
+      Supplier<CompletableFuture<T>> step,
+      Predicate<T> succeeded,
+      Consumer<T> then,
+      long pauseNanos) {
+    if (isWanted()) {
+      Runnable again =
+          () ->
+              loop.schedule(
+                  pauseNanos,
+                  () ->
+                      persist(
+                          step, succeeded, then, Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS)));
+      loop.when(
+          step.get(),
+          result -> {
+            if (succeeded.test(result)) {
+              then.accept(result);
+            } else {
+              again.run();
+            }
+          },
+          _ -> again.run());
+    }
+  }
+}
