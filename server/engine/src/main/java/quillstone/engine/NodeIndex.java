@@ -10,13 +10,16 @@ import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.store.ShardSearcher;
+import quillstone.search.SearchThreads;
 import quillstone.search.SnapshotSearcher;
+import quillstone.store.PoolStatus;
 import quillstone.store.SegmentStore;
 import quillstone.store.disk.IndexFolder;
 
-/** The shards in one folder, and the threads that write and search them. */
+/** One collection in one folder, with threads of its own and no cluster around it. */
 public final class NodeIndex implements Closeable {
   private final SegmentStore store;
+  private final SearchThreads threads;
   private final SnapshotSearcher searcher;
 
   /** Opens the folder as its last commit left it, or creates it. */
@@ -39,9 +42,10 @@ public final class NodeIndex implements Closeable {
       MeterRegistry meters)
       throws IOException {
     store = new SegmentStore(folder, device, collection, gate, settings.store(), meters);
-    searcher =
-        new SnapshotSearcher(
-            collection, store, settings.searchThreads(), settings.costlySearchCores(), meters);
+    PoolStatus.register(settings.store().pool(), meters);
+    SegmentStore.registerGauges(meters, size -> size.applyAsLong(store));
+    threads = new SearchThreads(settings.searchThreads(), settings.costlySearchCores(), meters);
+    searcher = new SnapshotSearcher(collection, store, threads);
   }
 
   public SegmentStore store() {
@@ -60,7 +64,7 @@ public final class NodeIndex implements Closeable {
   /** Stops as a crash would: what was applied since the last commit is left to the log. */
   @Override
   public void close() throws IOException {
-    searcher.close();
+    threads.close();
     store.close();
   }
 }

@@ -5,14 +5,19 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quillstone.control.ControlClient;
 import quillstone.control.status.Fitness;
+import quillstone.engine.CollectionFolders;
+import quillstone.engine.IndexRouter;
 import quillstone.engine.IndexSettings;
-import quillstone.engine.NodeIndex;
 import quillstone.model.cluster.HealthProblem;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
-import quillstone.model.schema.CollectionSpec;
+import quillstone.model.store.OpenOnlySearcher;
 import quillstone.records.erasure.Copies;
 import quillstone.records.erasure.Eraser;
 import quillstone.records.erasure.Purger;
@@ -24,23 +29,47 @@ import quillstone.store.upkeep.BadSectors;
 
 /** Holds shard replicas: stores their changes, proves them fresh and searches them. */
 final class DataRole {
+  private static final Logger LOG = LoggerFactory.getLogger(DataRole.class);
+  private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private DataRole() {}
+
+  /**
+   * The state that a node joins with may be older than its folders. The replay of the log would
+   * then skip the writes of the latest collections.
+   */
+  private static void awaitCatalog(Machine machine, ControlClient controllers) throws IOException {
+    if (!new CollectionFolders(machine.folder().index()).list().isEmpty()) {
+      while (!controllers.read(READ_NANOS).handle((_, failure) -> failure == null).join()) {
+        LOG.warn("Waiting for the controllers, to learn which indices exist");
+      }
+    }
+  }
 
   /** Returns once the node takes searches. Its replicas may still be catching up. */
   static void start(
-      Machine machine,
-      ControlClient controllers,
-      CollectionSpec collection,
-      Duration eraseWithin,
-      CompletableFuture<?> warmUp)
+      Machine machine, ControlClient controllers, Duration eraseWithin, CompletableFuture<?> warmUp)
       throws IOException {
     var network = machine.network();
     var metrics = machine.metrics();
     var settings = IndexSettings.forMachine(machine.cores(), Runtime.getRuntime().maxMemory());
+    awaitCatalog(machine, controllers);
+    ShardSet expected =
+        controllers
+            .state()
+            .groups()
+            .holders(ShardSet.ALL)
+            .getOrDefault(network.self(), ShardSet.EMPTY);
     var index =
-        NodeIndex.open(machine.folder().index(), collection, machine.diskGate(), settings, metrics);
+        new IndexRouter(
+            machine.folder().index(),
+            () -> controllers.state().catalog(),
+            expected,
+            machine.diskGate(),
+            settings,
+            metrics);
 
-    controllers.reportProblemsFrom(index.store()::problems);
+    controllers.reportProblemsFrom(index::problems);
 
     // Replicas may start before the leaf does, and green must mean that they can be searched.
     var listening = new AtomicBoolean();
@@ -59,7 +88,7 @@ final class DataRole {
             InstantSource.system(),
             network,
             log,
-            index.store(),
+            index,
             controllers,
             ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory()),
             metrics);
@@ -75,13 +104,18 @@ final class DataRole {
         () -> replica.status().alarms().stream().map(HealthProblem::yellow).toList());
     controllers.reportFitnessFrom(
         () -> new Fitness(!machine.diskProblems().isEmpty(), replica.status().silentPeers()));
-    PageReader.start(loop, network, replica, index.store(), () -> controllers.state().groups());
+    PageReader.start(loop, network, replica, index, () -> controllers.state().groups());
 
     // A cold node is a hundred times slower. Until it listens, queries are routed around it.
     warmUp.join();
-    SearchLeaf.start(loop, network, replica, machine.withFaults(index.searcher()), metrics);
+    SearchLeaf.start(
+        loop,
+        network,
+        replica,
+        machine.withFaults(new OpenOnlySearcher(index, () -> controllers.state().catalog())),
+        metrics);
     listening.set(true);
-    var copies = new Copies(index.store(), replica::inUse, replica::trimLog);
+    var copies = new Copies(index, replica::inUse, replica::trimLog);
     var eraser =
         Eraser.start(
             loop,

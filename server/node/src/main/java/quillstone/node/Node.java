@@ -72,7 +72,7 @@ public final class Node {
     CollectionSpec collection = joined.founding();
 
     if (config.self().has(Role.DATA)) {
-      DataRole.start(machine, control, collection, config.eraseWithin(), warmUp);
+      DataRole.start(machine, control, config.eraseWithin(), warmUp);
     } else {
       NodeId self = config.self().id();
       var retired = new RetiredData(self, machine.folder(), control);

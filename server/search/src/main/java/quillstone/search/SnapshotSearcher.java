@@ -1,34 +1,27 @@
 package quillstone.search;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.store.ShardSearcher;
 import quillstone.search.account.SearchHeap;
-import quillstone.search.facet.BucketTables;
 import quillstone.store.Snapshot;
 import quillstone.store.SnapshotSource;
 
-/** Searches the latest snapshot of a store, on threads of its own. */
-public final class SnapshotSearcher implements ShardSearcher, AutoCloseable {
+/** Searches the latest snapshot of a store. */
+public final class SnapshotSearcher implements ShardSearcher {
   private final SearchContext context;
   private final SearchScheduler scheduler;
 
-  /**
-   * Starts the threads.
-   *
-   * @param costlyCores how many of the threads costly searches may keep busy while others wait
-   */
-  public SnapshotSearcher(
-      CollectionSpec collection,
-      SnapshotSource source,
-      int threads,
-      double costlyCores,
-      MeterRegistry meters) {
-    context = new SearchContext(collection, source, SearchHeap.ofProcess(), new BucketTables());
-    scheduler = new SearchScheduler(threads, costlyCores, meters);
+  public SnapshotSearcher(CollectionSpec collection, SnapshotSource source, SearchThreads threads) {
+    context =
+        new SearchContext(
+            collection,
+            source,
+            SearchHeap.ofProcess(),
+            threads.bucketTables.forAnotherCollection());
+    scheduler = threads.scheduler;
   }
 
   @Override
@@ -70,11 +63,5 @@ public final class SnapshotSearcher implements ShardSearcher, AutoCloseable {
       joined.add(to - from == 1 ? batch.get(from) : new JobSequence(batch.subList(from, to)));
     }
     return joined;
-  }
-
-  /** Waits for the turns that are running, and declines all other jobs. */
-  @Override
-  public void close() {
-    scheduler.close();
   }
 }

@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Lease;
@@ -135,13 +137,6 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
           }
         });
     importAnalysts = new Workers("index-apply-import", settings.applyThreads());
-    PoolStatus.register(settings.pool(), meters);
-    Gauge.builder("quillstone.index.recent.bytes", state::bufferedBytes).register(meters);
-    Gauge.builder("quillstone.index.segments", () -> files.all().size()).register(meters);
-    Gauge.builder(
-            "quillstone.index.disk.bytes",
-            () -> files.all().stream().mapToLong(SegmentFile::bytes).sum())
-        .register(meters);
   }
 
   @Override
@@ -315,6 +310,26 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   @Override
   public long erasureBytes() {
     return upkeep.eraser().neededBytes();
+  }
+
+  public long bufferedBytes() {
+    return state.bufferedBytes();
+  }
+
+  /** Has the meters show the sizes of a node's stores, which the function adds up. */
+  public static void registerGauges(
+      MeterRegistry meters, ToLongFunction<ToLongFunction<SegmentStore>> sum) {
+    Map.<String, ToLongFunction<SegmentStore>>of(
+            "recent.bytes",
+            SegmentStore::bufferedBytes,
+            "segments",
+            store -> store.files.all().size(),
+            "disk.bytes",
+            store -> store.files.all().stream().mapToLong(SegmentFile::bytes).sum())
+        .forEach(
+            (name, size) ->
+                Gauge.builder("quillstone.index." + name, () -> sum.applyAsLong(size))
+                    .register(meters));
   }
 
   /** What an operator should know of the index. Any thread may call it. */

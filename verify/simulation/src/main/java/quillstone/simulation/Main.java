@@ -22,7 +22,8 @@ public final class Main implements Callable<Integer> {
 
   @Option(
       names = "--scale",
-      description = "The kind of each seed: SMALL, WIDE, ERASURE, RESTORE or OVERRIDE.")
+      description =
+          "The kind of each seed: SMALL, WIDE, ERASURE, COLLECTIONS, RESTORE or OVERRIDE.")
   private Scale scale = Scale.SMALL;
 
   @Option(names = "--threads", description = "How many seeds run at once.")

@@ -16,6 +16,7 @@ import quillstone.simulation.fault.OldCommands;
 import quillstone.simulation.fault.Overrides;
 import quillstone.simulation.fault.Weather;
 import quillstone.simulation.records.ErasureWatch;
+import quillstone.simulation.records.LineageDriver;
 import quillstone.simulation.records.RestoreDriver;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.World;
@@ -54,7 +55,7 @@ public final class Simulation {
     world.fabric().setThroughCodecs(dice.oneIn(10));
     var cluster = new SimCluster(world, shape, scale == Scale.RESTORE);
     var erasure =
-        scale == Scale.ERASURE
+        scale == Scale.ERASURE || scale == Scale.COLLECTIONS
             ? new ErasureWatch(cluster, Duration.ofMillis(dice.oneOf(60, 150, 400)))
             : null;
     cluster.setStoreLatency(Delay.anyScale(10 * MICROS, dice.oneOf(100, 3_000) * MICROS));
@@ -67,12 +68,17 @@ public final class Simulation {
       convalescence.awaitRest();
       workload.putEveryId();
     }
-    if (weather == Weather.ONE_BAD_NODE || scale == Scale.OVERRIDE || !dice.oneIn(20)) {
+    if (weather == Weather.ONE_BAD_NODE
+        || scale == Scale.OVERRIDE
+        || scale == Scale.COLLECTIONS
+        || !dice.oneIn(20)) {
       convalescence.awaitRest();
     }
 
     nemesis.begin();
     var restore = scale == Scale.RESTORE ? new RestoreDriver(cluster, dice, workload) : null;
+    var lineages =
+        scale == Scale.COLLECTIONS ? new LineageDriver(cluster, dice, workload.ids()) : null;
     long meanGapNanos = dice.oneOf(3, 10, 30) * MILLIS;
     if (scale == Scale.OVERRIDE) {
       var overrides = new Overrides(cluster, dice, nemesis, () -> work(workload, 12, meanGapNanos));
@@ -83,15 +89,24 @@ public final class Simulation {
     } else {
       work(workload, dice.oneOf(15, 30, 60), meanGapNanos);
     }
+    if (lineages != null) {
+      lineages.goOnAndStop();
+    }
     nemesis.heal();
 
     if (weather != Weather.DISASTER || scale == Scale.OVERRIDE) {
       if (restore != null) {
         restore.awaitEnd();
       }
+      if (lineages != null) {
+        lineages.awaitSettled();
+      }
       convalescence.awaitRest();
       if (erasure != null) {
         erasure.awaitErasure();
+      }
+      if (lineages != null) {
+        lineages.checkEveryName();
       }
       // A replica measures its disk once a report period, and refuses puts until then.
       long measuringNanos = nemesis.filledADisk() ? shape.replication().reportNanos() : 0;

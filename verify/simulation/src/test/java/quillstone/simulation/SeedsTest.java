@@ -11,7 +11,14 @@ import quillstone.simulation.cluster.Scale;
 
 class SeedsTest {
   @ParameterizedTest(name = "{1} {0} seeds")
-  @CsvSource({"SMALL, 3000", "WIDE, 30", "ERASURE, 500", "RESTORE, 500", "OVERRIDE, 500"})
+  @CsvSource({
+    "SMALL, 3000",
+    "WIDE, 30",
+    "ERASURE, 500",
+    "RESTORE, 500",
+    "COLLECTIONS, 100",
+    "OVERRIDE, 500"
+  })
   void theFirstSeedsKeepEveryPromise(Scale scale, int seeds) throws InterruptedException {
     Campaign.Result result =
         new Campaign(scale, 0, seeds, 3).run(Runtime.getRuntime().availableProcessors());

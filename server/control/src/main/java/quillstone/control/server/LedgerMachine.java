@@ -103,7 +103,7 @@ public final class LedgerMachine implements Consensus.Machine {
   private ShardOutcome apply(Command command) {
     if (ledger != null) {
       try {
-        Ledger.Applied applied = ledger.apply(command);
+        Ledger.Applied applied = ledger.apply(command, position.era());
         ledger = applied.ledger();
         return applied.outcome();
       } catch (RuntimeException e) {

@@ -45,6 +45,7 @@ final class CatalogTransition {
       new Mapping(List.of(Mapping.Field.of("kind", Mapping.Type.KEYWORD)), 1.2f, 0.75f);
 
   private final Ledger before;
+  private final long presentEra;
   private final TreeMap<Integer, CollectionEntry> entries = new TreeMap<>();
   private final TreeSet<Integer> unsettled;
   private final TreeMap<String, Integer> formerNames;
@@ -53,7 +54,8 @@ final class CatalogTransition {
   private int nextShard;
   private long era;
 
-  CatalogTransition(Ledger before) {
+  CatalogTransition(Ledger before, long presentEra) {
+    this.presentEra = presentEra;
     CollectionCatalog catalog = before.catalog();
     this.before = before;
     catalog.entries().forEach(this::put);
@@ -245,9 +247,9 @@ final class CatalogTransition {
 
   /** Gives the collection its numbers. */
   private CollectionSpec seat(CollectionSpec unnumbered, List<Copyset> copysets) {
-    int first = Math.toIntExact(nextShard + (before.era() - era) * SKIPPED_PER_ERA);
+    int first = Math.toIntExact(nextShard + (presentEra - era) * SKIPPED_PER_ERA);
     CollectionSpec spec = unnumbered.startingAt(first);
-    era = before.era();
+    era = presentEra;
     nextShard = first + spec.shardCount();
     shards =
         ShardLifecycle.add(

@@ -98,7 +98,13 @@ public record Ledger(
             .formatted(member.id(), member.featureVersion(), needed);
   }
 
+  /** In a cluster that has never lost entries. */
   public Applied apply(Command command) {
+    return apply(command, 0);
+  }
+
+  /** Applies a command of an entry in this era. */
+  public Applied apply(Command command, long era) {
     return switch (command) {
       case Command.Found _ -> rejected("the cluster exists already");
       case Command.BeginRestore begin -> beginRestore(begin);
@@ -115,7 +121,7 @@ public record Ledger(
       case Command.Forget(NodeId node) -> forget(node);
       case Command.OnShards(ShardCommand onShards) -> applyToShards(onShards);
       case Command.OnCollections(CollectionCommand change) ->
-          new CatalogTransition(this).apply(change);
+          new CatalogTransition(this, era).apply(change);
     };
   }
 
@@ -128,11 +134,6 @@ public record Ledger(
 
   int featureVersion() {
     return FeatureVersion.of(roster.values().stream().map(Enrolment::member));
-  }
-
-  /** How many losses of entries have been accepted. */
-  long era() {
-    return groups().revision() >> VIEWS_PER_ERA_SHIFT;
   }
 
   Ledger with(ShardLedger changedShards, CollectionCatalog catalog) {

@@ -118,9 +118,9 @@ class CatalogTransitionTest {
 
   @Test
   void numbersThatLostEntriesMayHaveGivenOutAreSkipped() {
-    ledger = ledger.inEra(1);
+    ledger = ledger.apply(new Command.OnCollections(creation("dockets", 1)), 1).ledger();
 
-    assertThat(create("dockets", 1).id()).isGreaterThan(1_000_000);
+    assertThat(named("dockets").id()).isGreaterThan(1_000_000);
   }
 
   @Test

@@ -25,6 +25,10 @@ public record Change(Key key, Version version, byte[] body) {
         : this;
   }
 
+  public Change shifted(int by) {
+    return new Change(key.shifted(by), version, body);
+  }
+
   public Head head() {
     return new Head(key, version, action() == Action.PUT);
   }

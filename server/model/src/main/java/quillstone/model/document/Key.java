@@ -12,4 +12,9 @@ public record Key(int shard, String id) {
     return new Key(
         Math.floorMod(StringHelper.murmurhash3_x86_32(bytes, 0, bytes.length, 0), shardCount), id);
   }
+
+  /** The same id, with this added to its shard's number. */
+  public Key shifted(int by) {
+    return new Key(shard + by, id);
+  }
 }

@@ -2,10 +2,12 @@ package quillstone.store.upkeep;
 
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
 import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.runtime.DiskGate;
 
 /**
@@ -29,7 +31,11 @@ public final class Pace {
   private final double share;
   private final int threadsBesideSearches;
   private final LongAdder searches = new LongAdder();
-  private volatile long lastSearchNanos = System.nanoTime() - CROWDED_NANOS;
+  private final StoreCommons.@Nullable Share commons = StoreCommons.current();
+
+  /** Of any store of the node. */
+  private final AtomicLong lastSearchNanos =
+      commons == null ? noSearchYet() : commons.lastSearchNanos();
 
   /**
    * @param share how much of its time a paced thread may work, above 0 and up to 1
@@ -40,11 +46,18 @@ public final class Pace {
     this.share = share;
   }
 
+  static AtomicLong noSearchYet() {
+    return new AtomicLong(System.nanoTime() - CROWDED_NANOS);
+  }
+
   public void noteSearch() {
     long now = System.nanoTime();
+    if (commons != null) {
+      commons.noteUse(now);
+    }
     // Many threads call it, and a write for each search would have them fight over the line.
-    if (now - lastSearchNanos > MIN_WORK_NANOS) {
-      lastSearchNanos = now;
+    if (now - lastSearchNanos.get() > MIN_WORK_NANOS) {
+      lastSearchNanos.set(now);
     }
   }
 
@@ -59,7 +72,7 @@ public final class Pace {
 
   /** Whether a search has come in the last seconds. */
   public boolean isSearched() {
-    return System.nanoTime() - lastSearchNanos < CROWDED_NANOS;
+    return System.nanoTime() - lastSearchNanos.get() < CROWDED_NANOS;
   }
 
   /** How many of so many threads may work now. Writes that need more have to wait. */
@@ -108,7 +121,7 @@ public final class Pace {
       if (now - restedNanos < MIN_WORK_NANOS) {
         return;
       }
-      if (now - lastSearchNanos < UNSEARCHED_NANOS) {
+      if (now - lastSearchNanos.get() < UNSEARCHED_NANOS) {
         double working = share + (1 - share) * Math.min(1, urgency.getAsDouble());
         LockSupport.parkNanos(
             (long) (Math.min(now - restedNanos, MAX_WORK_NANOS) * (1 / working - 1)));

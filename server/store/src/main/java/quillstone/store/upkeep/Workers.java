@@ -10,11 +10,15 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.lucene.store.AlreadyClosedException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.model.runtime.IdleThreads;
 
-/** A pool of threads that are never interrupted, since that would close the files that they use. */
+/**
+ * One store's use of a pool of threads, which it may share with others ({@link StoreCommons}). They
+ * are never interrupted, since that would close the files that they use.
+ */
 public final class Workers implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
 
@@ -23,13 +27,29 @@ public final class Workers implements Executor, AutoCloseable {
     void run() throws Exception;
   }
 
+  /** A store that has been idle gets back to its usual pace of upkeep within this time. */
+  private static final long WAKING_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A repeated chore that takes so long had real work, such as a merge. */
+  private static final long BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final StoreCommons.@Nullable Share share = StoreCommons.current();
   private final String name;
   private final ScheduledThreadPoolExecutor pool;
 
+  // Guarded by this object's lock.
+  private int unfinished;
+  private boolean closed;
+
   public Workers(String name, int threads) {
     this.name = name;
-    pool = IdleThreads.endIn(new ScheduledThreadPoolExecutor(threads, named(name)));
+    pool = share == null ? newPool(name, threads) : share.borrow(name, threads);
+  }
+
+  static ScheduledThreadPoolExecutor newPool(String name, int threads) {
+    var pool = IdleThreads.endIn(new ScheduledThreadPoolExecutor(threads, named(name)));
     pool.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    return pool;
   }
 
   public static ThreadFactory named(String name) {
@@ -40,24 +60,28 @@ public final class Workers implements Executor, AutoCloseable {
     return pool.getCorePoolSize();
   }
 
-  public boolean isClosed() {
-    return pool.isShutdown();
+  public synchronized boolean isClosed() {
+    return closed;
   }
 
   public <T> CompletableFuture<T> call(Callable<T> work) {
     var result = new CompletableFuture<T>();
-    try {
-      pool.execute(
-          () -> {
-            try {
-              result.complete(work.call());
-            } catch (Throwable failure) {
-              result.completeExceptionally(failure);
-            }
-          });
-    } catch (RejectedExecutionException e) {
-      result.completeExceptionally(e);
+    if (!begin()) {
+      return CompletableFuture.failedFuture(new RejectedExecutionException(name + " is closed"));
     }
+    if (share != null) {
+      share.noteUse(System.nanoTime());
+    }
+    pool.execute(
+        () -> {
+          try {
+            result.complete(work.call());
+          } catch (Throwable failure) {
+            result.completeExceptionally(failure);
+          } finally {
+            end();
+          }
+        });
     return result;
   }
 
@@ -77,9 +101,7 @@ public final class Workers implements Executor, AutoCloseable {
 
   /** Runs the chore again and again, with a pause between runs, whether or not it fails. */
   public void repeat(Duration pause, Chore chore) {
-    long nanos = pause.toNanos();
-    var _ =
-        pool.scheduleWithFixedDelay(() -> logFailure(chore), nanos, nanos, TimeUnit.NANOSECONDS);
+    repeatAfter(pause.toNanos(), 0, chore);
   }
 
   /**
@@ -89,12 +111,8 @@ public final class Workers implements Executor, AutoCloseable {
   public Runnable repeatOnceNeeded(Duration pause, Chore chore) {
     var begun = new AtomicBoolean();
     return () -> {
-      try {
-        if (!begun.getAndSet(true)) {
-          repeat(pause, chore);
-        }
-      } catch (RejectedExecutionException _) {
-        // The node is stopping.
+      if (!begun.getAndSet(true)) {
+        repeat(pause, chore);
       }
     };
   }
@@ -106,18 +124,72 @@ public final class Workers implements Executor, AutoCloseable {
 
   /** Takes no more work, and waits for what it has. */
   @Override
-  public void close() {
-    pool.shutdown();
+  public synchronized void close() {
+    boolean first = !closed;
+    closed = true;
     boolean interrupted = false;
-    while (!pool.isTerminated()) {
+    while (unfinished > 0) {
       try {
-        var _ = pool.awaitTermination(1, TimeUnit.DAYS);
+        wait();
       } catch (InterruptedException _) {
         interrupted = true;
       }
     }
+    if (share == null) {
+      pool.shutdown();
+    } else if (first) {
+      share.giveBack();
+    }
     if (interrupted) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Waits on towards the chore's next run, which an idle store puts off. */
+  private synchronized void repeatAfter(long pauseNanos, long waitedNanos, Chore chore) {
+    if (closed) {
+      return;
+    }
+    long stepNanos =
+        Math.clamp(
+            pauseNanos * slowdown() - waitedNanos, pauseNanos, Math.max(pauseNanos, WAKING_NANOS));
+    Runnable step =
+        () -> {
+          boolean due = waitedNanos + stepNanos >= pauseNanos * slowdown();
+          if (due) {
+            runRepeated(chore);
+          }
+          repeatAfter(pauseNanos, due ? 0 : waitedNanos + stepNanos, chore);
+        };
+    var _ = pool.schedule(step, stepNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void runRepeated(Chore chore) {
+    if (begin()) {
+      long startNanos = System.nanoTime();
+      try {
+        logFailure(chore);
+      } finally {
+        end();
+      }
+      if (share != null && System.nanoTime() - startNanos > BUSY_NANOS) {
+        share.noteUse(System.nanoTime());
+      }
+    }
+  }
+
+  private int slowdown() {
+    return share == null ? 1 : share.slowdown();
+  }
+
+  private synchronized boolean begin() {
+    unfinished += closed ? 0 : 1;
+    return !closed;
+  }
+
+  private synchronized void end() {
+    if (--unfinished == 0) {
+      notifyAll();
     }
   }
 

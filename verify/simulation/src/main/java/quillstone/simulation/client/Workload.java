@@ -64,7 +64,7 @@ public final class Workload {
         switch (scale) {
           case WIDE -> WIDE_IDS;
           case SMALL, RESTORE -> dice.oneOf(1, 2, 4, 8, 12);
-          case ERASURE -> dice.oneOf(4, 8, 12);
+          case ERASURE, COLLECTIONS -> dice.oneOf(4, 8, 12);
           case OVERRIDE -> dice.oneOf(2, 4, 12);
         };
     ids = IntStream.range(0, count).mapToObj(i -> "doc" + i).toList();

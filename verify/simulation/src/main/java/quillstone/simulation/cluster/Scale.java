@@ -9,6 +9,9 @@ public enum Scale {
   WIDE,
   /** Small, with many takedowns, and erasure so frequent that it meets the faults. */
   ERASURE,
+  /** Small, with erasure, while further collections are created, deleted and joined. */
+  COLLECTIONS,
+
   /** Small, and created for a restore that runs beside the workload. */
   RESTORE,
   /** Small, with losses that an operator overrides, and copies that come back afterwards. */

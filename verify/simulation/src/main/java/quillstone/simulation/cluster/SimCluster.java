@@ -42,6 +42,7 @@ public final class SimCluster {
   private Consumer<Change> onStored = _ -> {};
   private Instant timeOfStart = Instant.parse("2027-01-01T00:00:00Z");
   private Groups committed = new Groups(0, List.of());
+  private Consumer<Change> onStoredElsewhere = _ -> {};
   private boolean audited;
   private Delay storeLatency = Delay.between(10 * MICROS, 200 * MICROS);
 
@@ -114,6 +115,11 @@ public final class SimCluster {
   /** Names the one listener to the changes that stores apply, for those that start from now on. */
   public void onStored(Consumer<Change> listener) {
     onStored = listener;
+  }
+
+  /** The same for the collections beside the founding one, of which the oracle knows nothing. */
+  public void onStoredElsewhere(Consumer<Change> listener) {
+    onStoredElsewhere = listener;
   }
 
   /** Starts the node on whatever its drive holds, unless it is up. */
@@ -222,7 +228,11 @@ public final class SimCluster {
   }
 
   void prepare(MemoryStore store, MemorySearcher searcher) {
-    store.watch(onStored.andThen(oracle::stored));
+    Consumer<Change> ofFounding = onStored.andThen(oracle::stored);
+    store.watch(
+        change ->
+            (change.key().shard() < shape.shards() ? ofFounding : onStoredElsewhere)
+                .accept(change));
     store.setLatency(storeLatency);
     searcher.setLatency(storeLatency);
   }

@@ -3,6 +3,9 @@ package quillstone.simulation.cluster;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlClient;
@@ -17,10 +20,14 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Documents;
 import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Loop;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Searches;
-import quillstone.records.backup.RestoreGate;
+import quillstone.model.store.OpenOnlySearcher;
+import quillstone.records.lineage.CollectionService;
+import quillstone.records.listing.Lister;
+import quillstone.records.listing.PageReader;
 import quillstone.replication.coordinator.Coordinator;
 import quillstone.replication.coordinator.MarkReader;
 import quillstone.replication.replica.Replica;
@@ -38,8 +45,17 @@ public final class SimNode {
   /** What a data node runs. */
   public record Data(Replica replica, Loop loop, MemoryStore store, MemorySearcher searcher) {}
 
-  /** What a coordinator offers its clients. */
-  public record Front(Documents documents, Searches searches, EvidenceSource evidence) {}
+  /**
+   * What a coordinator offers its clients. The first two are of the founding collection.
+   *
+   * @param own each collection's writes and reads, which reach no other
+   */
+  public record Front(
+      Documents documents,
+      Searches searches,
+      EvidenceSource evidence,
+      CollectionService collections,
+      Function<CollectionEntry, Documents> own) {}
 
   /** Records nothing. Each thread has its own, since even that takes a lock. */
   private static final ThreadLocal<MeterRegistry> NO_METERS =
@@ -148,7 +164,13 @@ public final class SimNode {
               shape.replication(),
               meters);
       control.reportFitnessFrom(() -> new Fitness(false, replica.status().silentPeers()));
-      SearchLeaf.start(loop, boot.network(), replica, searcher, meters);
+      PageReader.start(loop, boot.network(), replica, store, () -> control.state().groups());
+      SearchLeaf.start(
+          loop,
+          boot.network(),
+          replica,
+          new OpenOnlySearcher(searcher, () -> control.state().catalog()),
+          meters);
       data = new Data(replica, loop, store, searcher);
       if (cluster.isAudited()) {
         control.watch(loop, _ -> cluster.examiner().audit(this));
@@ -159,17 +181,29 @@ public final class SimNode {
     }
     if (member.has(Role.COORDINATOR)) {
       var evidence = new MarkReader(control, machine::nanos, shape.replication(), meters);
+      Loop writes = boot.newLoop();
+      var coordinator =
+          Coordinator.start(writes, boot.network(), control, shape.replication(), meters);
+      var searches =
+          SearchCoordinator.start(
+              boot.newLoop(), boot.network(), maps, evidence, shape.scatter(), meters);
+      var means =
+          new CollectionService.Means(
+              control,
+              coordinator::documentsOf,
+              searches::searchesOf,
+              searches.gate(),
+              Lister.start(writes, boot.network(), maps, evidence),
+              InstantSource.fixed(Instant.EPOCH));
+      var collections = new CollectionService(writes, member.id(), means);
+      CollectionEntry founding = control.state().catalog().entries().getFirst();
       front =
           new Front(
-              new RestoreGate(
-                  Coordinator.start(
-                          boot.newLoop(), boot.network(), control, shape.replication(), meters)
-                      .documentsOf(control.state().catalog().entries().getFirst()),
-                  control),
-              SearchCoordinator.start(
-                      boot.newLoop(), boot.network(), maps, evidence, shape.scatter(), meters)
-                  .searchesOf(control.state().founding().shards()),
-              evidence);
+              collections.documentsOf(founding),
+              collections.searchesOf(founding),
+              evidence,
+              collections,
+              coordinator::documentsOf);
     }
     cluster.serving(this);
   }

@@ -1,5 +1,6 @@
 package quillstone.simulation.records;
 
+import static java.util.Objects.requireNonNull;
 import static quillstone.simulation.oracle.Promise.ERASED_MEANS_GONE;
 import static quillstone.simulation.oracle.Promise.PROGRESS_AFTER_HEALING;
 import static quillstone.testkit.world.Delay.MILLIS;
@@ -106,7 +107,10 @@ public final class ErasureWatch {
       var means =
           new Registrar.Means(
               control,
-              _ -> new Client(cluster, node),
+              entry ->
+                  entry.id() == 0
+                      ? new Client(cluster, node)
+                      : requireNonNull(node.front()).own().apply(entry),
               () -> control.status(SECONDS),
               () -> Instant.ofEpochSecond(++amendments));
       var registrar = Registrar.start(node.boot().newLoop(), network, means, within, node.meters());

@@ -1,0 +1,199 @@
+package quillstone.engine;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.model.cluster.HealthProblem;
+import quillstone.model.cluster.ShardIndex;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.DiskGate;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.search.SearchThreads;
+import quillstone.search.SnapshotSearcher;
+import quillstone.store.SegmentStore;
+import quillstone.store.StoreSettings;
+import quillstone.store.disk.IndexFolder;
+import quillstone.store.upkeep.StoreCommons;
+import quillstone.store.upkeep.Workers;
+
+/** The collections that a node has a store for. They share its threads. Thread-safe. */
+final class OpenCollections implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenCollections.class);
+
+  /** The indexes at one moment. */
+  private record Listed(List<CollectionIndex> all, ShardIndex byShard) {
+    Listed(List<CollectionIndex> all) {
+      this(all, new ShardIndex(all, CollectionIndex::shards));
+    }
+  }
+
+  private final CollectionFolders folders;
+  private final IOSupplier<Space> device;
+  private final Supplier<CollectionCatalog> catalogs;
+  private final DiskGate gate;
+  private final StoreSettings settings;
+  private final MeterRegistry meters;
+  private final StoreCommons commons = new StoreCommons();
+  private final SearchThreads searchThreads;
+
+  /** Makes every change to the list, once the node has started. */
+  private final Workers opener = new Workers("index-open", 1);
+
+  private final List<Path> unknown = new CopyOnWriteArrayList<>();
+  private volatile Listed listed = new Listed(List.of());
+  private volatile Consumer<ShardSet> onLoss = _ -> {};
+
+  OpenCollections(
+      Path root,
+      Supplier<CollectionCatalog> catalogs,
+      DiskGate gate,
+      IndexSettings settings,
+      MeterRegistry meters)
+      throws IOException {
+    this.folders = new CollectionFolders(root);
+    this.device = IndexFolder.deviceOf(root);
+    this.catalogs = catalogs;
+    this.gate = gate;
+    this.settings = settings.store();
+    this.meters = meters;
+    searchThreads =
+        new SearchThreads(settings.searchThreads(), settings.costlySearchCores(), meters);
+  }
+
+  /**
+   * Opens what the folders have, and removes what has been deleted meanwhile.
+   *
+   * @param expected a collection with any of these is opened even if its folder is lost, since the
+   *     log may have its latest writes
+   */
+  void load(ShardSet expected) throws IOException {
+    CollectionCatalog catalog = catalogs.get();
+    var present = new TreeSet<>(folders.list());
+    present.add(0);
+    for (int first : present) {
+      if (catalog.dropped().contains(first)) {
+        folders.remove(first);
+      } else if (catalog.ownerOf(first) == null) {
+        unknown.add(folders.of(first));
+      }
+    }
+    for (CollectionEntry entry : catalog.entries()) {
+      if (present.contains(entry.id()) || entry.shards().intersects(expected)) {
+        open(entry.spec());
+      }
+    }
+  }
+
+  List<CollectionIndex> all() {
+    return listed.all;
+  }
+
+  List<CollectionIndex> withAnyOf(ShardSet shards) {
+    return all().stream().filter(index -> index.shards().intersects(shards)).toList();
+  }
+
+  @Nullable CollectionIndex find(int shard) {
+    Listed now = listed;
+    int place = now.byShard.placeOf(shard);
+    return place < 0 ? null : now.all.get(place);
+  }
+
+  int searchThreads() {
+    return searchThreads.count();
+  }
+
+  void onLoss(Consumer<ShardSet> listener) {
+    onLoss = listener;
+  }
+
+  /** Completes once each of the shards has a store, unless its collection is gone. */
+  CompletableFuture<Void> openFor(ShardSet shards) {
+    return opener.run(
+        () -> {
+          for (CollectionEntry entry : catalogs.get().entries()) {
+            if (entry.shards().intersects(shards) && find(entry.id()) == null) {
+              open(entry.spec());
+            }
+          }
+        });
+  }
+
+  /** Whether its collection is gone, and its store has let go of every shard. */
+  boolean isSpent(CollectionIndex index) {
+    return catalogs.get().dropped().intersects(index.shards())
+        && index.store().shards().union(index.store().incomplete()).isEmpty();
+  }
+
+  /** Closes a spent store, once an erasure has waited for the last readers of its files. */
+  CompletableFuture<Void> remove(CollectionIndex index) {
+    return opener.run(
+        () -> {
+          if (all().contains(index)) {
+            listed = new Listed(all().stream().filter(other -> !other.equals(index)).toList());
+            index.store().close();
+            folders.remove(index.spec().firstShard());
+            LOG.info("Removed the files of the deleted index {}", index.spec().name());
+          }
+        });
+  }
+
+  List<HealthProblem> problems() {
+    var problems = new ArrayList<HealthProblem>();
+    for (CollectionIndex index : all()) {
+      String subject = index.spec().firstShard() == 0 ? "" : "in [" + index.spec().name() + "], ";
+      index
+          .store()
+          .problems()
+          .forEach(
+              problem ->
+                  problems.add(
+                      new HealthProblem(problem.severity(), subject + problem.description())));
+    }
+    unknown.stream()
+        .filter(Files::exists)
+        .map(
+            folder ->
+                HealthProblem.yellow(
+                    folder
+                        + " is of an index that the controllers do not know, as after `accept-loss`. No takedown reaches it: delete it"))
+        .forEach(problems::add);
+    return problems;
+  }
+
+  @Override
+  public void close() {
+    opener.close();
+    searchThreads.close();
+    all().forEach(index -> index.store().close());
+    commons.close();
+  }
+
+  private void open(CollectionSpec spec) throws IOException {
+    CollectionSpec own = spec.startingAt(0);
+    SegmentStore store =
+        commons.open(
+            () ->
+                new SegmentStore(
+                    folders.of(spec.firstShard()), device, own, gate, settings, meters));
+    var index =
+        new CollectionIndex(
+            spec, spec.shards(), store, new SnapshotSearcher(own, store, searchThreads));
+    store.onLoss(lost -> onLoss.accept(index.outward(lost)));
+    listed = new Listed(Stream.concat(all().stream(), Stream.of(index)).toList());
+  }
+}

@@ -1,0 +1,213 @@
+package quillstone.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.model.runtime.DiskGate;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Hit;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+import quillstone.model.store.ShardSearcher;
+import quillstone.store.StoreSettings;
+
+class IndexRouterTest {
+  private static final CollectionSpec FIRST = new CollectionSpec("opinions", 2, Mapping.DEFAULT);
+  private static final CollectionSpec LATE =
+      new CollectionSpec("dockets", 3, Mapping.DEFAULT, 1 << 30);
+  private static final long BUFFER_BYTES = 4 << 20;
+
+  @TempDir Path folder;
+  private final MeterRegistry meters = new SimpleMeterRegistry();
+  private volatile CollectionCatalog catalog = catalogOf(ShardSet.EMPTY, List.of(FIRST, LATE));
+  private @Nullable IndexRouter router;
+  private long clock;
+
+  @AfterEach
+  void close() {
+    if (router != null) {
+      router.close();
+    }
+  }
+
+  @Test
+  void twoCollectionsKeepTheirOwnDocumentsOfOneIdAcrossARestart() throws IOException {
+    Change opinion = put(FIRST, "1", "habeas");
+    Change docket = put(LATE, "1", "motion");
+    IndexRouter index = start();
+    index.apply(List.of(opinion, docket)).join();
+    index.checkpoint().join();
+
+    index = start();
+
+    assertThat(index.shards()).isEqualTo(catalog.shards());
+    assertThat(index.heads(List.of(docket.key(), opinion.key())).join())
+        .containsExactly(docket.head(), opinion.head());
+    assertThat(index.read(List.of(docket.key(), opinion.key(), docket.key()), 1 << 20).join())
+        .extracting(Change::body)
+        .containsExactly(docket.body(), opinion.body(), docket.body());
+    assertThat(index.read(List.of(docket.key(), opinion.key()), 1).join()).hasSize(1);
+    assertThat(index.scan(docket.key().shard(), "", 10).join()).containsExactly(docket.head());
+    assertThat(hits(index, LATE))
+        .singleElement()
+        .satisfies(
+            hit -> {
+              assertThat(hit.shard()).isEqualTo(docket.key().shard());
+              assertThat(hit.source()).isEqualTo(docket.body());
+            });
+  }
+
+  @Test
+  void aDeletedCollectionsFilesGoAndTheOthersStay() throws IOException {
+    IndexRouter index = start();
+    index.apply(List.of(put(FIRST, "1", "habeas"), put(LATE, "1", "motion"))).join();
+    index.checkpoint().join();
+
+    catalog = catalogOf(FIRST.shards(), List.of(LATE));
+    index.drop(FIRST.shards()).join();
+    assertThat(index.erase(FIRST.shards(), MINUTES.toNanos(1)).join()).isEmpty();
+
+    assertThat(folder.toFile().list()).containsExactly("collection-" + LATE.firstShard());
+    assertThat(hits(index, LATE)).hasSize(1);
+
+    catalog = catalogOf(catalog.shards().union(FIRST.shards()), List.of());
+    assertThat(start().shards()).as("deleted while the node was away").isEmpty();
+    assertThat(folder.toFile().list()).isEmpty();
+  }
+
+  @Test
+  void aFolderThatTheControllersDoNotKnowIsKeptAndNamed() throws IOException {
+    var _ = start();
+
+    catalog = catalogOf(ShardSet.EMPTY, List.of(FIRST));
+
+    assertThat(start().problems())
+        .singleElement()
+        .asString()
+        .contains("collection-" + LATE.firstShard());
+  }
+
+  @Test
+  void aHundredCollectionsShareTheirThreadsAndTheHeapForWrites() throws IOException {
+    List<CollectionSpec> all =
+        IntStream.range(0, 100)
+            .mapToObj(i -> new CollectionSpec("c" + i, 1, Mapping.DEFAULT, i))
+            .toList();
+    catalog = catalogOf(ShardSet.EMPTY, all);
+    Set<Thread> before = Thread.getAllStackTraces().keySet();
+    IndexRouter index = start();
+    String words = IntStream.range(0, 2000).mapToObj(i -> "w" + i).collect(joining(" "));
+
+    for (CollectionSpec collection : all) {
+      index.apply(List.of(put(collection, "1", words))).join();
+      assertThat(meters.get("quillstone.index.recent.bytes").gauge().value())
+          .isLessThan(1.5 * BUFFER_BYTES);
+    }
+
+    assertThat(
+            Thread.getAllStackTraces().keySet().stream()
+                .filter(
+                    thread -> !before.contains(thread) && thread.getName().startsWith("index-")))
+        .hasSizeLessThan(30);
+    assertThat(all).allSatisfy(collection -> assertThat(hits(index, collection)).hasSize(1));
+  }
+
+  private IndexRouter start() throws IOException {
+    boolean first = router == null;
+    close();
+    var store = new StoreSettings(1, 1, 1, 1, BUFFER_BYTES, 32 << 20, Duration.ofHours(1));
+    router =
+        new IndexRouter(
+            folder,
+            () -> catalog,
+            ShardSet.EMPTY,
+            DiskGate.OPEN,
+            new IndexSettings(1, 1, store),
+            first ? meters : new SimpleMeterRegistry());
+    if (first) {
+      router.create(catalog.shards()).join();
+    }
+    return router;
+  }
+
+  private Change put(CollectionSpec collection, String id, String text) {
+    return new Change(
+        collection.keyOf(id),
+        new Version(false, 0, new Stamp(1, ++clock, 0)),
+        ("{\"body\":\"" + text + "\"}").getBytes(UTF_8));
+  }
+
+  private static List<Hit> hits(ShardSearcher searcher, CollectionSpec collection) {
+    var found = new CompletableFuture<Finding>();
+    searcher.search(
+        List.of(
+            new ShardSearcher.Job() {
+              @Override
+              public Task task() {
+                return new Task.Rank(
+                    Search.top(new Query.MatchAll(), 10, Fetch.SOURCE), Statistics.NONE, 0);
+              }
+
+              @Override
+              public ShardSet shards() {
+                return collection.shards();
+              }
+
+              @Override
+              public boolean abandoned() {
+                return false;
+              }
+
+              @Override
+              public void answer(ShardSet covered, Finding finding) {
+                if (covered.equals(shards())) {
+                  found.complete(finding);
+                } else {
+                  decline(shards().minus(covered));
+                }
+              }
+
+              @Override
+              public void decline(ShardSet shards) {
+                found.completeExceptionally(new AssertionError("declined " + shards));
+              }
+            }));
+    return ((Finding.Ranked) found.join()).hits();
+  }
+
+  private static CollectionCatalog catalogOf(ShardSet dropped, List<CollectionSpec> collections) {
+    return new CollectionCatalog(
+        collections.stream().map(spec -> CollectionCatalog.of(spec).entries().getFirst()).toList(),
+        List.of(),
+        Map.of(),
+        dropped,
+        ShardSet.END,
+        0);
+  }
+}
