@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.ShardIndex;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;

@@ -1,5 +1,6 @@
 package quillstone.replication.replica;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -131,7 +132,11 @@ final class Responder {
     /** Which of these versions, just read from the index, both peers have taken from the log. */
     private List<Boolean> everywhere(List<Head> heads) {
       // The shards have the same members, or the view has ended and the reply will not be sent.
-      Group group = local.placement.groups().list().get(local.placement.indexOf(shards.next(0)));
+      int place = local.placement.indexOf(shards.next(0));
+      if (place < 0) {
+        return Collections.nCopies(heads.size(), false);
+      }
+      Group group = local.placement.groups().list().get(place);
       LogPosition reached = local.peerPlaces.reachedByAll(group, shards);
       return heads.stream()
           .map(head -> !reached.isBefore(local.intake.unchangedSince(head.key())))

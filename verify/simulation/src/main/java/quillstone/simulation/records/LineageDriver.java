@@ -2,7 +2,6 @@ package quillstone.simulation.records;
 
 import static java.util.Objects.requireNonNull;
 import static quillstone.simulation.oracle.Promise.PROGRESS_AFTER_HEALING;
-import quillstone.testkit.world.Delay;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
@@ -30,6 +29,7 @@ import quillstone.simulation.client.Client;
 import quillstone.simulation.cluster.SimCluster;
 import quillstone.simulation.cluster.SimNode;
 import quillstone.simulation.oracle.Filing;
+import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.World;
 
 /**
