@@ -7,6 +7,7 @@ import quillstone.api.document.BulkApi;
 import quillstone.api.document.GetApi;
 import quillstone.api.document.WriteApi;
 import quillstone.api.mapping.IndexApi;
+import quillstone.api.search.ScrollTokens;
 import quillstone.api.search.SearchApi;
 import quillstone.api.search.SearchDefaults;
 import quillstone.http.Route;
@@ -30,8 +31,18 @@ public final class CollectionApi {
       Documents documents,
       Searches searches,
       Supplier<SearchDefaults> defaults) {
+    return routes(collection, documents, searches, defaults, ScrollTokens.local());
+  }
+
+  /** The routes of one coordinator among several. */
+  public static List<Route> routes(
+      CollectionSpec collection,
+      Documents documents,
+      Searches searches,
+      Supplier<SearchDefaults> defaults,
+      ScrollTokens tokens) {
     return Stream.of(
-            new SearchApi(collection, searches, defaults).routes(),
+            new SearchApi(collection, searches, defaults, tokens).routes(),
             new WriteApi(collection, documents, searches.gate()).routes(),
             new BulkApi(collection, documents).routes(),
             new GetApi(collection, documents).routes(),

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.api.RawClient.Reply;
+import quillstone.api.search.ScrollTokens;
 import quillstone.api.search.SearchApi;
 import quillstone.api.search.SearchDefaults;
 import quillstone.http.Access;
@@ -106,7 +107,8 @@ class LanesTest {
       String path, String inBody, boolean gzip) throws IOException {
     var patient = new SearchDefaults(Duration.ofMinutes(5), true);
     served.server.serve(
-        new SearchApi(Served.COLLECTION, served.collection, () -> patient).routes());
+        new SearchApi(Served.COLLECTION, served.collection, () -> patient, ScrollTokens.local())
+            .routes());
     block(Lane.SEARCHES);
     String search = withTimeoutLast(inBody);
 
@@ -121,7 +123,8 @@ class LanesTest {
   void aGzippedSearchWhoseBodyAsksForMoreTimeWaitsForAWorker() throws Exception {
     var defaults = new SearchDefaults(Duration.ofSeconds(2), true);
     served.server.serve(
-        new SearchApi(Served.COLLECTION, served.collection, () -> defaults).routes());
+        new SearchApi(Served.COLLECTION, served.collection, () -> defaults, ScrollTokens.local())
+            .routes());
     block(Lane.SEARCHES);
     send("POST /_search", withTimeoutLast("1m"), true);
     awaitUntil(() -> served.running() > WORKERS && noInflaterWorks());
@@ -136,7 +139,8 @@ class LanesTest {
   void aGzippedSearchThatHasWaitedPastTheDefaultStillGetsTheTimeItAsksFor() throws Exception {
     var defaults = new SearchDefaults(Duration.ofSeconds(2), true);
     served.server.serve(
-        new SearchApi(Served.COLLECTION, served.collection, () -> defaults).routes());
+        new SearchApi(Served.COLLECTION, served.collection, () -> defaults, ScrollTokens.local())
+            .routes());
     block(Lane.SEARCHES);
     String put = "PUT /archive/_doc/ahead?timeout=1m";
     served.collection.survey = load;

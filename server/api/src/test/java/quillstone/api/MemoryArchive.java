@@ -133,8 +133,11 @@ final class MemoryArchive implements Documents, Searches {
       return forcedAnswer;
     }
     lastSearch = WIRE.decode(WIRE.encode(search));
-    ShardSet covered = ShardSet.range(0, collection.shardCount()).minus(missing);
-    var visible = changes.values().stream().filter(c -> covered.contains(c.key().shard())).toList();
+    ShardSet all = ShardSet.range(0, collection.shardCount());
+    ShardSet searched = all.minus(missing).minus(search.skipped(all));
+    ShardSet covered = searched.union(search.skipped(all));
+    var visible =
+        changes.values().stream().filter(c -> searched.contains(c.key().shard())).toList();
     Statistics statistics =
         Objects.requireNonNullElseGet(
             lastSearch.statistics(), () -> bruteForce.statistics(search.query(), visible));

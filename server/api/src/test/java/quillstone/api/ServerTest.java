@@ -228,7 +228,7 @@ class ServerTest {
     try (var served = Served.ready()) {
       assertThat(served.client.call("GET /_snapshot").reason()).contains("[/_snapshot]");
       assertThat(served.client.call("DELETE /_search").status()).isEqualTo(405);
-      assertThat(served.client.call("GET /_search?scroll=1m").reason()).contains("[scroll]");
+      assertThat(served.client.call("GET /_search?routing=a").reason()).contains("[routing]");
       assertThat(served.client.call("GET /archive/_doc/%FF").reason()).contains("UTF-8");
       assertThat(served.client.call("GET /other/_search").status()).isEqualTo(404);
       assertThat(served.client.call("HEAD /archive").status()).isEqualTo(200);

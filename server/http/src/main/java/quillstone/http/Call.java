@@ -164,8 +164,11 @@ final class Call {
   private void respond(Response wanted) {
     // Room comes first: what the answer is made of waits in memory too.
     Response response = withRoom(wanted);
-    // Indenting can make an answer fifty times as long.
-    int smallBytes = pass.pretty() ? Limits.TINY_RESPONSE_BYTES : Limits.SMALL_RESPONSE_BYTES;
+    // Indenting can make an answer fifty times as long, and filtering parses it again.
+    int smallBytes =
+        pass.pretty() || pass.filter() != null
+            ? Limits.TINY_RESPONSE_BYTES
+            : Limits.SMALL_RESPONSE_BYTES;
     if (response.expectedBytes() <= smallBytes) {
       onLoop(() -> finish(render(response)));
       return;
@@ -191,7 +194,7 @@ final class Call {
   }
 
   private FullHttpResponse render(Response response) {
-    return new Renderer(channel.alloc(), pass.pretty(), answerShare, resources.clock)
+    return new Renderer(channel.alloc(), pass.pretty(), pass.filter(), answerShare, resources.clock)
         .render(response);
   }
 

@@ -33,6 +33,7 @@ final class HeadCheck {
       Parameters parameters,
       Caller caller,
       boolean pretty,
+      @Nullable PathFilter filter,
       long elapsedMillis,
       @Nullable String cluster) {
     Route route() {
@@ -95,6 +96,7 @@ final class HeadCheck {
         parameters,
         caller,
         parameters.flag("pretty", false),
+        PathFilter.of(parameters),
         elapsedMillis(head.headers()),
         cluster);
   }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 record Renderer(
     ByteBufAllocator allocator,
     boolean pretty,
+    @Nullable PathFilter filter,
     AnswerBudget.@Nullable Share share,
     @Nullable ServerClock clock) {
   /** Netty checks and writes any other text one character at a time. */
@@ -43,7 +44,7 @@ record Renderer(
 
   /** Renders a refusal by the server itself, which is too short to need room. */
   static FullHttpResponse refusal(ByteBufAllocator allocator, ApiException refusal) {
-    return new Renderer(allocator, false, null, null).render(responseTo(refusal));
+    return new Renderer(allocator, false, null, null, null).render(responseTo(refusal));
   }
 
   /** What the client is told of a failure. */
@@ -87,11 +88,13 @@ record Renderer(
 
   private ByteBuf content(Response response) throws IOException {
     ByteBuf plain = fill(response, response.body());
-    if (!pretty || !response.contentType().equals(Response.JSON_TYPE)) {
+    // An error is shown whole, or it could be filtered into an empty success.
+    PathFilter wanted = response.status() < 400 ? filter : null;
+    if ((!pretty && wanted == null) || !response.contentType().equals(Response.JSON_TYPE)) {
       return plain;
     }
     try {
-      return fill(response, out -> indent(new ByteBufInputStream(plain), out));
+      return fill(response, out -> copy(new ByteBufInputStream(plain), wanted, out));
     } finally {
       plain.release();
     }
@@ -115,9 +118,14 @@ record Renderer(
     }
   }
 
-  private static void indent(InputStream in, OutputStream out) throws IOException {
+  private void copy(InputStream in, @Nullable PathFilter wanted, OutputStream out)
+      throws IOException {
     try (JsonParser parser = OWN_JSON.createParser(in);
-        JsonGenerator json = OWN_JSON.createGenerator(out).useDefaultPrettyPrinter()) {
+        JsonGenerator whole = OWN_JSON.createGenerator(out)) {
+      if (pretty) {
+        whole.useDefaultPrettyPrinter();
+      }
+      JsonGenerator json = wanted == null ? whole : wanted.around(whole);
       while (parser.nextToken() != null) {
         if (parser.currentToken().isNumeric()) {
           json.writeNumber(parser.getText());
@@ -125,7 +133,10 @@ record Renderer(
           json.copyCurrentEvent(parser);
         }
       }
-      json.writeRaw('\n');
+      if (whole.getOutputContext().getEntryCount() == 0) {
+        whole.writeRaw("{}");
+      }
+      whole.writeRaw(pretty ? "\n" : "");
     }
   }
 }

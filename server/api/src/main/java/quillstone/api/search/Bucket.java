@@ -45,7 +45,7 @@ record Bucket(long rank, long count) {
     json.writeEndArray();
   }
 
-  private static String printed(DateFormat dates, long millis) {
+  static String printed(DateFormat dates, long millis) {
     try {
       return dates.print(millis);
     } catch (InvalidValueException e) {

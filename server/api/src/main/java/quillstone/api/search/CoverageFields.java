@@ -12,19 +12,22 @@ final class CoverageFields {
    * Writes {@code timed_out} and {@code _shards}, which stock clients see, and {@code coverage}.
    */
   static void write(JsonGenerator json, Coverage coverage) throws IOException {
-    int covered = coverage.covered().size();
     boolean partial = coverage.partial();
     json.writeBooleanField("timed_out", partial);
-    json.writeObjectFieldStart("_shards");
-    json.writeNumberField("total", coverage.shardCount());
-    json.writeNumberField("successful", covered);
-    json.writeNumberField("skipped", 0);
-    json.writeNumberField("failed", coverage.shardCount() - covered);
-    json.writeEndObject();
+    writeShards(json, coverage.shardCount(), coverage.covered().size());
     json.writeObjectFieldStart("coverage");
     json.writeBooleanField("partial", partial);
     json.writeStringField("covered", coverage.covered().toString());
     json.writeStringField("missing", partial ? coverage.missing().toString() : "");
+    json.writeEndObject();
+  }
+
+  static void writeShards(JsonGenerator json, int total, int successful) throws IOException {
+    json.writeObjectFieldStart("_shards");
+    json.writeNumberField("total", total);
+    json.writeNumberField("successful", successful);
+    json.writeNumberField("skipped", 0);
+    json.writeNumberField("failed", total - successful);
     json.writeEndObject();
   }
 }

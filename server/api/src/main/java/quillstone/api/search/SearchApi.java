@@ -3,6 +3,7 @@ package quillstone.api.search;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,10 +18,12 @@ import quillstone.api.query.QueryParser;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Lane;
+import quillstone.http.Limits;
 import quillstone.http.Parameters;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
+import quillstone.http.Values;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.HeapShare;
 import quillstone.model.schema.CollectionSpec;
@@ -28,7 +31,7 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Searches;
 
-/** {@code _search}, {@code _count} and {@code _msearch}. */
+/** {@code _search}, with its scrolls, {@code _count} and {@code _msearch}. */
 public final class SearchApi {
   private static final int MAX_SEARCHES = 256;
   private static final CompletableFuture<Void> NO_OTHERS = CompletableFuture.completedFuture(null);
@@ -37,11 +40,16 @@ public final class SearchApi {
   private final Supplier<SearchDefaults> defaults;
   private final SearchParser parser;
   private final SearchRunner runner;
+  private final ScrollTokens tokens;
 
   private final Allowance waiting = Allowance.of(HeapShare.WAITING_FINDINGS);
 
   public SearchApi(
-      CollectionSpec collection, Searches searches, Supplier<SearchDefaults> defaults) {
+      CollectionSpec collection,
+      Searches searches,
+      Supplier<SearchDefaults> defaults,
+      ScrollTokens tokens) {
+    this.tokens = tokens;
     this.collection = collection;
     this.defaults = defaults;
     this.parser = new SearchParser(collection.mapping());
@@ -51,13 +59,23 @@ public final class SearchApi {
   }
 
   public List<Route> routes() {
-    return List.of(
+    var routes = new ArrayList<>(new WalkApi(collection).routes());
+    Collections.addAll(
+        routes,
+        Route.of(
+                "GET POST",
+                "/_search/scroll /_search/scroll/{scroll_id}",
+                Access.READ,
+                this::scroll)
+            .taking("scroll_id " + ScrollId.PARAMETER)
+            .in(Lane.SEARCHES),
         route("_search", this::search, this::forSearch)
             .taking(QueryParser.PARAMETERS)
             .taking(SearchParser.PARAMETERS),
         route("_count", this::count, _ -> defaults.get().forCount()).taking(QueryParser.PARAMETERS),
         route("_msearch", this::searchMany, _ -> defaults.get().forSearch())
             .taking("typed_keys max_concurrent_searches"));
+    return routes;
   }
 
   private static Route route(String name, Route.Handler handler, LongFunction<SearchPolicy> base) {
@@ -76,9 +94,43 @@ public final class SearchApi {
     if (runner.turnsAway(request, policy)) {
       return CompletableFuture.completedFuture(turnedAway());
     }
+    Parameters url = request.parameters();
+    ScrollId scroll =
+        url.text(ScrollId.PARAMETER) == null
+            ? null
+            : ScrollId.opening(collection.name(), url, request.body());
     Options body = Options.parse("search", request.body());
-    return run(request, parser.search(request.parameters(), body, policy), NO_OTHERS, _ -> {})
+    return run(request, parser.search(url, body, policy, scroll), NO_OTHERS, _ -> {})
         .thenApply(Result::toResponse);
+  }
+
+  /** Runs the search that opened a scroll again, after the last hit so far. */
+  private CompletableFuture<Response> scroll(Request request) {
+    Options asked = Options.parse("scroll", request.body());
+    Values named = asked.text("scroll_id") == null ? request.parameters() : asked;
+    ScrollId id = ScrollId.parse(named.required("scroll_id"));
+    var _ = asked.timeout(ScrollId.PARAMETER, Limits.TIMEOUT);
+    asked.finish();
+    Names.requireIndex(collection, id.index());
+    var url = new Parameters(id.parameters());
+    SearchPolicy policy = defaults.get().forSearch().overriddenBy(url);
+    SearchRequest page = parser.search(url, Options.parse("search", id.body()), policy, id);
+    return run(request, page, NO_OTHERS, _ -> {})
+        .thenCompose(result -> unlessRepeated(request, result, id.token()))
+        .thenApply(Result::toResponse);
+  }
+
+  /** Only a page that was found spends its token, so a refused one can be asked for again. */
+  private CompletableFuture<Result> unlessRepeated(Request request, Result page, long token) {
+    if (token == 0 || page.status() != 200) {
+      return CompletableFuture.completedFuture(page);
+    }
+    var refusal =
+        ApiException.badRequest(
+            "this [scroll_id] has been used: always send the [_scroll_id] of the latest page");
+    return tokens
+        .spend(token, (page.dueNanos() - request.clock().nanos()) / 2)
+        .thenApply(first -> first ? page : Result.failed(refusal));
   }
 
   private CompletableFuture<Response> count(Request request) {
@@ -165,7 +217,7 @@ public final class SearchApi {
       header.finish();
       return run(
               request,
-              parser.search(request.parameters(), body, policy),
+              parser.search(request.parameters(), body, policy, null),
               ended,
               finding -> hold(finding, heldBytes))
           .exceptionally(failure -> Result.failed(ApiException.of(failure)));
@@ -210,6 +262,9 @@ public final class SearchApi {
       SearchRequest search,
       CompletableFuture<Void> others,
       Consumer<Finding> onFound) {
+    if (search.pit() != null) {
+      Names.requireIndex(collection, search.pit().index());
+    }
     return runner.run(
         request,
         search,

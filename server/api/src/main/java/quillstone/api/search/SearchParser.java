@@ -3,6 +3,7 @@ package quillstone.api.search;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.api.input.SourceChoice;
 import quillstone.api.mapping.UnmappedFields;
@@ -16,6 +17,7 @@ import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
+import quillstone.model.search.Slice;
 
 /** Reads a search's body and URL. Where both give an option, the URL wins. */
 record SearchParser(Mapping declared) {
@@ -27,7 +29,8 @@ record SearchParser(Mapping declared) {
           + UnmappedFields.OPTION;
 
   static final String PARAMETERS =
-      "from size sort track_total_hits typed_keys version " + SourceChoice.PARAMETERS;
+      "from size sort track_total_hits typed_keys version scroll stored_fields "
+          + SourceChoice.PARAMETERS;
 
   private static final List<String> QUERY_PARAMETERS = List.of(QueryParser.PARAMETERS.split(" "));
 
@@ -36,9 +39,18 @@ record SearchParser(Mapping declared) {
 
   private static final long DEFAULT_COUNT = 10_000;
 
+  private static final long COUNT_ALL = Long.MAX_VALUE;
   private static final long NO_TOTAL = -1;
 
-  SearchRequest search(Parameters url, Options body, SearchPolicy given) {
+  /** One late page would end an export, so the smallest gets the time of so many hits. */
+  private static final int EXPORTED_HITS = 1000;
+
+  private static final int MAX_SLICES = 1024;
+  private static final String STORED = "stored_fields";
+
+  /** Reads a search, or one page of the scroll whose search it is. */
+  SearchRequest search(
+      Parameters url, Options body, SearchPolicy given, @Nullable ScrollId scroll) {
     Mapping mapping = mappingFor(url, body);
     int from = url.count("from", body.count("from", 0, MAX_WINDOW), MAX_WINDOW);
     int size = url.count("size", body.count("size", DEFAULT_SIZE, MAX_WINDOW), MAX_WINDOW);
@@ -50,13 +62,29 @@ record SearchParser(Mapping declared) {
     if (sorting.after() != null && from > 0) {
       throw ApiException.badRequest("[from] must be 0 when [search_after] is used");
     }
+    PitId pit = PitId.of(body);
+    long nowMillis = pit == null ? System.currentTimeMillis() : pit.nowMillis();
     List<Aggregation> aggregations = Aggregation.parseAll(mapping, body);
+    long countUpTo = countUpTo(url, countUpTo(body, scroll == null ? DEFAULT_COUNT : COUNT_ALL));
+    boolean showTotal = countUpTo != NO_TOTAL;
+    if (scroll != null) {
+      if (from > 0 || size == 0 || sorting.after() != null || pit != null) {
+        throw ApiException.badRequest(
+            "[scroll] cannot go with [from], a [size] of 0, [search_after] or [pit]");
+      }
+      sorting = sorting.forScroll(scroll.after());
+      nowMillis = scroll.nowMillis();
+      if (!scroll.isOpening()) {
+        aggregations = List.of();
+        countUpTo = 0;
+      }
+    }
     var facets = new ArrayList<Facet>();
-    aggregations.forEach(
-        aggregation -> aggregation.facet().ifPresent(facet -> facets.add(facet.in(mapping))));
-    Fetch fetch = fetch(mapping, url, body);
-    long countUpTo = countUpTo(url, countUpTo(body, DEFAULT_COUNT));
-    var parser = new QueryParser(mapping, System.currentTimeMillis());
+    aggregations.forEach(aggregation -> aggregation.facet().ifPresent(facets::add));
+    SourceChoice source = source(url, body);
+    HitFields fields = HitFields.parse(mapping, body, source);
+    var parser = new QueryParser(mapping, nowMillis);
+    boolean isWalk = scroll != null || pit != null;
     var search =
         new Search(
                 query(parser, url, body),
@@ -65,38 +93,62 @@ record SearchParser(Mapping declared) {
                 sorting.after(),
                 Math.max(0, countUpTo),
                 facets,
-                fetch)
-            .shownFrom(from);
+                fetch(mapping, fields == null ? source : fields.fetched(), body))
+            .shownFrom(from)
+            .within(slice(body, isWalk));
     if (!sorting.scoreCursor().isEmpty()) {
       search = ScoreCursor.resume(search, sorting.scoreCursor());
     }
     // Every hit shows its version, asked for or not.
     var _ = body.flag("version", true);
     var _ = body.choice("explain", "false");
-    SearchPolicy policy = forWalk(given.timedBy(body).timedBy(url).forPageOf(size), sorting, size);
+    SearchPolicy policy = forPage(given.timedBy(body).timedBy(url), sorting, size, isWalk);
     body.finish();
     return new SearchRequest(
         search,
         from,
-        countUpTo != NO_TOTAL,
+        showTotal,
         sorting,
         aggregations,
         url.flag("typed_keys", false),
         policy,
-        parser.refusalIfNoMatch());
+        parser.refusalIfNoMatch(),
+        fields,
+        scroll,
+        pit);
   }
 
   /** The hits that a partial page lacks would be on no later one. */
-  private static SearchPolicy forWalk(SearchPolicy policy, Sorting sorting, int size) {
-    if (sorting.followsPartial() && policy.partials() != Partials.ALL) {
+  private static SearchPolicy forPage(
+      SearchPolicy given, Sorting sorting, int size, boolean isWalk) {
+    if (sorting.followsPartial() && given.partials() != Partials.ALL) {
       throw ApiException.badRequest(
           "[search_after] is from a partial page, whose missing hits no later page would have:"
               + " ask for that page again, or set [allow_partial_search_results] to go on without them");
     }
-    if (sorting.after() != null) {
+    boolean exports = isWalk || sorting.isAnyOrder();
+    SearchPolicy policy = given.forPageOf(exports ? Math.max(size, EXPORTED_HITS) : size);
+    if (exports || sorting.after() != null) {
       return policy.narrowedTo(Partials.NONE);
     }
     return size > 0 && sorting.endsWithId() ? policy.narrowedTo(Partials.WITH_A_HIT) : policy;
+  }
+
+  private static @Nullable Slice slice(Options body, boolean isWalk) {
+    if (body.node("slice") == null) {
+      return null;
+    }
+    if (!isWalk) {
+      throw ApiException.badRequest("[slice] needs a [scroll] or a [pit]");
+    }
+    Options slice = body.object("slice");
+    var _ = slice.required("id");
+    var _ = slice.required("max");
+    var _ = slice.choice("field", "_id");
+    int count = (int) slice.number("max", 0, 2, MAX_SLICES);
+    int id = slice.count("id", 0, count - 1);
+    slice.finish();
+    return new Slice(id, count);
   }
 
   /** A search that counts every match and returns none. */
@@ -104,9 +156,19 @@ record SearchParser(Mapping declared) {
     var parser = new QueryParser(mappingFor(url, body), System.currentTimeMillis());
     Query query = query(parser, url, body);
     body.finish();
-    var search = new Search(query, 0, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING);
+    var search = new Search(query, 0, List.of(), null, COUNT_ALL, List.of(), Fetch.NOTHING);
     return new SearchRequest(
-        search, 0, true, Sorting.NONE, List.of(), false, policy, parser.refusalIfNoMatch());
+        search,
+        0,
+        true,
+        Sorting.NONE,
+        List.of(),
+        false,
+        policy,
+        parser.refusalIfNoMatch(),
+        null,
+        null,
+        null);
   }
 
   private Mapping mappingFor(Parameters url, Options body) {
@@ -114,8 +176,18 @@ record SearchParser(Mapping declared) {
     return ignore ? declared.allowingUnmapped() : declared;
   }
 
-  private static Fetch fetch(Mapping mapping, Parameters url, Options body) {
-    SourceChoice source = SourceChoice.ALL.overriddenBy(body).overriddenBy(url);
+  /** No field is stored apart from the source, so naming any only leaves that out. */
+  private static SourceChoice source(Parameters url, Options body) {
+    boolean inBody = body.node(STORED) != null;
+    List<String> stored = url.text(STORED) == null ? body.texts(STORED) : url.list(STORED);
+    if (stored.contains("_none_")) {
+      throw ApiException.badRequest("[stored_fields] cannot be [_none_]: set [_source] to false");
+    }
+    boolean wanted = (!inBody && url.text(STORED) == null) || stored.contains("_source");
+    return (wanted ? SourceChoice.ALL : SourceChoice.NONE).overriddenBy(body).overriddenBy(url);
+  }
+
+  private static Fetch fetch(Mapping mapping, SourceChoice source, Options body) {
     return new Fetch(
         source.wanted(),
         source.includes(),
@@ -143,7 +215,7 @@ record SearchParser(Mapping declared) {
   private static long countUpTo(Values options, long ifAbsent) {
     return switch (options.text("track_total_hits")) {
       case null -> ifAbsent;
-      case "true", "" -> Long.MAX_VALUE;
+      case "true", "" -> COUNT_ALL;
       case "false" -> NO_TOTAL;
       default -> options.number("track_total_hits", 0, NO_TOTAL, Integer.MAX_VALUE);
     };

@@ -2,6 +2,8 @@ package quillstone.api.search;
 
 import java.time.Duration;
 import quillstone.http.ApiException;
+import quillstone.http.Parameters;
+import quillstone.http.PathFilter;
 import quillstone.http.Values;
 import quillstone.model.search.Answer;
 
@@ -57,9 +59,13 @@ record SearchPolicy(
                 .choice("search_type", "query_then_fetch", "dfs_query_then_fetch")
                 .startsWith("dfs");
     Partials asked = options.flag(ALLOW_PARTIAL, false) ? Partials.ALL : Partials.NONE;
-    return new SearchPolicy(
-            timeout, namesTimeout, fresh, options.text(ALLOW_PARTIAL) == null ? partials : asked)
-        .timedBy(options);
+    SearchPolicy policy =
+        new SearchPolicy(
+            timeout, namesTimeout, fresh, options.text(ALLOW_PARTIAL) == null ? partials : asked);
+    // A filter may drop all that says that an answer is partial.
+    boolean filtered =
+        options instanceof Parameters url && !url.list(PathFilter.PARAMETER).isEmpty();
+    return (filtered ? policy.narrowedTo(Partials.NONE) : policy).timedBy(options);
   }
 
   /** With the {@code timeout} of these options, if they name one. */

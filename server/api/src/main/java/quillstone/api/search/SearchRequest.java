@@ -10,6 +10,7 @@ import quillstone.model.search.Search;
  * A parsed search: what the shards are asked, and how the answer is shown.
  *
  * @param aggregations those that have a facet have it in the same order in the search
+ * @param scroll the id that this page of a scroll was asked for with
  */
 record SearchRequest(
     Search search,
@@ -19,7 +20,10 @@ record SearchRequest(
     List<Aggregation> aggregations,
     boolean typedKeys,
     SearchPolicy policy,
-    @Nullable ApiException refusalIfNoMatch) {
+    @Nullable ApiException refusalIfNoMatch,
+    @Nullable HitFields fields,
+    @Nullable ScrollId scroll,
+    @Nullable PitId pit) {
 
   /** Throws if the answer shows that the query was not read as it was meant. */
   void requireUnderstood(Answer.Found found) {

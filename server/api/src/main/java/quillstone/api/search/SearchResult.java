@@ -3,13 +3,16 @@ package quillstone.api.search;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongSupplier;
 import quillstone.http.ApiException;
 import quillstone.http.Response;
+import quillstone.model.schema.Json;
 import quillstone.model.search.Answer;
 import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Finding;
@@ -73,8 +76,26 @@ record SearchResult(
     String suffix = found.coverage().partial() ? Sorting.PARTIAL + cursor : cursor;
     for (Hit hit : page()) {
       bytes += HIT_FRAME_BYTES + hit.id().length() + hit.textBytes() + suffix.length();
+      bytes += request.fields() == null ? 0 : hit.source().length;
     }
-    return new Result(200, bytes, json -> write(json, suffix));
+    String scrollId = request.scroll() == null ? "" : nextScrollId(request.scroll(), suffix);
+    return new Result(200, bytes + scrollId.length(), json -> write(json, suffix, scrollId));
+  }
+
+  private String nextScrollId(ScrollId scroll, String suffix) {
+    if (page().isEmpty()) {
+      return scroll.next(scroll.position(), total(), isTotalExact());
+    }
+    Sorting sorting = request.sorting();
+    var position = new ByteArrayOutputStream();
+    try (JsonGenerator json = Json.FACTORY.createGenerator(position)) {
+      json.writeStartObject();
+      json.writeFieldName(ScrollId.AFTER);
+      sorting.writeValues(json, page().getLast().sortValues(), sorting.keys().size(), suffix);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return scroll.next(position.toByteArray(), total(), isTotalExact());
   }
 
   private static ApiException tooManyBuckets(Aggregation last) {
@@ -91,7 +112,13 @@ record SearchResult(
     return hits.subList(Math.min(request.from(), hits.size()), hits.size());
   }
 
-  private void write(JsonGenerator json, String suffix) throws IOException {
+  private void write(JsonGenerator json, String suffix, String scrollId) throws IOException {
+    if (!scrollId.isEmpty()) {
+      json.writeStringField("_scroll_id", scrollId);
+    }
+    if (request.pit() != null) {
+      json.writeStringField("pit_id", request.pit().text());
+    }
     CoverageFields.write(json, found.coverage());
     json.writeObjectFieldStart("hits");
     if (request.showTotal()) {
@@ -115,15 +142,33 @@ record SearchResult(
   }
 
   private void writeTotal(JsonGenerator json) throws IOException {
-    Finding.Ranked ranked = found.ranked();
-    long countUpTo = request.search().countUpTo();
-    long known = Math.max(ranked.total(), ranked.hits().size());
-    boolean exact =
-        countUpTo > 0 && known <= countUpTo && ranked.totalExact() && !found.coverage().partial();
     json.writeObjectFieldStart("total");
-    json.writeNumberField("value", countUpTo > 0 ? Math.min(known, countUpTo) : known);
-    json.writeStringField("relation", exact ? "eq" : "gte");
+    json.writeNumberField("value", total());
+    json.writeStringField("relation", isTotalExact() ? "eq" : "gte");
     json.writeEndObject();
+  }
+
+  private long total() {
+    if (request.scroll() != null && !request.scroll().isOpening()) {
+      return request.scroll().total();
+    }
+    long countUpTo = request.search().countUpTo();
+    return countUpTo > 0 ? Math.min(knownMatches(), countUpTo) : knownMatches();
+  }
+
+  private boolean isTotalExact() {
+    if (request.scroll() != null && !request.scroll().isOpening()) {
+      return request.scroll().totalExact();
+    }
+    long countUpTo = request.search().countUpTo();
+    return countUpTo > 0
+        && knownMatches() <= countUpTo
+        && found.ranked().totalExact()
+        && !found.coverage().partial();
+  }
+
+  private long knownMatches() {
+    return Math.max(found.ranked().total(), found.ranked().hits().size());
   }
 
   private void writeHit(JsonGenerator json, Hit hit, String suffix) throws IOException {
@@ -138,7 +183,9 @@ record SearchResult(
     json.writeNumber(hit.version());
     json.writeFieldName(SCORE);
     writeScore(json, hit.score());
-    if (hit.source().length > 0) {
+    if (request.fields() != null) {
+      request.fields().write(json, hit.source());
+    } else if (hit.source().length > 0) {
       Response.writeRawField(json, "_source", hit.source());
     }
     if (!hit.highlights().isEmpty()) {
@@ -149,9 +196,7 @@ record SearchResult(
       }
       json.writeEndObject();
     }
-    if (isSorted()) {
-      request.sorting().writeValues(json, hit.sortValues(), suffix);
-    }
+    request.sorting().writeShown(json, hit.sortValues(), suffix);
     json.writeEndObject();
   }
 
@@ -165,10 +210,6 @@ record SearchResult(
       json.writeEndObject();
     }
     json.writeEndObject();
-  }
-
-  private boolean isSorted() {
-    return !request.sorting().keys().isEmpty();
   }
 
   private static void writeScore(JsonGenerator json, float score) throws IOException {

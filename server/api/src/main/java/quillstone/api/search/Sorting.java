@@ -29,22 +29,33 @@ import quillstone.model.search.Value;
  * that one is shown as a string with a fraction, so that a later page can tell the two apart.
  *
  * @param keys as the client gave them, with any that are not indexed
+ * @param shown how many of them a hit shows: a scroll adds its own
  * @param after a value for each key that is indexed
  * @param suffix what follows the values of {@code search_after}: {@link #PARTIAL}, a {@link
  *     ScoreCursor}, both or nothing
  */
-record Sorting(List<Key> keys, @Nullable List<Value> after, String suffix) {
+record Sorting(List<Key> keys, int shown, @Nullable List<Value> after, String suffix) {
   /** Marks the hits of a partial page, so that no walk goes on from it unawares. */
   static final String PARTIAL = "partial.";
 
-  static final Sorting NONE = new Sorting(List.of(), null, "");
+  static final Sorting NONE = new Sorting(List.of(), 0, null, "");
 
   private static final int MAX_KEYS = 8;
+  private static final Key BY_ID = new Key(SortKey.ID, false, Mapping.Type.KEYWORD, true);
+
+  /** OpenSearch's names for its cheapest order. Here that is by id, which no edit changes. */
+  private static final List<String> ANY_ORDER = List.of("_doc", "_shard_doc");
+
   private static final List<Key> BY_SCORE =
       List.of(new Key(SortKey.SCORE, true, Mapping.Type.DOUBLE, true));
 
   /** One key. If it is not indexed, every document lacks it, and the shards are not told of it. */
-  record Key(String field, boolean descending, Mapping.Type type, boolean indexed) {}
+  record Key(String field, boolean descending, Mapping.Type type, boolean indexed) {
+    /** What the shards call it. */
+    String indexedField() {
+      return ANY_ORDER.contains(field) ? SortKey.ID : field;
+    }
+  }
 
   static Sorting parse(Mapping mapping, Parameters url, Options body) {
     var keys = new ArrayList<Key>();
@@ -72,9 +83,19 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, String suffix) {
       throw ApiException.badRequest("[track_scores] is not supported: add [_score] to the sort");
     }
     if (body.node("search_after") == null) {
-      return new Sorting(keys.equals(BY_SCORE) ? List.of() : keys, null, "");
+      return keys.equals(BY_SCORE) ? NONE : new Sorting(keys, keys.size(), null, "");
     }
-    return new Sorting(keys, null, "").startingAfter(body.nodes("search_after"));
+    return new Sorting(keys, keys.size(), null, "").startingAfter(body.nodes("search_after"));
+  }
+
+  /** The same order with no ties, after a hit with these values unless there are none. */
+  Sorting forScroll(List<JsonNode> last) {
+    var all = new ArrayList<>(keys.isEmpty() ? BY_SCORE : keys);
+    if (!endsWithId()) {
+      all.add(BY_ID);
+    }
+    var whole = new Sorting(all, shown, null, "");
+    return last.isEmpty() ? whole : whole.startingAfter(last);
   }
 
   /** What the shards sort by. */
@@ -82,7 +103,7 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, String suffix) {
     var indexed = new ArrayList<SortKey>(keys.size());
     for (Key key : keys) {
       if (key.indexed) {
-        indexed.add(new SortKey(key.field, key.descending));
+        indexed.add(new SortKey(key.indexedField(), key.descending));
       }
     }
     return indexed.isEmpty() && !keys.isEmpty() ? List.of(new SortKey(SortKey.ID, false)) : indexed;
@@ -99,7 +120,12 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, String suffix) {
 
   /** Ties go by id anyway, so only a client that means to page names it. */
   boolean endsWithId() {
-    return !keys.isEmpty() && keys.getLast().field().equals(SortKey.ID);
+    return !keys.isEmpty() && keys.getLast().indexedField().equals(SortKey.ID);
+  }
+
+  /** Whether it names no order that a reader would want, as only an export does. */
+  boolean isAnyOrder() {
+    return !keys.isEmpty() && ANY_ORDER.contains(keys.getFirst().field());
   }
 
   /** Whether the first hit has the highest score. */
@@ -107,11 +133,20 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, String suffix) {
     return keys.isEmpty() || keys.getFirst().equals(BY_SCORE.getFirst());
   }
 
-  /** Writes a hit's {@code sort} field. */
-  void writeValues(JsonGenerator json, List<Value> values, String nextSuffix) throws IOException {
-    json.writeArrayFieldStart("sort");
+  /** Writes a hit's {@code sort} field, if it has one. */
+  void writeShown(JsonGenerator json, List<Value> values, String nextSuffix) throws IOException {
+    if (shown > 0) {
+      json.writeFieldName("sort");
+      writeValues(json, values, shown, shown == keys.size() ? nextSuffix : "");
+    }
+  }
+
+  /** Writes the values of the first so many keys, as {@code search_after} takes them. */
+  void writeValues(JsonGenerator json, List<Value> values, int count, String nextSuffix)
+      throws IOException {
+    json.writeStartArray();
     Iterator<Value> found = values.iterator();
-    for (Key key : keys) {
+    for (Key key : keys.subList(0, count)) {
       Mapping.Type type = key.type();
       switch (key.indexed ? found.next() : new Value.Missing()) {
         case Value.Score(float score) -> json.writeNumber(score);
@@ -153,12 +188,14 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, String suffix) {
     String unmappedType = options.text("unmapped_type");
     options.finish();
     Mapping.Field field = mapping.field(name);
-    if (score || name.equals(SortKey.ID)) {
+    if (score || name.equals(SortKey.ID) || ANY_ORDER.contains(name)) {
       return new Key(name, descending, score ? Mapping.Type.DOUBLE : Mapping.Type.KEYWORD, true);
     }
     if (name.startsWith("_") || (field != null && field.type() == Mapping.Type.TEXT)) {
       throw ApiException.badRequest(
-          "cannot sort by [" + name + "]: use a keyword, date or number field, _score or _id");
+          "cannot sort by ["
+              + name
+              + "]: use a keyword, date or number field, _score, _id or _doc");
     }
     if (field != null) {
       return new Key(name, descending, field.type(), true);
@@ -199,7 +236,7 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, String suffix) {
             "[search_after] for [" + keys.get(i).field() + "]: " + e.getMessage());
       }
     }
-    return new Sorting(keys, values, hasCursor ? nodes.getLast().asText() : "");
+    return new Sorting(keys, shown, values, hasCursor ? nodes.getLast().asText() : "");
   }
 
   private static Value valueOf(Key key, JsonNode node) {
