@@ -83,12 +83,12 @@ record BufferedField(
   }
 
   @Override
-  public boolean hasPairs(BytesRef first, BytesRef second) {
+  public boolean hasPairs(HashedTerm first, HashedTerm second) {
     return false;
   }
 
   @Override
-  public @Nullable Postings pair(BytesRef first, BytesRef second) {
+  public @Nullable Postings pair(HashedTerm first, HashedTerm second) {
     return null;
   }
 

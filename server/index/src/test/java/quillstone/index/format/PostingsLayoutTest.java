@@ -19,6 +19,7 @@ import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
 import quillstone.index.segment.PostingBatch;
 import quillstone.index.segment.Postings;
+import quillstone.index.segment.Tiers;
 import quillstone.index.segment.Segment;
 
 /**
@@ -48,7 +49,7 @@ class PostingsLayoutTest {
     int[] entries = draw(documents, size, run);
     assertThat(PostingsLayout.of(entries.length, documents)).isEqualTo(layout);
     Postings list = write(entries, documents);
-    assertThat(list.best() != null).isEqualTo(size >= TermEntry.MIN_TIERED_POSTINGS);
+    assertThat(list.best() != null).isEqualTo(size >= Tiers.MIN_POSTINGS);
 
     for (Postings tier = list; tier != null; tier = tier.best()) {
       int[] own = between(entries, 0, documents, tier.minImpact());
