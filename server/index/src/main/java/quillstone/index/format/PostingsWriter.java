@@ -112,7 +112,9 @@ final class PostingsWriter {
 
   private void writeTiers(int[] entries, int size) throws IOException {
     tiers.clear();
-    for (int left = cutter.keepBest(entries, size); left > 0; left = cutter.keepBest(entries, left)) {
+    for (int left = cutter.keepBest(entries, size);
+        left > 0;
+        left = cutter.keepBest(entries, left)) {
       writeList(entries, left, out);
       tiers.add(entryOf(left, cutter.minImpact()));
     }

@@ -162,7 +162,8 @@ final class WrittenField implements FieldIndex {
     return pairs.find(
         new HashedTerm(
             PairWriter.key(
-                commonTerms.getOrDefault(first.text(), -1), commonTerms.getOrDefault(second.text(), -1))));
+                commonTerms.getOrDefault(first.text(), -1),
+                commonTerms.getOrDefault(second.text(), -1))));
   }
 
   @Override

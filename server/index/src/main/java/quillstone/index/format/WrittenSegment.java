@@ -69,6 +69,7 @@ public final class WrittenSegment implements Segment {
     searched = equivalents.toArray(FieldIndex[]::new);
   }
 
+  @Override
   public boolean isUnpacked() {
     return !Arrays.equals(searched, fields);
   }

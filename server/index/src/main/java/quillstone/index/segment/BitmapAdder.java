@@ -85,8 +85,7 @@ final class BitmapAdder {
     for (int i = 0; i < count; i += BYTES.length()) {
       // Bits that a shift of shorts moves between bytes are above those that choose an entry.
       var some = ByteVector.fromMemorySegment(BYTES, memory, impacts + i, LITTLE_ENDIAN);
-      some
-          .lanewise(SUSUB, (byte) FIRST_IMPACT)
+      some.lanewise(SUSUB, (byte) FIRST_IMPACT)
           .lanewise(UMIN, (byte) (IMPACTS - 1))
           .reinterpretAsShorts()
           .lanewise(LSHR, ENTRY_SHIFT)

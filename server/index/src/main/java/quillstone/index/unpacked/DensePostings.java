@@ -14,7 +14,9 @@ import quillstone.index.segment.Positions;
 import quillstone.index.segment.Postings;
 import quillstone.index.segment.ScoreSums;
 
-/** A list that also has a bit and an impact for every document. A posting's rank is its document. */
+/**
+ * A list that also has a bit and an impact for every document. A posting's rank is its document.
+ */
 final class DensePostings extends UnpackedPostings {
   private final int bitmap;
   private final int impacts;
@@ -50,6 +52,13 @@ final class DensePostings extends UnpackedPostings {
   }
 
   @Override
+  public void impactsOf(int[] docs, int count, int[] found) {
+    for (int i = 0; i < count; i++) {
+      found[i] = memory.getByte(impacts, docs[i]);
+    }
+  }
+
+  @Override
   public void toImpacts(int[] ranks, int count) {
     for (int i = 0; i < count; i++) {
       ranks[i] = memory.getByte(impacts, ranks[i]);
@@ -70,7 +79,8 @@ final class DensePostings extends UnpackedPostings {
     for (int i = among.nextOccupiedWord(0); i < count; i = among.nextOccupiedWord(i + 1)) {
       long offset = IntMemory.bytesOf(impacts) + (long) (first + i) * Long.SIZE;
       for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
-        var some = ByteVector.fromMemorySegment(BYTES, memory.bytes(), offset + lane, LITTLE_ENDIAN);
+        var some =
+            ByteVector.fromMemorySegment(BYTES, memory.bytes(), offset + lane, LITTLE_ENDIAN);
         bits[i] |= some.compare(UGE, (byte) least).toLong() << lane;
       }
     }

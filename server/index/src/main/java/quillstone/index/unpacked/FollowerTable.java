@@ -5,9 +5,9 @@ package quillstone.index.unpacked;
  * the logarithm of its slots.
  *
  * <p>A slot has the offset of the follower's list, which no other word has, and then the pair's
- * postings. Most pairs have one, which stands there. For the others it is minus the
- * offset of a header, which the entries follow: the size above the highest impact, and for a long
- * list the offset of its aids.
+ * postings. Most pairs have one, which stands there. For the others it is minus the offset of a
+ * header, which the entries follow: the size above the highest impact, and for a long list the
+ * offset of its aids.
  */
 final class FollowerTable {
   static final int SLOT_INTS = 2;

@@ -53,10 +53,16 @@ final class ListAids {
     return lookUpOffset(aids, size) + lookUpInts(size, documents);
   }
 
-  /** A bucket is the documents that are equal but for so many bits. It fills under half a vector. */
+  /**
+   * A bucket is the documents that are equal but for so many bits. It fills under half a vector.
+   */
   static int bucketBits(int size, int documents) {
     return Math.max(
-        0, Integer.numberOfLeadingZeros(size) - Integer.numberOfLeadingZeros(documents) + Integer.numberOfTrailingZeros(INTS.length()) - 2);
+        0,
+        Integer.numberOfLeadingZeros(size)
+            - Integer.numberOfLeadingZeros(documents)
+            + Integer.numberOfTrailingZeros(INTS.length())
+            - 2);
   }
 
   static int bitmapInts(int documents) {

@@ -1,6 +1,5 @@
 package quillstone.index.unpacked;
 
-import static quillstone.index.segment.ListPostings.docOf;
 import static quillstone.index.segment.ListPostings.entryOf;
 import static quillstone.index.segment.ListPostings.impactOf;
 
@@ -25,6 +24,7 @@ final class PairUnpacker {
 
   /** By word: its slot among all words, and the offset of its list. */
   private final IntArrayList slots;
+
   private final int[] lists;
 
   // By follower of the word at hand: its postings so far, the last one's document plus one and its
@@ -123,7 +123,8 @@ final class PairUnpacker {
         frequencies[follower] = frequency;
         ends[follower] += isNew;
         memory.set(
-            ends[follower] - 1, entryOf(doc, scale.impact(frequency, Byte.toUnsignedInt(norms[doc]))));
+            ends[follower] - 1,
+            entryOf(doc, scale.impact(frequency, Byte.toUnsignedInt(norms[doc]))));
       }
     }
   }

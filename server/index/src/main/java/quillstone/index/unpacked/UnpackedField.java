@@ -47,7 +47,11 @@ final class UnpackedField implements FieldIndex {
     return summary == 0
         ? null
         : UnpackedPostings.open(
-            this, term, summary, memory.get(slot + WordTable.LIST), memory.get(slot + WordTable.AIDS));
+            this,
+            term,
+            summary,
+            memory.get(slot + WordTable.LIST),
+            memory.get(slot + WordTable.AIDS));
   }
 
   @Override
@@ -72,7 +76,9 @@ final class UnpackedField implements FieldIndex {
     int place = FollowerTable.slotOf(memory, table, follower) + FollowerTable.POSTINGS;
     int held = memory.get(place);
     if (held >= 0) {
-      return held == 0 ? null : UnpackedPostings.open(this, null, entryOf(1, impactOf(held)), place, 0);
+      return held == 0
+          ? null
+          : UnpackedPostings.open(this, null, entryOf(1, impactOf(held)), place, 0);
     }
     int header = -held;
     int summary = memory.get(header);

@@ -9,6 +9,7 @@ import static quillstone.index.segment.ListPostings.entryOf;
 import static quillstone.index.segment.ListPostings.impactOf;
 import static quillstone.index.segment.Vectors.INTS;
 
+import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.IntVector;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Prefetcher;
@@ -48,7 +49,8 @@ sealed class UnpackedPostings implements Postings permits DensePostings {
    *
    * @param summary its size above its highest impact
    */
-  UnpackedPostings(UnpackedField field, @Nullable HashedTerm term, int summary, int list, int aids) {
+  UnpackedPostings(
+      UnpackedField field, @Nullable HashedTerm term, int summary, int list, int aids) {
     this.field = field;
     this.term = term;
     this.list = list;
@@ -121,7 +123,8 @@ sealed class UnpackedPostings implements Postings permits DensePostings {
   public void prefetch(Prefetcher prefetcher, int from, int to) {
     int first = (int) ((long) from * size / field.documents);
     int last = (int) Math.min(size - 1, (long) to * size / field.documents);
-    memory.prefetch(prefetcher, list + first, list + Math.min(last, first + MAX_PREFETCHED_POSTINGS) + 1);
+    memory.prefetch(
+        prefetcher, list + first, list + Math.min(last, first + MAX_PREFETCHED_POSTINGS) + 1);
     if (directory != NO_DIRECTORY && from > 0) {
       int bucket = directory + (from >> bucketBits);
       memory.prefetch(prefetcher, bucket, bucket + 1);
@@ -134,22 +137,19 @@ sealed class UnpackedPostings implements Postings permits DensePostings {
     return rank < size && docOf(entry(rank)) == doc ? rank : -1;
   }
 
-  /** Each step is a loop of its own, in which no load waits for another. */
+  @Override
+  public void impactsOf(int[] docs, int count, int[] impacts) {
+    seekAll(docs, count, impacts);
+    for (int i = 0; i < count; i++) {
+      int entry = entry(impacts[i]);
+      impacts[i] =
+          impactOf(entry) & (((impacts[i] - size) & ((entry >>> Byte.SIZE ^ docs[i]) - 1)) >> 31);
+    }
+  }
+
   @Override
   public int find(int[] docs, int count, int[] indexes, int[] ranks) {
-    if (directory == NO_DIRECTORY) {
-      for (int i = 0, rank = 0; i < count; i++) {
-        rank = scan(rank & -INTS.length(), docs[i]);
-        ranks[i] = rank;
-      }
-    } else {
-      for (int i = 0; i < count; i++) {
-        ranks[i] = memory.get(directory + (docs[i] >> bucketBits));
-      }
-      for (int i = 0; i < count; i++) {
-        ranks[i] = scan(ranks[i], docs[i]);
-      }
-    }
+    seekAll(docs, count, ranks);
     int found = 0;
     for (int i = 0; i < count; i++) {
       int rank = ranks[i];
@@ -173,7 +173,8 @@ sealed class UnpackedPostings implements Postings permits DensePostings {
     int firstWord = found.firstWord();
     for (int rank = seek(found.from()), end = seek(found.to()); rank < end; rank++) {
       int entry = entry(rank);
-      bits[(docOf(entry) >> 6) - firstWord] |= (least - 1L - impactOf(entry)) >>> 63 << docOf(entry);
+      bits[(docOf(entry) >> 6) - firstWord] |=
+          (least - 1L - impactOf(entry)) >>> 63 << docOf(entry);
     }
   }
 
@@ -222,6 +223,35 @@ sealed class UnpackedPostings implements Postings permits DensePostings {
 
   private int entry(int rank) {
     return memory.get(list + rank);
+  }
+
+  /** Each step is a loop of its own, in which no load waits for another. */
+  private void seekAll(int[] docs, int count, int[] ranks) {
+    if (directory != NO_DIRECTORY) {
+      for (int i = 0; i < count; i++) {
+        ranks[i] = memory.get(directory + (docs[i] >> bucketBits));
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        ranks[i] = size > ListAids.MAX_UNAIDED ? narrowDown(docs[i]) : 0;
+      }
+    }
+    MemorySegment bytes = memory.bytes();
+    int unsure = 0;
+    for (int i = 0; i < count; i++) {
+      int before =
+          IntVector.fromMemorySegment(
+                  INTS, bytes, IntMemory.bytesOf(list + ranks[i]), LITTLE_ENDIAN)
+              .compare(GE, entryOf(docs[i], 0))
+              .firstTrue();
+      ranks[i] = Math.min(size, ranks[i] + before);
+      unsure |= before & ((ranks[i] - size) >> 31);
+    }
+    for (int i = 0; i < count && (unsure & INTS.length()) != 0; i++) {
+      if (docOf(entry(ranks[i])) < docs[i]) {
+        ranks[i] = scan(ranks[i], docs[i]);
+      }
+    }
   }
 
   /** The rank of the first posting at or after the document, or the size. */

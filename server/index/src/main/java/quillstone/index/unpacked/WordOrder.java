@@ -40,7 +40,10 @@ record WordOrder(IntMemory memory, int start, int words) {
     long most = least | -1L >>> (4 * prefix.length) >>> (4 * prefix.length);
     int first =
         Bisection.firstInMemory(
-            0, words, word -> (int) head(word), word -> Long.compareUnsigned(head(word), least) >= 0);
+            0,
+            words,
+            word -> (int) head(word),
+            word -> Long.compareUnsigned(head(word), least) >= 0);
     int end = Bisection.gallop(first, words, word -> Long.compareUnsigned(head(word), most) > 0);
     for (int at = list(first), to = list(end); at < to; at += POSTINGS_PER_POLL) {
       int count = Math.min(to - at, POSTINGS_PER_POLL);

@@ -1,7 +1,5 @@
 package quillstone.index.unpacked;
 
-import java.util.Arrays;
-import java.util.function.IntConsumer;
 import org.apache.lucene.util.ArrayUtil;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.HashedTerm;
@@ -29,7 +27,8 @@ final class WordRows {
   /** For each word and one more, where its occurrences start: each a document and a place. */
   private final int[] occurrences;
 
-  private WordRows(FieldIndex field, int documents, int words, IntAllocator scratch, Runnable poll) {
+  private WordRows(
+      FieldIndex field, int documents, int words, IntAllocator scratch, Runnable poll) {
     this.field = field;
     this.documents = documents;
     this.scratch = scratch;
@@ -40,7 +39,8 @@ final class WordRows {
     occurrences = new int[words + 2];
   }
 
-  static WordRows of(FieldIndex field, int documents, int words, IntAllocator scratch, Runnable poll) {
+  static WordRows of(
+      FieldIndex field, int documents, int words, IntAllocator scratch, Runnable poll) {
     var rows = new WordRows(field, documents, words, scratch, poll);
     rows.readOccurrences();
     return rows;
@@ -64,7 +64,9 @@ final class WordRows {
     return taken == 0;
   }
 
-  /** The first of a word's occurrences. Each takes two ints, and the next word's come after them. */
+  /**
+   * The first of a word's occurrences. Each takes two ints, and the next word's come after them.
+   */
   int firstOccurrence(int word) {
     return occurrences[word];
   }

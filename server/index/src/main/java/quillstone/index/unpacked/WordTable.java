@@ -24,12 +24,14 @@ record WordTable(IntMemory memory, int start, int slots) {
   /** With two slots in a line, most searches end in the first line. */
   static WordTable allocate(IntAllocator allocator, int words) {
     int slots = 2 * words + 2;
-    return new WordTable(allocator.memory, allocator.allocateLines((long) slots * SLOT_INTS), slots);
+    return new WordTable(
+        allocator.memory, allocator.allocateLines((long) slots * SLOT_INTS), slots);
   }
 
   /** The first slot of the line at which the search for a word starts. */
   int home(HashedTerm word) {
-    return start + ((int) (((word.keyHash() >>> Integer.SIZE) * slots) >>> Integer.SIZE) & -2) * SLOT_INTS;
+    return start
+        + ((int) (((word.keyHash() >>> Integer.SIZE) * slots) >>> Integer.SIZE) & -2) * SLOT_INTS;
   }
 
   /** The word's slot, or else the free one that it would take. */

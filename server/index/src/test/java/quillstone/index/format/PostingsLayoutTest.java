@@ -19,8 +19,8 @@ import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
 import quillstone.index.segment.PostingBatch;
 import quillstone.index.segment.Postings;
-import quillstone.index.segment.Tiers;
 import quillstone.index.segment.Segment;
+import quillstone.index.segment.Tiers;
 
 /**
  * Each layout gives back the list that was written, in segments far larger than other tests can

@@ -1,7 +1,6 @@
 package quillstone.search.match;
 
 import java.util.ArrayList;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.HashedTerm;
