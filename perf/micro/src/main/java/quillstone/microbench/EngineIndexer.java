@@ -29,7 +29,6 @@ import quillstone.index.io.SectionFile;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
-import quillstone.index.unpacked.Unpacker;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.Mapping;
 
@@ -68,13 +67,6 @@ final class EngineIndexer {
             .toList();
     long bytes = opened.stream().mapToLong(each -> each.section().size()).sum();
     var segments = new ArrayList<Segment>(opened);
-    var unpacking = new CpuClock();
-    for (WrittenSegment segment : opened) {
-      var _ = unpacking.get(() -> Unpacker.unpack(mapping, segment, kept, () -> {}));
-    }
-    out.printf(
-        "Unpacked, they take %d bytes more and %.1f us of CPU each%n",
-        BlockPool.ofProcess().spareBytes() / written, unpacking.micros() / written);
     out.printf("%d documents take %d bytes each%n", written, bytes / written);
     if (flushing.micros() > 0) {
       out.printf(

@@ -83,12 +83,12 @@ record BufferedField(
   }
 
   @Override
-  public boolean hasPairs(HashedTerm first, HashedTerm second) {
+  public boolean hasPairs(BytesRef first, BytesRef second) {
     return false;
   }
 
   @Override
-  public @Nullable Postings pair(HashedTerm first, HashedTerm second) {
+  public @Nullable Postings pair(BytesRef first, BytesRef second) {
     return null;
   }
 

@@ -11,16 +11,19 @@ import org.apache.lucene.store.DataOutput;
 import quillstone.index.io.BitPacker;
 import quillstone.index.io.SectionOutput;
 import quillstone.index.segment.DocWindow;
-import quillstone.index.segment.Tiers;
+import quillstone.index.segment.ImpactScale;
 
 /** Writes each term's postings in its {@link PostingsLayout}, and then its tiers. */
 final class PostingsWriter {
+  /** A tier has at most one in so many of the postings before it. */
+  private static final int TIER_RATIO = 14;
+
   private final int documents;
   private final SectionOutput out;
   private final DocWindow present;
   private final byte[] bytes;
   private final BitPacker packer = new BitPacker();
-  private final Tiers cutter = new Tiers();
+  private final int[] countsByImpact = new int[ImpactScale.MAX + 1];
   private final IntArrayList tiers = new IntArrayList();
 
   PostingsWriter(int documents, SectionOutput out) {
@@ -52,7 +55,7 @@ final class PostingsWriter {
       case BUCKETS -> writeBuckets(entries, size);
       case BITMAP -> writeBitmap(entries, size);
     }
-    if (size >= Tiers.MIN_POSTINGS) {
+    if (size >= TermEntry.MIN_TIERED_POSTINGS) {
       writeTiers(entries, size);
       dictionary.writeByte((byte) tiers.size());
       writeList(tiers.buffer, tiers.size(), dictionary);
@@ -111,12 +114,26 @@ final class PostingsWriter {
   }
 
   private void writeTiers(int[] entries, int size) throws IOException {
+    Arrays.fill(countsByImpact, 0);
+    for (int i = 0; i < size; i++) {
+      countsByImpact[impactOf(entries[i])]++;
+    }
     tiers.clear();
-    for (int left = cutter.keepBest(entries, size);
-        left > 0;
-        left = cutter.keepBest(entries, left)) {
-      writeList(entries, left, out);
-      tiers.add(entryOf(left, cutter.minImpact()));
+    for (int left = size; left >= TermEntry.MIN_TIERED_POSTINGS; ) {
+      int minImpact = ImpactScale.MAX + 1;
+      for (int room = left / TIER_RATIO; countsByImpact[minImpact - 1] <= room; ) {
+        room -= countsByImpact[--minImpact];
+      }
+      int kept = 0;
+      for (int i = 0; i < left; i++) {
+        entries[kept] = entries[i];
+        kept += (minImpact - 1 - impactOf(entries[i])) >>> 31;
+      }
+      if (kept > 0) {
+        writeList(entries, kept, out);
+        tiers.add(entryOf(kept, minImpact));
+      }
+      left = kept;
     }
   }
 }

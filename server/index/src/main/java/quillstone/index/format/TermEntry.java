@@ -7,7 +7,6 @@ import quillstone.index.io.SectionInput;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
 import quillstone.index.segment.Postings;
-import quillstone.index.segment.Tiers;
 
 /**
  * What the dictionary knows of a term: the number of its postings, their highest impact, and where
@@ -29,13 +28,16 @@ record TermEntry(
     long tiersOffset) {
   static final int MAX_INLINE_POSTINGS = 16;
 
+  /** A shorter list is read sooner than a tier is found. */
+  static final int MIN_TIERED_POSTINGS = 512;
+
   static TermEntry read(SectionInput in) {
     int size = in.readVInt();
     int maxImpact = in.readByte();
     long positions = in.readVLong();
     boolean inline = size <= MAX_INLINE_POSTINGS;
     long postings = inline ? in.position() : in.readVLong();
-    int tiers = size < Tiers.MIN_POSTINGS ? 0 : in.readByte();
+    int tiers = size < MIN_TIERED_POSTINGS ? 0 : in.readByte();
     long tiersOffset = in.position();
     in.skip((long) (inline ? size : tiers) * Integer.BYTES);
     return new TermEntry(size, maxImpact, positions, postings, ImpactScale.MIN, tiers, tiersOffset);
@@ -52,7 +54,7 @@ record TermEntry(
     }
     end = endOfNumber(copy, end);
     int size = new ByteArrayDataInput(copy, start, sizeEnd - start).readVInt();
-    return size < Tiers.MIN_POSTINGS ? end : end + 1 + copy[end] * Integer.BYTES;
+    return size < MIN_TIERED_POSTINGS ? end : end + 1 + copy[end] * Integer.BYTES;
   }
 
   private static int endOfNumber(byte[] copy, int start) {

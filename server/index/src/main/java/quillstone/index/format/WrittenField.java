@@ -150,20 +150,19 @@ final class WrittenField implements FieldIndex {
   }
 
   @Override
-  public boolean hasPairs(HashedTerm first, HashedTerm second) {
-    return mayBeCommon(first.text())
-        && mayBeCommon(second.text())
-        && commonTerms.containsKey(first.text())
-        && commonTerms.containsKey(second.text());
+  public boolean hasPairs(BytesRef first, BytesRef second) {
+    return mayBeCommon(first)
+        && mayBeCommon(second)
+        && commonTerms.containsKey(first)
+        && commonTerms.containsKey(second);
   }
 
   @Override
-  public @Nullable Postings pair(HashedTerm first, HashedTerm second) {
+  public @Nullable Postings pair(BytesRef first, BytesRef second) {
     return pairs.find(
         new HashedTerm(
             PairWriter.key(
-                commonTerms.getOrDefault(first.text(), -1),
-                commonTerms.getOrDefault(second.text(), -1))));
+                commonTerms.getOrDefault(first, -1), commonTerms.getOrDefault(second, -1))));
   }
 
   @Override

@@ -1,7 +1,6 @@
 package quillstone.index.format;
 
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Section;
 import quillstone.index.io.SectionInput;
@@ -26,9 +25,6 @@ public final class WrittenSegment implements Segment {
   private final IdTable ids;
   private final long writerBytes;
 
-  /** Its own fields, or others that give the same answers. */
-  private volatile FieldIndex[] searched;
-
   /** The mapping may have more fields at its end than when the segment was written. */
   public WrittenSegment(Mapping mapping, Section section) {
     this.section = section;
@@ -49,7 +45,6 @@ public final class WrittenSegment implements Segment {
       }
       fields[i] = new WrittenField(section, size, mapping, i, directory);
     }
-    searched = fields;
     ids = new IdTable(section, directory);
     long mostOfFields = Arrays.stream(fields).mapToLong(WrittenField::writerBytes).max().orElse(0);
     writerBytes = 12L * size + Math.max(mostOfFields, ids.writerBytes(size));
@@ -58,20 +53,6 @@ public final class WrittenSegment implements Segment {
   /** About the heap that it takes to write it again. The fields are written one by one. */
   public long writerBytes() {
     return writerBytes;
-  }
-
-  public List<FieldIndex> writtenFields() {
-    return List.of(fields);
-  }
-
-  /** Has {@link #field} give these in place of the written ones. They must answer alike. */
-  public void searchThrough(List<FieldIndex> equivalents) {
-    searched = equivalents.toArray(FieldIndex[]::new);
-  }
-
-  @Override
-  public boolean isUnpacked() {
-    return !Arrays.equals(searched, fields);
   }
 
   public Section section() {
@@ -90,7 +71,7 @@ public final class WrittenSegment implements Segment {
 
   @Override
   public @Nullable FieldIndex field(int number) {
-    return number < fields.length ? searched[number] : null;
+    return number < fields.length ? fields[number] : null;
   }
 
   @Override

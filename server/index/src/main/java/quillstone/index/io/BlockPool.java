@@ -2,10 +2,7 @@ package quillstone.index.io;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -43,8 +40,6 @@ public final class BlockPool {
   private final long minRoomBytes;
   private final Generations generations = new Generations();
   private final List<OwnedBlocks> sections = new CopyOnWriteArrayList<>();
-  private final List<SpareMemory> lent = new CopyOnWriteArrayList<>();
-  private final AtomicLong spareBytes = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong pinnedBytes = new AtomicLong();
   private final LongAdder misses = new LongAdder();
@@ -52,10 +47,6 @@ public final class BlockPool {
   private volatile Runnable onChange = () -> {};
 
   private final ReentrantLock hand = new ReentrantLock();
-
-  /** Spare memory that no new reader gets, and the first generation whose leases never did. */
-  private final Map<SpareMemory, Long> withdrawn = new LinkedHashMap<>();
-
   private int handSection;
   private int handWord;
 
@@ -92,16 +83,6 @@ public final class BlockPool {
     return pinnedBytes.get();
   }
 
-  /** What is lent as {@link SpareMemory}. It counts as used. */
-  public long spareBytes() {
-    return spareBytes.get();
-  }
-
-  /** Whether a quarter of the budget would still be free without so much. */
-  public boolean canSpare(long bytes) {
-    return bytes <= budgetBytes - budgetBytes / 4 - usedBytes.get();
-  }
-
   /** How many reads of files somebody has had to wait for. */
   public long misses() {
     return misses.sum();
@@ -133,59 +114,6 @@ public final class BlockPool {
     } finally {
       hand.unlock();
     }
-  }
-
-  /**
-   * Takes spare memory back, the largest first, until the sections have so much more room without
-   * being crowded. Says whether some still waits for its readers.
-   */
-  boolean reclaimSpare(long wantedBytes) {
-    hand.lock();
-    try {
-      while (!lent.isEmpty()
-          && !hasRoomFor(
-              wantedBytes
-                  + targetBytes() / 8
-                  - withdrawn.keySet().stream().mapToLong(SpareMemory::size).sum())) {
-        lent.stream().max(Comparator.comparingLong(SpareMemory::size)).ifPresent(this::takeBack);
-      }
-      if (!withdrawn.isEmpty()) {
-        generations.recallOldest(RECALL_AGE_NANOS);
-        var _ = generations.advance();
-        for (var entry : List.copyOf(withdrawn.entrySet())) {
-          if (generations.oldest() >= entry.getValue()) {
-            entry.getKey().close();
-          }
-        }
-        withdrawn.keySet().removeIf(SpareMemory::isClosed);
-      }
-      return !withdrawn.isEmpty();
-    } finally {
-      hand.unlock();
-    }
-  }
-
-  /** It is freed once the leases that are held now have ended. */
-  void takeBack(SpareMemory memory) {
-    hand.lock();
-    try {
-      if (lent.remove(memory)) {
-        memory.withdraw();
-        withdrawn.put(memory, generations.advance());
-      }
-    } finally {
-      hand.unlock();
-    }
-  }
-
-  /** The spare memory that has been published, and not taken back. */
-  List<SpareMemory> lent() {
-    return lent;
-  }
-
-  void chargeSpare(long bytes) {
-    spareBytes.addAndGet(bytes);
-    charge(bytes);
   }
 
   void setBudget(long bytes) {

@@ -13,8 +13,6 @@ public final class OwnedSections implements AutoCloseable {
   private final Arena arena = Arena.ofShared();
   private final List<OwnedBlocks> opened = new ArrayList<>();
 
-  private final List<SpareMemory> spares = new ArrayList<>();
-
   public OwnedSections(BlockPool pool) {
     this.pool = pool;
   }
@@ -34,25 +32,8 @@ public final class OwnedSections implements AutoCloseable {
     return new Section(open(file, /* exclusive= */ true), pool);
   }
 
-  /** Memory for something that is derived from the sections, and must not outlive them. */
-  public synchronized SpareMemory spare() {
-    spares.removeIf(SpareMemory::isClosed);
-    spares.add(new SpareMemory(pool));
-    return spares.getLast();
-  }
-
-  /** Gives up any spare memory that has changed since it was published. */
-  public void verifySpare() {
-    List<SpareMemory> all;
-    synchronized (this) {
-      all = List.copyOf(spares);
-    }
-    all.forEach(SpareMemory::verify);
-  }
-
   @Override
   public synchronized void close() {
-    spares.forEach(SpareMemory::close);
     if (arena.scope().isAlive()) {
       pool.sections().removeAll(opened);
       opened.forEach(blocks -> blocks.table.close());

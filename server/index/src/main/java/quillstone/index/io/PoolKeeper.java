@@ -35,12 +35,9 @@ final class PoolKeeper {
   boolean tend() {
     // A container's limit can change while the node runs, and so can what others take.
     pool.setBudget(budget.applyAsLong(pool.usedBytes()));
-    List<OwnedBlocks> sections = List.copyOf(pool.sections());
-    if (pool.reclaimSpare(lackingBytes(sections))) {
-      return true;
-    }
     boolean pending = !pool.shrink();
-    if (!pool.hasRoomFor(lackingBytes(sections))) {
+    List<OwnedBlocks> sections = List.copyOf(pool.sections());
+    if (!pool.hasRoomFor(sections.stream().mapToLong(OwnedBlocks::lackingBytes).sum())) {
       // The sources of a merge stay open until the next commit, and its result needs their room.
       for (OwnedBlocks section : sections) {
         if (section.isRetired() && section.evictableBytes() > 0) {
@@ -54,10 +51,6 @@ final class PoolKeeper {
         .filter(section -> section.lackingBytes() == 0 || !pool.isCrowded() || section.fits())
         .forEach(OwnedBlocks::preload);
     return pending;
-  }
-
-  private static long lackingBytes(List<OwnedBlocks> sections) {
-    return sections.stream().mapToLong(OwnedBlocks::lackingBytes).sum();
   }
 
   private static BlockPool start(LongUnaryOperator budget) {

@@ -1,8 +1,5 @@
 package quillstone.index.io;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-
 /**
  * Gathers places in sections and arrays, and then brings them into the cache. Java has no
  * instruction for that, but in a very short loop the processor overlaps the misses: one alone takes
@@ -42,20 +39,15 @@ public final class Prefetcher {
 
   /** Adds a range that is not empty. */
   public void add(Section section, long from, long to) {
-    addRange(section, from, to);
-  }
-
-  public void add(MemorySegment memory, long from, long to) {
-    addRange(memory, from, to);
+    for (long at = from; at < to - 1; at += LINE_BYTES) {
+      addPlace(section, at);
+    }
+    addPlace(section, to - 1);
   }
 
   /** Adds a part of a range, from one share of its length to another. */
   public void add(Section section, long from, long to, double start, double end) {
     add(section, from + (long) ((to - from) * start), from + 1 + (long) ((to - from) * end));
-  }
-
-  public void add(MemorySegment memory, long offset) {
-    addPlace(memory, offset);
   }
 
   public void add(int[] array, int index) {
@@ -78,10 +70,6 @@ public final class Prefetcher {
         for (; at != end; at++) {
           sum += section.getByte(places[at]);
         }
-      } else if (source instanceof MemorySegment memory) {
-        for (; at != end; at++) {
-          sum += memory.get(ValueLayout.JAVA_BYTE, places[at]);
-        }
       } else if (source instanceof int[] ints) {
         for (; at != end; at++) {
           sum += ints[(int) places[at]];
@@ -95,13 +83,6 @@ public final class Prefetcher {
     keep(sum);
     size = 0;
     runs = 0;
-  }
-
-  private void addRange(Object source, long from, long to) {
-    for (long at = from; at < to - 1; at += LINE_BYTES) {
-      addPlace(source, at);
-    }
-    addPlace(source, to - 1);
   }
 
   @SuppressWarnings("ReferenceEquality")

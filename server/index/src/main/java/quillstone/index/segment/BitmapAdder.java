@@ -12,7 +12,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.function.IntUnaryOperator;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.ShortVector;
-import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 import quillstone.index.io.Section;
 
@@ -32,10 +31,6 @@ final class BitmapAdder {
   private static final int IMPACTS_PER_ENTRY = IMPACTS / BYTES.length();
   private static final int ENTRY_SHIFT = Integer.numberOfTrailingZeros(IMPACTS_PER_ENTRY);
 
-  /** As many bytes as a vector has shorts. */
-  private static final VectorSpecies<Byte> HALF =
-      VectorSpecies.of(byte.class, VectorShape.forBitSize(SHORTS.vectorBitSize() / 2));
-
   // Only some processors can spread bytes by a mask, but all can shuffle 16 bytes.
   private static final VectorSpecies<Byte> SHUFFLED = ByteVector.SPECIES_128;
   private static final VectorSpecies<Short> PLACES =
@@ -51,25 +46,6 @@ final class BitmapAdder {
 
   /** Takes so many impacts, and returns the units that each step of their bounds stands for. */
   short bound(MemorySegment memory, long impacts, int count, IntUnaryOperator unitsOf) {
-    short step = fillTable(unitsOf);
-    lookUp(memory, impacts, count);
-    return step;
-  }
-
-  /** Adds the bounds of so many documents' impacts, where 0 stands for no posting. */
-  void addImpacts(
-      MemorySegment memory, long impacts, int count, IntUnaryOperator unitsOf, short[] sums) {
-    short step = fillTable(unitsOf);
-    lookUp(memory, impacts, count);
-    for (int i = 0; i < count; i += SHORTS.length()) {
-      ((ShortVector) ByteVector.fromArray(HALF, bounds, i).convertShape(ZERO_EXTEND_B2S, SHORTS, 0))
-          .mul(step)
-          .add(ShortVector.fromArray(SHORTS, sums, i))
-          .intoArray(sums, i);
-    }
-  }
-
-  private short fillTable(IntUnaryOperator unitsOf) {
     int step = Math.max(1, Math.ceilDiv(unitsOf.applyAsInt(ImpactScale.MAX), 0xFF));
     float inverse = 1f / step;
     for (int i = 0; i < table.length; i++) {
@@ -77,6 +53,7 @@ final class BitmapAdder {
           i == table.length - 1 ? ImpactScale.MAX : FIRST_IMPACT + (i + 1) * IMPACTS_PER_ENTRY - 1;
       table[i] = (byte) (int) ((unitsOf.applyAsInt(impact) + step - 0.5f) * inverse);
     }
+    lookUp(memory, impacts, count);
     return (short) step;
   }
 
@@ -84,14 +61,13 @@ final class BitmapAdder {
     var entries = ByteVector.fromArray(BYTES, table, 0);
     for (int i = 0; i < count; i += BYTES.length()) {
       // Bits that a shift of shorts moves between bytes are above those that choose an entry.
-      var some = ByteVector.fromMemorySegment(BYTES, memory, impacts + i, LITTLE_ENDIAN);
-      some.lanewise(SUSUB, (byte) FIRST_IMPACT)
+      ByteVector.fromMemorySegment(BYTES, memory, impacts + i, LITTLE_ENDIAN)
+          .lanewise(SUSUB, (byte) FIRST_IMPACT)
           .lanewise(UMIN, (byte) (IMPACTS - 1))
           .reinterpretAsShorts()
           .lanewise(LSHR, ENTRY_SHIFT)
           .reinterpretAsBytes()
           .selectFrom(entries)
-          .blend((byte) 0, some.eq((byte) 0))
           .intoArray(bounds, i);
     }
   }

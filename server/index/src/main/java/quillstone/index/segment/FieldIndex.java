@@ -1,6 +1,5 @@
 package quillstone.index.segment;
 
-import java.util.function.LongConsumer;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Prefetcher;
@@ -41,29 +40,14 @@ public interface FieldIndex {
   /** The terms from one, included, up to another or to the end, in any order. */
   TermCursor terms(BytesRef from, @Nullable BytesRef to);
 
-  /** Whether it offers {@link #addHolders} for this prefix. */
-  default boolean joinsPrefix(BytesRef prefix) {
-    return false;
-  }
-
-  /**
-   * Adds the documents in the set's stretch that hold a term with this prefix, and returns how many
-   * postings those terms have.
-   *
-   * @param poll is told of the postings that it is about to read
-   */
-  default long addHolders(BytesRef prefix, DocWindow set, LongConsumer poll) {
-    throw new UnsupportedOperationException();
-  }
-
   /** All terms, in the order of their bytes. */
   TermCursor sortedTerms();
 
   /** Whether both terms are so common that {@link #pair} knows where one follows the other. */
-  boolean hasPairs(HashedTerm first, HashedTerm second);
+  boolean hasPairs(BytesRef first, BytesRef second);
 
   /** The postings, without positions, of one term right after another. Null if there are none. */
-  @Nullable Postings pair(HashedTerm first, HashedTerm second);
+  @Nullable Postings pair(BytesRef first, BytesRef second);
 
   /** Null unless it keeps them. */
   default @Nullable DocumentRows rows() {

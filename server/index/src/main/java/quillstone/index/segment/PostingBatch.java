@@ -11,7 +11,7 @@ public class PostingBatch {
   public final int[] impacts = new int[LENGTH];
   public int size;
 
-  public PostingBatch(int[] docs) {
+  protected PostingBatch(int[] docs) {
     this.docs = docs;
   }
 

@@ -37,17 +37,6 @@ public interface Postings {
    */
   int find(int[] docs, int count, int[] indexes, int[] ranks);
 
-  /** Writes the impact of each of so many documents, in any order, or 0 if it has no posting. */
-  default void impactsOf(int[] docs, int count, int[] impacts) {
-    int[] one = new int[1];
-    for (int i = 0; i < count; i++) {
-      one[0] = rank(docs[i]);
-      boolean present = one[0] >= 0;
-      toImpacts(one, present ? 1 : 0);
-      impacts[i] = present ? one[0] : 0;
-    }
-  }
-
   /** Replaces so many ranks by their postings' impacts. */
   void toImpacts(int[] ranks, int count);
 

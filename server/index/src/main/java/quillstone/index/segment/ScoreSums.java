@@ -113,11 +113,6 @@ public final class ScoreSums {
     bitmaps.add(memory, bitmap, (to - from) / Long.SIZE, step, sums);
   }
 
-  /** Adds that term's impact in each document of the stretch, where 0 stands for no posting. */
-  public void addImpacts(MemorySegment memory, long impacts) {
-    bitmaps.addImpacts(memory, impacts, to - from, this::unitsOf, sums);
-  }
-
   /** Removes from a window the documents whose sum is less than this, and counts the others. */
   public int retainFrom(int least, DocWindow window) {
     short below = (short) (Math.clamp(least, 0, MAX + 1) - 1);

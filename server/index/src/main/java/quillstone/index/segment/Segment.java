@@ -35,11 +35,6 @@ public interface Segment {
     return false;
   }
 
-  /** Whether its fields are {@linkplain quillstone.index.unpacked unpacked} at present. */
-  default boolean isUnpacked() {
-    return false;
-  }
-
   /** Removes the documents of other shards from a window that lies in these shards' ranges. */
   void retainShards(DocWindow window, ShardSet shards);
 

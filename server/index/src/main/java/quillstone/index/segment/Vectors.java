@@ -14,7 +14,6 @@ public final class Vectors {
   public static final VectorSpecies<Byte> BYTES = SHAPE.withLanes(byte.class);
   public static final VectorSpecies<Short> SHORTS = SHAPE.withLanes(short.class);
   public static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
-  public static final VectorSpecies<Float> FLOATS = SHAPE.withLanes(float.class);
   public static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
 
   private Vectors() {}

@@ -20,7 +20,6 @@ import quillstone.index.segment.ListPostings;
 import quillstone.index.segment.PostingBatch;
 import quillstone.index.segment.Postings;
 import quillstone.index.segment.Segment;
-import quillstone.index.segment.Tiers;
 
 /**
  * Each layout gives back the list that was written, in segments far larger than other tests can
@@ -49,7 +48,7 @@ class PostingsLayoutTest {
     int[] entries = draw(documents, size, run);
     assertThat(PostingsLayout.of(entries.length, documents)).isEqualTo(layout);
     Postings list = write(entries, documents);
-    assertThat(list.best() != null).isEqualTo(size >= Tiers.MIN_POSTINGS);
+    assertThat(list.best() != null).isEqualTo(size >= TermEntry.MIN_TIERED_POSTINGS);
 
     for (Postings tier = list; tier != null; tier = tier.best()) {
       int[] own = between(entries, 0, documents, tier.minImpact());

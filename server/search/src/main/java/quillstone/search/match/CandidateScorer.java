@@ -38,20 +38,11 @@ final class CandidateScorer {
 
   /** Takes a pass's candidates with their bounds. The best raise the bar for the others. */
   void offerBestFirst(DocBatch batch, TopScores top) {
-    bestFirst(batch, top, some -> offerOnce(some, top));
-  }
-
-  /** The same for candidates that will not be found again. */
-  void offerDistinct(DocBatch batch, TopScores top) {
-    bestFirst(batch, top, some -> offer(some, top));
-  }
-
-  private void bestFirst(DocBatch batch, TopScores top, Consumer<DocBatch> offer) {
     for (long count = top.limit() + 4L; batch.size > 2 * count; count *= 3) {
-      offer.accept(batch.takeBest((int) count));
+      offerOnce(batch.takeBest((int) count), top);
       batch.retainFrom(root.needOf(top.barScore()));
     }
-    offer.accept(batch);
+    offerOnce(batch, top);
   }
 
   /** Takes candidates that may be found again. */

@@ -134,34 +134,6 @@ final class ConjunctionMatcher extends Matcher {
   }
 
   @Override
-  void addTo(SievePlan plan, double need, boolean isRequired, int met) {
-    for (Matcher clause : required) {
-      clause.addTo(plan, needOf(clause, need), isRequired, met);
-    }
-    if (should != null && shouldIsOptional) {
-      double own = needOf(should, need);
-      should.addTo(plan, own, isRequired && own > 0, met);
-    }
-    unsieved = combineUnsieved();
-  }
-
-  @Override
-  float combineUnsieved() {
-    return Matchers.sumOfUnsieved(required)
-        + (should != null && shouldIsOptional ? should.unsieved : 0);
-  }
-
-  @Override
-  List<Matcher> rivals() {
-    for (Matcher clause : required) {
-      if (clause.maxScore == maxScore) {
-        return clause.rivals();
-      }
-    }
-    return List.of();
-  }
-
-  @Override
   void addSiblings(Matcher child, CandidateChecks checks) {
     Matchers.addUnspent(required, child, checks, Role.MUST);
     if (should != null && shouldIsOptional && !should.equals(child) && !should.isSpent()) {

@@ -11,8 +11,6 @@ import quillstone.search.match.CandidateChecks.Role;
  * through its best clause.
  */
 final class DisMaxMatcher extends Matcher {
-  private static final int MAX_RIVALS = 4;
-
   private final Matcher[] clauses;
   private final float tieBreaker;
   private final double sumOfMaxScores;
@@ -132,39 +130,6 @@ final class DisMaxMatcher extends Matcher {
         clause.propose(chooser, need, each);
       }
     }
-  }
-
-  @Override
-  void addTo(SievePlan plan, double need, boolean required, int met) {
-    Matcher chosen = plan.chosenRival;
-    if (tieBreaker > 0) {
-      Matchers.addAny(clauses, sumOfMaxScores, plan, need, required, met);
-    } else if (chosen != null && equals(chosen.parent)) {
-      for (Matcher clause : clauses) {
-        clause.unsieved = 0;
-      }
-      chosen.addTo(plan, need, required, met);
-    } else {
-      int all = plan.with(met, required);
-      for (Matcher clause : clauses) {
-        clause.addTo(plan, need, false, all);
-      }
-    }
-    unsieved = combineUnsieved();
-  }
-
-  @Override
-  float combineUnsieved() {
-    float best = 0;
-    for (Matcher clause : clauses) {
-      best = clause.unsieved > best ? clause.unsieved : best;
-    }
-    return tieBreaker > 0 ? Matchers.sumOfUnsieved(clauses) : best;
-  }
-
-  @Override
-  List<Matcher> rivals() {
-    return tieBreaker == 0 && clauses.length <= MAX_RIVALS ? addends() : List.of();
   }
 
   @Override

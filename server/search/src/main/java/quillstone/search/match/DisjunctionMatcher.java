@@ -99,17 +99,6 @@ final class DisjunctionMatcher extends Matcher {
   }
 
   @Override
-  void addTo(SievePlan plan, double need, boolean required, int met) {
-    Matchers.addAny(clauses, maxScore, plan, need, required, met);
-    unsieved = combineUnsieved();
-  }
-
-  @Override
-  float combineUnsieved() {
-    return Matchers.sumOfUnsieved(clauses);
-  }
-
-  @Override
   void propose(PassChooser chooser, double need, int repeats) {
     Matchers.proposeAny(clauses, chooser, need, repeats);
   }

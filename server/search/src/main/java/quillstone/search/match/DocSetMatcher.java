@@ -1,7 +1,6 @@
 package quillstone.search.match;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Bisection;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.NumberRange;
@@ -27,43 +26,6 @@ abstract class DocSetMatcher extends Matcher {
     double[] byMark = {maxScore, NO_MATCH};
     for (int i = 0; i < batch.size; i++) {
       batch.scores[i] = byMark[batch.counts[i] >>> 31];
-    }
-  }
-
-  @Override
-  final void addTo(SievePlan plan, double need, boolean required, int clauses) {
-    unsieved = maxScore;
-    plan.add(SieveList.of(this, plan.with(clauses, required)));
-  }
-
-  /** A clause that is bound only once a document is looked up in it. Windows cannot use it. */
-  static final class Deferred extends DocSetMatcher {
-    private final LeafClause leaf;
-    private @Nullable Scope unbound;
-    private @Nullable DocSetMatcher set;
-
-    Deferred(LeafClause leaf, Scope scope) {
-      super((float) leaf.ceiling, scope.segment().size(), true);
-      this.leaf = leaf;
-      unbound = scope;
-    }
-
-    @Override
-    void narrow(DocWindow window, double need) {
-      throw new UnsupportedOperationException("windows need its estimate");
-    }
-
-    @Override
-    void mark(int[] docs, int count, int[] marks) {
-      if (unbound != null) {
-        set = (DocSetMatcher) leaf.bindIn(unbound);
-        unbound = null;
-      }
-      if (set == null) {
-        Arrays.fill(marks, 0, count, -1);
-      } else {
-        set.mark(docs, count, marks);
-      }
     }
   }
 

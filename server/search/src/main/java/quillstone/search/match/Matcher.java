@@ -41,9 +41,6 @@ abstract class Matcher {
    */
   float bound;
 
-  /** The most that it gives through the lists that a {@link SievePlan} has not come to yet. */
-  float unsieved;
-
   @Nullable Matcher parent;
 
   Matcher(float maxScore, long estimate, boolean narrowsExactly) {
@@ -193,26 +190,6 @@ abstract class Matcher {
    * @param repeats spending so many clauses like this one would spend the whole query
    */
   void propose(PassChooser chooser, double need, int repeats) {}
-
-  /**
-   * Adds its lists to a plan, and sets what it has {@link #unsieved}.
-   *
-   * @param required whether every document that reaches the plan's need matches it with its own
-   * @param clauses the required clauses that a document satisfies by matching it
-   */
-  void addTo(SievePlan plan, double need, boolean required, int clauses) {
-    plan.fail();
-  }
-
-  /** Works out what it has {@link #unsieved} from what its clauses have. */
-  float combineUnsieved() {
-    return unsieved;
-  }
-
-  /** The clauses whose best is its whole score, if there are a few. Each is sieved by itself. */
-  List<Matcher> rivals() {
-    return List.of();
-  }
 
   /** Adds the checks for the documents for which one of its own clauses counts. */
   void addSiblings(Matcher child, CandidateChecks checks) {}

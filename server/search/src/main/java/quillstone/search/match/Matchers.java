@@ -114,24 +114,6 @@ final class Matchers {
     }
   }
 
-  /** Adds to a plan clauses of which any may match, and whose scores add up to at most this. */
-  static void addAny(
-      Matcher[] any, double sum, SievePlan plan, double need, boolean required, int clauses) {
-    int met = plan.with(clauses, required);
-    for (Matcher clause : any) {
-      double own = need - (sum - clause.maxScore);
-      clause.addTo(plan, own, required && own > 0, met);
-    }
-  }
-
-  static float sumOfUnsieved(Matcher[] clauses) {
-    float sum = 0;
-    for (Matcher clause : clauses) {
-      sum += clause.unsieved;
-    }
-    return sum;
-  }
-
   static long sumOfEstimates(List<Matcher> clauses) {
     long sum = 0;
     for (Matcher clause : clauses) {

@@ -39,9 +39,6 @@ public final class PassRanker {
   private final List<Scope> scopes;
   private final PassChooser chooser = new PassChooser();
 
-  /** The scopes before this one are those that the sieve has left to passes. */
-  private int sieved;
-
   /** The first scope that is in no group yet. */
   private int nextScope;
 
@@ -61,7 +58,7 @@ public final class PassRanker {
     this.plan = plan;
     this.shards = shards;
     this.top = top;
-    this.scopes = new ArrayList<>(scopes);
+    this.scopes = scopes;
   }
 
   /** Offers all the hits. */
@@ -84,14 +81,6 @@ public final class PassRanker {
    * again after a {@link java.util.concurrent.CancellationException}.
    */
   public boolean rankSome() {
-    if (root == null && sieved < scopes.size()) {
-      if (new Sieve(plan, shards, top).rank(scopes.get(sieved))) {
-        scopes.remove(sieved);
-      } else {
-        sieved++;
-      }
-      return true;
-    }
     if (root == null && !bindNextGroup()) {
       return false;
     }

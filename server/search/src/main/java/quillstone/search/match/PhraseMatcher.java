@@ -1,9 +1,9 @@
 package quillstone.search.match;
 
 import java.util.ArrayList;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.FieldIndex;
-import quillstone.index.segment.HashedTerm;
 import quillstone.index.segment.Postings;
 
 /**
@@ -28,13 +28,13 @@ final class PhraseMatcher extends PostingsMatcher {
     var parts = new ArrayList<Postings>();
     boolean inPair = false;
     for (int i = 0; i < words.length; i++) {
-      HashedTerm word = phrase.terms().get(i);
+      BytesRef word = phrase.word(i);
       boolean startsPair =
           i + 1 < words.length
               && phrase.offsets()[i + 1] == phrase.offsets()[i] + 1
-              && field.hasPairs(word, phrase.terms().get(i + 1));
+              && field.hasPairs(word, phrase.word(i + 1));
       if (startsPair) {
-        Postings pair = field.pair(word, phrase.terms().get(i + 1));
+        Postings pair = field.pair(word, phrase.word(i + 1));
         if (pair == null) {
           return null;
         }

@@ -67,16 +67,6 @@ abstract class PostingsMatcher extends Matcher {
     }
   }
 
-  @Override
-  final void addTo(SievePlan plan, double need, boolean required, int clauses) {
-    unsieved = maxScore;
-    int minImpact = minImpact(need);
-    plan.add(new SieveList(this, parts[0], minImpact, plan.with(clauses, required)));
-    for (int i = 1; i < parts.length && required; i++) {
-      plan.add(SieveList.unscored(this, parts[i], minImpact, plan.with(0, true)));
-    }
-  }
-
   /** The rarest part, or the shortest of its tiers that has every posting with this impact. */
   final Tier source(int minImpact) {
     Tier source = tiers();

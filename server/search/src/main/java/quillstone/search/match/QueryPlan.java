@@ -101,10 +101,6 @@ public final class QueryPlan {
     return binding.bind(root, Matcher.needOf(bar, root.ceiling));
   }
 
-  int termCount() {
-    return lookups.count();
-  }
-
   /** Whether it may be bound to so many segments at once, which have so many documents. */
   boolean bindsAtOnce(int segments, long docs) {
     return (long) lookups.count() * segments <= MAX_BOUND_TERMS && sets * docs <= MAX_SET_BITS;

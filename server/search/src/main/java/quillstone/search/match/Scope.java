@@ -56,23 +56,6 @@ final class Scope extends Binding {
         && Arrays.equals(ranges, first + 1, ranges.length, other.ranges, 1, other.ranges.length);
   }
 
-  /** A binding that puts off the clauses that are {@linkplain LeafClause#isDeferred deferred}. */
-  Binding deferring() {
-    return new Binding() {
-      @Override
-      int segments() {
-        return 1;
-      }
-
-      @Override
-      @Nullable Matcher bindLeaf(LeafClause leaf, double need) {
-        return leaf.isDeferred()
-            ? new DocSetMatcher.Deferred(leaf, Scope.this)
-            : leaf.bindIn(Scope.this);
-      }
-    };
-  }
-
   @Override
   int segments() {
     return 1;

@@ -29,18 +29,6 @@ final class TermSetClause extends LeafClause.OnField {
   /** Finds the postings of the terms, and calls {@code poll} now and then. */
   interface Expansion {
     void forEach(FieldIndex field, Runnable poll, Consumer<Postings> action);
-
-    /** What its terms begin with, if they are all that do. */
-    default @Nullable BytesRef prefix() {
-      return null;
-    }
-  }
-
-  private record Prefix(BytesRef prefix) implements Expansion {
-    @Override
-    public void forEach(FieldIndex field, Runnable poll, Consumer<Postings> action) {
-      between(prefix, append(prefix, AFTER_ALL), _ -> true).forEach(field, poll, action);
-    }
   }
 
   private static final int TERMS_PER_POLL = 256;
@@ -95,7 +83,7 @@ final class TermSetClause extends LeafClause.OnField {
     }
     var prefix = new BytesRef(literal);
     if (pattern.substring(at).equals("*")) {
-      return new Prefix(prefix);
+      return between(prefix, append(prefix, AFTER_ALL), _ -> true);
     }
     account.poll();
     var automaton =
@@ -131,15 +119,13 @@ final class TermSetClause extends LeafClause.OnField {
     if (union == null || field != lastField || !union.covers(scope)) {
       lastUnion = null;
       union = new Union(scope);
-      if (!union.addHolders(field)) {
-        expansion.forEach(field, this::poll, union);
-      }
+      expansion.forEach(field, this::poll, union);
       lastField = field;
       lastUnion = union;
     } else if (union.set != null) {
       space.chargeSet(union.scope);
     }
-    return union.set == null || union.postings == 0
+    return union.set == null
         ? null
         : new DocSetMatcher.OfSet(union.set, union.postings, (float) ceiling);
   }
@@ -189,32 +175,18 @@ final class TermSetClause extends LeafClause.OnField {
       return scope.endsWith(other);
     }
 
-    /** Says whether the field could join the postings itself. */
-    boolean addHolders(FieldIndex field) {
-      BytesRef prefix = expansion.prefix();
-      if (prefix == null || !field.joinsPrefix(prefix)) {
-        return false;
-      }
-      postings = field.addHolders(prefix, set(), space.account::poll);
-      return true;
-    }
-
-    private DocWindow set() {
+    @Override
+    public void accept(Postings term) {
       if (set == null) {
         space.chargeSet(scope);
         set = new DocWindow(scope.from(), scope.to());
       }
-      return set;
-    }
-
-    @Override
-    public void accept(Postings term) {
       space.account.poll(term.size());
       if (scope.isSparse()
           && !PassChooser.readsAcrossGaps(term.size(), term.size() / 4, scope.ranges.length / 2)) {
-        addRanges(term, set());
+        addRanges(term, set);
       } else {
-        term.addAllTo(set());
+        term.addAllTo(set);
       }
       postings += term.size();
     }
