@@ -63,6 +63,18 @@ We looked for a race in `Salvager`, which renumbers outside the turns. There is 
 ## Evidence
 
 The scale `OVERRIDE` of the simulation has the hard cases at random, and `OverrideRulesTest` and `EpochsTest` as scripts. Both cases on real nodes now end with 0 of 20 writes undone.
+At `8708e6e9` none of 20,000 such seeds failed (359 million steps, 178 s on four cores). Its oracle orders writes by when clients sent them and were answered, and knows of no epoch.
+
+Each of 14 mutants removes one rule, and all are caught. Of the first 1,000 seeds, these did:
+
+| mutant | seeds until it failed |
+| --- | --- |
+| `override-begins-no-epoch`, the old order without renumbering | 1 |
+| `versioned-write-only-inherits` | 23 |
+| `accepted-loss-begins-no-epoch` | 34 |
+| `accepted-loss-keeps-the-versioned-epoch` | 265 |
+
+The other ten need a script. The seeds do not judge (b), nor run with a wrong clock.
 
 The first runs failed in three ways. The oracle took a write that began before an override for one that was made before it. Messages of a lost era reached processes that started a minute later, which no connection allows.
 And 3 seeds of 10,000 did not come to rest in 30 s: an idle follower needed two of its 15 s periods to end a handover. It now asks a left-out peer six times as often.

@@ -108,10 +108,30 @@ class OverrideRulesTest {
   }
 
   @Test
+  void andSettlesItFirstSinceItTakesOnItsEpoch() {
+    var _ = overrideWithout(script.put(1));
+    script.cluster.destroy(Script.E);
+    script.beginMove(C, D);
+    script.await(() -> script.serves(D));
+    script.strandOn(D, script.put());
+    var unheard = script.fabric.drop(any(Request.ReadVersions.class).and(to(B)));
+    script.strandOn(D, script.put(2));
+    unheard.lift();
+    script.fabric.drop(to(D));
+    Write later = script.put(3);
+    script.acknowledge(later);
+
+    script.fabric.heal();
+    script.world.runFor(10 * SECONDS);
+
+    assertThat(script.get().body()).isEqualTo(later.body());
+  }
+
+  @Test
   void onceAllIsHandedOverAPlainWriteThatWasGivenUpOnYieldsAgain() {
     bringBack(overrideWithout(script.put(1)));
     script.strandOn(C, script.put());
-    script.fabric.drop(any(Request.FromCoordinator.class).or(to(C)));
+    script.fabric.drop(to(C));
     Write later = script.put(2);
     script.acknowledge(later);
 
@@ -136,14 +156,15 @@ class OverrideRulesTest {
   @Test
   void aSecondLossFromOneCopyOutranksTheFirstThoughNobodyWhoKnewThatIsThere() {
     script.acknowledge(script.put(1));
+    script.world.runFor(SECONDS);
     int copy = script.cluster.register().length();
+    Drive.Snapshot ofA = script.drive(A).snapshot();
+    Drive.Snapshot ofB = script.drive(B).snapshot();
     acceptLoss(copy);
     for (int i = 0; i < 5; i++) {
       script.restart(B);
     }
     script.healAndRecover();
-    Drive.Snapshot ofA = script.drive(A).snapshot();
-    Drive.Snapshot ofB = script.drive(B).snapshot();
     script.acknowledge(script.put(5));
     script.world.runFor(SECONDS);
     Runnable returnOfC = script.cluster.keepAway(C);
