@@ -20,6 +20,7 @@ final class CorePool {
 
   private final int size;
   private final TreeSet<Integer> free;
+  private boolean closed;
 
   CorePool(List<Integer> cores) {
     size = cores.size();
@@ -65,12 +66,17 @@ final class CorePool {
    */
   synchronized List<Integer> take(int wanted) throws InterruptedException {
     int needed = Math.min(wanted, size);
-    while (free.size() < needed) {
+    while (closed || free.size() < needed) {
       wait();
     }
     List<Integer> taken = free.stream().limit(free.size() == needed + 1 ? size : needed).toList();
     taken.forEach(free::remove);
     return taken;
+  }
+
+  /** No job starts after this, so the process must be about to end. */
+  synchronized void close() {
+    closed = true;
   }
 
   synchronized void giveBack(List<Integer> cores) {

@@ -48,8 +48,8 @@ final class Runner {
     Path scratch = Files.createTempDirectory("qs");
     // Some tests act as other users, and are skipped if those cannot reach their files.
     Files.setPosixFilePermissions(scratch, PosixFilePermissions.fromString("rwx--x--x"));
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAll(scratch)));
     CorePool pool = CorePool.ofThisMachine();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAll(pool, scratch)));
     System.out.printf(
         "%d jobs on %d cores. Their output is in %s.%n", jobs.size(), pool.size(), logs);
     List<Outcome> outcomes =
@@ -72,7 +72,8 @@ final class Runner {
     return outcomes.stream().map(Outcome::tally).reduce(Tally.NONE, Tally::plus);
   }
 
-  private static void stopAll(Path scratch) {
+  private static void stopAll(CorePool pool, Path scratch) {
+    pool.close();
     ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
     JobProcess.stopProcessesUsing(scratch);
     var _ = scratch.toFile().delete(); // It stays if a job has left its files.
