@@ -21,6 +21,8 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.analysis.AnalyzerSpec;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.HitOrder;
@@ -52,8 +54,29 @@ class AgainstBruteForceTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void everyAnswerIsRightThroughUpdatesFlushesMergesAndCrashes(int seed) throws IOException {
+    checkHistory(seed, RandomCorpus.RICH_MAPPING);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("oddSeeds")
+  void soItIsWithSeveralTermsAtOnePosition(int seed) throws IOException {
+    var grams =
+        new AnalyzerSpec(
+            "grams",
+            """
+            {"type":"custom","tokenizer":{"type":"standard"},"filter":[{"type":"stop"},
+             {"type":"ngram","min_gram":2,"max_gram":3,"preserve_original":true}]}""");
+    List<Mapping.Field> fields =
+        RandomCorpus.RICH_MAPPING.fields().stream()
+            .map(field -> field.type() == Mapping.Type.TEXT ? field.withAnalyzer(grams) : field)
+            .toList();
+    checkHistory(seed, new Mapping(fields, 1.2f, 0.75f));
+  }
+
+  private void checkHistory(int seed, Mapping mapping) throws IOException {
     var random = new SplittableRandom(seed);
-    var collection = new CollectionSpec("a", 1 + random.nextInt(6), RandomCorpus.RICH_MAPPING);
+    var collection = new CollectionSpec("a", 1 + random.nextInt(6), mapping);
+    bruteForce = new BruteForce(mapping);
     var corpus = new RandomCorpus(random, collection.mapping(), collection.shardCount());
     var queries = new RandomQueries(random, corpus);
     var log = new ArrayList<Change>();

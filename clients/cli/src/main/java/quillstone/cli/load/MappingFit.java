@@ -110,7 +110,7 @@ final class MappingFit {
           continue;
         }
         if (field.type() == Mapping.Type.TEXT) {
-          hasText = hasText || !Analyzers.tokens(field.analysis(), json.getText(), 1).isEmpty();
+          hasText = hasText || !isWordless(field, json.getText());
         } else if (field.type() == Mapping.Type.KEYWORD) {
           hasKeyword = hasKeyword || !json.getText().isBlank();
         } else if (field.type().isDate()) {
@@ -124,6 +124,14 @@ final class MappingFit {
           && json.getText().codePoints().anyMatch(Character::isLetter)) {
         unindexed.add(path);
       }
+    }
+  }
+
+  private static boolean isWordless(Field field, String text) throws BadLineException {
+    try {
+      return Analyzers.tokens(Analyzers.of(field), text, 1).isEmpty();
+    } catch (InvalidValueException e) {
+      throw new BadLineException("field [" + field.name() + "]: " + e.getMessage());
     }
   }
 

@@ -1,6 +1,8 @@
 package quillstone.api.mapping;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static quillstone.api.mapping.AnalysisSettings.ANALYZER;
+import static quillstone.api.mapping.AnalysisSettings.NORMALIZER;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -18,11 +20,15 @@ import quillstone.model.schema.Mapping.Analysis;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.schema.Numbers;
 import quillstone.model.schema.SourceParser;
+import quillstone.model.schema.analysis.AnalyzerSpec;
 
 /** Reads and writes the type and options of one field. */
 final class FieldJson {
   private static final String DEFAULT_FORMAT = "strict_date_optional_time||epoch_millis";
   private static final String WILDCARD = "wildcard";
+
+  /** What the search for faults goes on with. */
+  private static final AnalyzerSpec UNSOUND = new AnalyzerSpec("", "{\"type\":\"keyword\"}");
 
   /** These change no answer here, where every indexed field can be searched, sorted and counted. */
   private static final List<String> TUNING_FLAGS =
@@ -33,10 +39,12 @@ final class FieldJson {
       List.of("meta", "index_prefixes", "fielddata_frequency_filter");
 
   private final Options options;
+  private final AnalysisSettings settings;
   private final Faults faults;
   private final ObjectNode tuning = JsonNodeFactory.instance.objectNode();
 
-  FieldJson(Options options, Faults faults) {
+  FieldJson(Options options, AnalysisSettings settings, Faults faults) {
+    this.settings = settings;
     this.options = options;
     this.faults = faults;
   }
@@ -46,21 +54,36 @@ final class FieldJson {
     String typeName = options.required("type");
     Mapping.Type type = typeOf(typeName);
     readTuning(type);
+    boolean isText = type == Mapping.Type.TEXT;
+    String analyzer = isText ? analyzerName(ANALYZER, "default") : null;
+    Analysis analysis = analyzer == null ? Analysis.STANDARD : analysisOf(analyzer);
+    boolean named = isText && options.node(ANALYZER) != null;
+    String ofQueries =
+        isText ? analyzerName("search_analyzer", named ? "" : "default_search") : null;
+    String ofPhrases = isText ? analyzerName("search_quote_analyzer", "") : null;
+    if (named
+        && analysis == Analysis.STANDARD
+        && (settings.defines(ANALYZER, "default")
+            || settings.defines(ANALYZER, "default_search"))) {
+      keep(ANALYZER); // It is shown only where it is not the default.
+    }
+    String normalizer = type == Mapping.Type.KEYWORD ? analyzerName(NORMALIZER, "") : null;
     var field =
         new Field(
             options.name(),
             path,
             type,
-            type == Mapping.Type.TEXT
-                ? faults.orElse(Analysis.STANDARD, this::analysis)
-                : Analysis.STANDARD,
+            analysis,
             type == Mapping.Type.KEYWORD ? faults.orElse(0, this::ignoreAbove) : Integer.MAX_VALUE,
             type.isDate() ? faults.orElse("", this::format) : "",
             !type.isTextual() && flag("ignore_malformed", ignoresMalformedByDefault),
             type == Mapping.Type.TEXT ? null : nullValue(),
             path.equals(options.name()) ? copyTo() : List.of(),
             typeName.equals(WILDCARD),
-            tuning.isEmpty() ? "" : tuning.toString());
+            tuning.isEmpty() ? "" : tuning.toString(),
+            analysis == Analysis.CUSTOM ? spec(ANALYZER, analyzer) : spec(NORMALIZER, normalizer),
+            spec(ANALYZER, ofQueries),
+            spec(ANALYZER, ofPhrases));
     try {
       SourceParser.checkNullValue(field);
     } catch (InvalidValueException e) {
@@ -76,9 +99,12 @@ final class FieldJson {
 
   static void write(Field field, ObjectNode node) {
     node.put("type", field.leadingWildcards() ? WILDCARD : lower(field.type()));
-    if (field.analysis() != Analysis.STANDARD) {
-      node.put("analyzer", lower(field.analysis()));
+    if (field.analysis() != Analysis.STANDARD && field.analysis() != Analysis.CUSTOM) {
+      node.put(ANALYZER, lower(field.analysis()));
     }
+    writeName(field.analyzer(), field.type() == Mapping.Type.TEXT ? ANALYZER : NORMALIZER, node);
+    writeName(field.searchAnalyzer(), "search_analyzer", node);
+    writeName(field.quoteAnalyzer(), "search_quote_analyzer", node);
     if (!field.format().isEmpty()) {
       node.put("format", field.format());
     }
@@ -97,8 +123,21 @@ final class FieldJson {
       }
     }
     field.copyTo().forEach(target -> node.withArrayProperty("copy_to").add(target));
-    Options tuning = Options.parse("tuning", field.tuning().getBytes(UTF_8));
-    tuning.otherKeys().forEach(key -> node.set(key, tuning.node(key)));
+    node.setAll(objectOf(field.tuning()));
+  }
+
+  /** JSON that a mapping holds as text, which is empty for an empty object. */
+  static ObjectNode objectOf(String json) {
+    Options read = Options.parse("mapping", json.getBytes(UTF_8));
+    ObjectNode object = JsonNodeFactory.instance.objectNode();
+    read.otherKeys().forEach(key -> object.set(key, read.node(key)));
+    return object;
+  }
+
+  private static void writeName(@Nullable AnalyzerSpec spec, String key, ObjectNode node) {
+    if (spec != null) {
+      node.put(key, spec.name());
+    }
   }
 
   private Mapping.Type typeOf(String name) {
@@ -162,9 +201,28 @@ final class FieldJson {
     return faults.orElse(ifAbsent, () -> options.flag(key, ifAbsent));
   }
 
-  private Analysis analysis() {
-    return Analysis.valueOf(
-        options.choice("analyzer", "standard", "english", "folded").toUpperCase(Locale.ROOT));
+  /** A name that the settings define hides the one that is built in. */
+  private Analysis analysisOf(String name) {
+    return settings.defines(ANALYZER, name)
+        ? Analysis.CUSTOM
+        : switch (name) {
+          case "standard" -> Analysis.STANDARD;
+          case "english" -> Analysis.ENGLISH;
+          case "folded" -> Analysis.FOLDED;
+          default -> Analysis.CUSTOM;
+        };
+  }
+
+  /** The name under the key, or else this one if the settings define it. */
+  private @Nullable String analyzerName(String key, String usual) {
+    if (options.node(key) != null) {
+      return faults.orElse("standard", () -> options.required(key));
+    }
+    return settings.defines(ANALYZER, usual) ? usual : null;
+  }
+
+  private @Nullable AnalyzerSpec spec(String kind, @Nullable String name) {
+    return name == null ? null : faults.orElse(UNSOUND, () -> settings.spec(kind, name));
   }
 
   private int ignoreAbove() {
@@ -191,7 +249,7 @@ final class FieldJson {
     return faults.orElse(List.of(), () -> options.texts("copy_to"));
   }
 
-  private static String lower(Enum<?> constant) {
+  static String lower(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 }

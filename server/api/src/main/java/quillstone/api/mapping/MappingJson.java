@@ -33,7 +33,7 @@ public final class MappingJson {
 
   private static Mapping read(byte[] json, boolean described) {
     try {
-      return new MappingReader().read(Options.parse("mapping", json), described);
+      return new MappingReader(Options.parse("mapping", json)).read(described);
     } catch (ApiException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -69,6 +69,9 @@ public final class MappingJson {
           .put("type", "BM25")
           .put("k1", Float.toString(mapping.k1()))
           .put("b", Float.toString(mapping.b()));
+    }
+    if (!mapping.analysisSettings().isEmpty()) {
+      root.withObject("/index").set("analysis", FieldJson.objectOf(mapping.analysisSettings()));
     }
     if (mapping.allowsUnmapped()) {
       root.withObject("/index/query/parse").put("allow_unmapped_fields", "true");

@@ -45,20 +45,28 @@ final class MappingReader {
   /** Fields that could not be read, and that nothing else is to be blamed for. */
   private final Set<String> unreadable = new HashSet<>();
 
-  private boolean ignoresMalformed;
+  private final Options root;
+  private final Options settings;
+  private final AnalysisSettings analysis;
+  private final boolean ignoresMalformed;
+
+  MappingReader(Options root) {
+    this.root = root;
+    settings = faults.orElse(Options.empty("settings"), () -> flat(root.object("settings")));
+    analysis = AnalysisSettings.take(settings);
+    ignoresMalformed = flag(settings, "mapping.ignore_malformed", false);
+  }
 
   /** See {@link MappingJson#parse} and {@link MappingJson#parseDescribed}. */
-  Mapping read(Options root, boolean described) {
+  Mapping read(boolean described) {
+    analysis.check(faults);
     Options mappings = root.node("mappings") == null ? root : faults.object(root, "mappings");
-    Options settings =
-        faults.orElse(Options.empty("settings"), () -> flat(root.object("settings")));
     faults.requireOneOf(settings, SIMILARITY + "type", "bm25");
     faults.requireOneOf(settings, SIMILARITY + "discount_overlaps", "true");
     faults.requireOneOf(settings, "mapping.coerce", "true");
     float k1 = faults.orElse(0f, () -> settings.real(SIMILARITY + "k1", Mapping.DEFAULT.k1(), 100));
     float b = faults.orElse(0f, () -> settings.real(SIMILARITY + "b", Mapping.DEFAULT.b(), 1));
     boolean allowsUnmapped = flag(settings, "query.parse.allow_unmapped_fields", false);
-    ignoresMalformed = flag(settings, "mapping.ignore_malformed", false);
     settings.otherKeys().stream().filter(IDLE_SETTING.asMatchPredicate()).forEach(settings::node);
     if (!described && SHARD_SETTINGS.stream().anyMatch(key -> settings.node(key) != null)) {
       faults.add(
@@ -75,7 +83,7 @@ final class MappingReader {
     }
     checkTogether();
     faults.throwIfAny();
-    return new Mapping(fields, k1, b, disabled, allowsUnmapped, unindexed);
+    return new Mapping(fields, k1, b, disabled, allowsUnmapped, unindexed, analysis.json());
   }
 
   /** The settings by their dotted names, which may or may not start with {@code index}. */
@@ -137,7 +145,7 @@ final class MappingReader {
   }
 
   private void addField(Options property, String path) {
-    var json = new FieldJson(property, faults);
+    var json = new FieldJson(property, analysis, faults);
     Field field = json.read(path, ignoresMalformed);
     (json.isIndexed(field) ? fields : unindexed).add(field);
   }
@@ -147,6 +155,12 @@ final class MappingReader {
     if ((fields.isEmpty() && unreadable.isEmpty()) || all.size() > MAX_FIELDS) {
       faults.add("[properties] must name from 1 to " + MAX_FIELDS + " fields that are indexed");
       return;
+    }
+    if (definitionChars(all) > AnalysisSettings.MAX_CHARS) {
+      faults.add(
+          "analyzers' definitions, counted once for each field that uses them, may have at most "
+              + AnalysisSettings.MAX_CHARS
+              + " characters");
     }
     Set<String> paths = all.stream().map(Field::path).collect(Collectors.toSet());
     var names = new HashSet<String>();
@@ -172,6 +186,14 @@ final class MappingReader {
         }
       }
     }
+  }
+
+  private static long definitionChars(List<Field> all) {
+    return all.stream()
+        .flatMap(
+            field -> Stream.of(field.analyzer(), field.searchAnalyzer(), field.quoteAnalyzer()))
+        .mapToLong(spec -> spec == null ? 0 : spec.definition().length())
+        .sum();
   }
 
   private boolean flag(Options options, String key, boolean ifAbsent) {

@@ -13,10 +13,9 @@ import quillstone.model.schema.Mapping;
 record Context(Mapping mapping, FieldExpansion expansion, TextQueries text, DateMath dates) {
   static final int MAX_SLOP = 1_000_000;
 
-  /** Options of fuzzy matching and synonyms. Some clients always send them; they change nothing. */
+  /** Options of fuzzy matching. Some clients always send them; they change nothing. */
   private static final List<String> IDLE_OPTIONS =
       List.of(
-          "auto_generate_synonyms_phrase_query",
           "fuzzy_max_expansions",
           "fuzzy_prefix_length",
           "fuzzy_transpositions",
@@ -58,7 +57,9 @@ record Context(Mapping mapping, FieldExpansion expansion, TextQueries text, Date
     return options.choice(name, "or", "and").equals("and");
   }
 
-  static void skipIdleOptions(Options options) {
+  /** Reads what every clause of words may have, before that clause is built. */
+  void beginWords(Options options) {
+    text.readSynonymsAsPhrases(options.flag("auto_generate_synonyms_phrase_query", true));
     IDLE_OPTIONS.forEach(options::node);
   }
 }

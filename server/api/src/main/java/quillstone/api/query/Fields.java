@@ -78,7 +78,7 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
     var keptAt = new HashMap<String, Boolean>();
     for (Field field : boosts.keySet()) {
       if (field.type() == Mapping.Type.TEXT) {
-        boolean kept = !Analyzers.tokens(field.analysis(), word, 1).isEmpty();
+        boolean kept = !TextQueries.tokens(field, Analyzers.ofQueries(field), word, 1).isEmpty();
         keptAt.merge(field.path(), kept, Boolean::logicalOr);
       }
     }

@@ -57,8 +57,8 @@ record MatchClauses(Context context) {
                     context.text().phrase(field, text, slop, context.dates()), ifNoTerms)));
   }
 
-  private static Query ifNoTerms(Options options) {
-    Context.skipIdleOptions(options);
+  private Query ifNoTerms(Options options) {
+    context.beginWords(options);
     boolean all = options.choice("zero_terms_query", "none", "all").equals("all");
     return all ? Queries.ALL : Queries.NONE;
   }

@@ -102,7 +102,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     if (defaultField != null && !specs.isEmpty()) {
       throw ApiException.badRequest("[query_string] takes [fields] or [default_field], not both");
     }
-    Context.skipIdleOptions(options);
+    context.beginWords(options);
     // Leading wildcards are refused either way, and there are no regular expressions to bound.
     var _ = options.flag("allow_leading_wildcard", false);
     var _ = options.node("max_determinized_states");

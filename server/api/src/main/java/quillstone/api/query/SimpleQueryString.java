@@ -32,7 +32,7 @@ final class SimpleQueryString extends SimpleQueryParser {
   }
 
   static quillstone.model.search.Query fromClause(Context context, Options options) {
-    Context.skipIdleOptions(options);
+    context.beginWords(options);
     String text = QueryLimits.checkedText(options.required("query"), "(|+");
     String plain = (flags(options) & PHRASE_OPERATOR) == 0 ? text : CurlyQuotes.straighten(text);
     return Queries.withMinimum(

@@ -1,15 +1,19 @@
 package quillstone.api.query;
 
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
+import quillstone.http.ApiException;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Analyzers.Token;
+import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.Query;
@@ -28,8 +32,14 @@ final class TextQueries {
 
   // The same text is as a rule searched in several fields, one after the other.
   private String lastText = "";
-  private final Map<Mapping.Analysis, List<Token>> lastTokens =
-      new EnumMap<>(Mapping.Analysis.class);
+  private final Map<Analyzer, List<Token>> lastTokens = HashMap.newHashMap(2);
+
+  private boolean synonymsAsPhrases = true;
+
+  /** Whether a synonym of several words must be found as a phrase, from now on. */
+  void readSynonymsAsPhrases(boolean wanted) {
+    synonymsAsPhrases = wanted;
+  }
 
   /** All of the text's terms, or any of them. */
   @Nullable Query words(Field field, String text, boolean all, DateMath dates) {
@@ -44,17 +54,8 @@ final class TextQueries {
     if (field.type() != Mapping.Type.TEXT) {
       return ValueQueries.term(field, text, dates);
     }
-    List<Token> tokens = tokens(field, text);
-    if (tokens.size() < 2) {
-      return tokens.isEmpty() ? null : new Query.Term(field.name(), tokens.getFirst().term());
-    }
-    var terms = new ArrayList<String>(tokens.size());
-    var positions = new ArrayList<Integer>(tokens.size());
-    for (Token token : tokens) {
-      terms.add(token.term());
-      positions.add(token.position() - tokens.getFirst().position());
-    }
-    return new Query.Phrase(field.name(), terms, positions, slop);
+    List<Token> tokens = tokens(field, Analyzers.ofPhrases(field), text);
+    return tokens.isEmpty() ? null : bestOf(tokens, reading -> reading.phrase(field.name(), slop));
   }
 
   /**
@@ -66,12 +67,21 @@ final class TextQueries {
     if (!analyze || field.type() != Mapping.Type.TEXT) {
       return ValueQueries.prefix(field, normalize(field, text));
     }
-    List<Query> terms = terms(field, text);
-    if (terms.isEmpty()) {
+    List<List<Token>> parts = TermGraph.parts(tokens(field, Analyzers.ofQueries(field), text));
+    if (parts.isEmpty()) {
       return null;
     }
-    terms.add(ValueQueries.prefix(field, ((Query.Term) terms.removeLast()).text()));
-    return Queries.joined(terms, all);
+    List<Token> last = parts.removeLast();
+    List<Query> clauses = clauses(field, parts);
+    clauses.add(
+        bestOf(
+            last,
+            reading -> {
+              List<Query> terms = reading.words(field.name());
+              terms.set(terms.size() - 1, ValueQueries.prefix(field, reading.terms().getLast()));
+              return Queries.joined(terms, true);
+            }));
+    return Queries.joined(clauses, all);
   }
 
   /**
@@ -113,27 +123,59 @@ final class TextQueries {
 
   /** The text in the field's letter case, neither cut nor stemmed. */
   static String normalize(Field field, String text) {
-    return field.type() == Mapping.Type.TEXT
-        ? Analyzers.of(field.analysis()).normalize(field.name(), text).utf8ToString()
-        : text;
+    return field.type() == Mapping.Type.TEXT ? Analyzers.normalize(field, text) : text;
+  }
+
+  /**
+   * The first {@code limit} terms. Unlike a value that does not fit, a failure is never excused.
+   */
+  static List<Token> tokens(Field field, Analyzer analyzer, String text, int limit) {
+    try {
+      return Analyzers.tokens(analyzer, text, limit);
+    } catch (InvalidValueException e) {
+      throw ApiException.badRequest("cannot query field [" + field.name() + "]: " + e.getMessage());
+    }
   }
 
   private List<Query> terms(Field field, String text) {
-    var terms = new ArrayList<Query>();
-    for (Token token : tokens(field, text)) {
-      terms.add(new Query.Term(field.name(), token.term()));
-    }
-    return terms;
+    return clauses(field, TermGraph.parts(tokens(field, Analyzers.ofQueries(field), text)));
   }
 
-  private List<Token> tokens(Field field, String text) {
+  /** A clause for each word, or for each run of words that has several readings. */
+  private List<Query> clauses(Field field, List<List<Token>> parts) {
+    var clauses = new ArrayList<Query>(parts.size());
+    for (List<Token> part : parts) {
+      clauses.add(
+          part.size() == 1
+              ? new Query.Term(field.name(), part.getFirst().term())
+              : bestOf(
+                  part,
+                  reading ->
+                      synonymsAsPhrases
+                          ? reading.phrase(field.name(), 0)
+                          : Queries.joined(reading.words(field.name()), true)));
+    }
+    return clauses;
+  }
+
+  /** The best of the tokens' readings. */
+  private Query bestOf(List<Token> tokens, Function<TermGraph.Reading, Query> build) {
+    termsLeft += tokens.size();
+    var queries = new ArrayList<Query>(1);
+    for (TermGraph.Reading reading : TermGraph.readings(tokens, termsLeft)) {
+      termsLeft -= reading.terms().size();
+      queries.add(build.apply(reading));
+    }
+    return Queries.bestOf(queries, 0);
+  }
+
+  private List<Token> tokens(Field field, Analyzer analyzer, String text) {
     if (!text.equals(lastText)) {
       lastText = text;
       lastTokens.clear();
     }
     List<Token> tokens =
-        lastTokens.computeIfAbsent(
-            field.analysis(), analysis -> Analyzers.tokens(analysis, text, termsLeft + 1));
+        lastTokens.computeIfAbsent(analyzer, _ -> tokens(field, analyzer, text, termsLeft + 1));
     if (tokens.size() > termsLeft) {
       throw new IndexSearcher.TooManyClauses();
     }

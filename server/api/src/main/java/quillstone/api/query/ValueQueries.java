@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Names;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
+import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
@@ -136,7 +137,7 @@ final class ValueQueries {
     if (!field.type().isTextual() || field.equals(Fields.ID)) {
       throw new InvalidValueException("prefixes and wildcards need a text or keyword field");
     }
-    String pattern = exactForm(field, given);
+    String pattern = Analyzers.exactPattern(field, given);
     if (pattern.equals("*")) {
       return new Query.Exists(field.name());
     }

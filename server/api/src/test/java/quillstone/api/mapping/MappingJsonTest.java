@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +82,49 @@ class MappingJsonTest {
   }
 
   @Test
+  void readsAnalyzersBack() throws IOException {
+    Path home = Path.of(System.getProperty("quillstone.home"));
+    Mapping mapping =
+        MappingJson.parse(
+            Files.readAllBytes(
+                home.resolve("verify/system-tests/src/test/resources/mappings/analyzers.json")));
+    String described =
+        "{\"mappings\":%s,\"settings\":%s}"
+            .formatted(
+                new String(MappingJson.format(mapping), UTF_8),
+                MappingJson.formatSettings(mapping));
+
+    assertThat(MappingJson.parse(described.getBytes(UTF_8))).isEqualTo(mapping);
+  }
+
+  @Test
+  void namesEveryFaultOfItsAnalyzers() {
+    String json =
+        """
+        {'settings':{'analysis':{
+           'filter':{'f':{'type':'synonym','synonyms_path':'a.txt'},'g':{'type':'stemmer','language':'elvish'},
+                     'h':{'type':'stop','colour':1},'i':{'type':'ngram','min_gram':5,'max_gram':4}},
+           'char_filter':{'j':{'type':'pattern_replace','pattern':'a','replacement':'$1'},'k':{'mappings':[]}},
+           'normalizer':{'n':{'filter':['stop']}},
+           'analyzer':{'a':{'tokenizer':'standard','filter':['f','g']},'b':{'type':'custom'}}}},
+         'mappings':{'properties':{'a':{'type':'text','analyzer':'a','search_analyzer':'absent'}}}}
+        """;
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parse(json))
+        .withMessageContainingAll(
+            "[synonyms_path]",
+            "[elvish]",
+            "[colour]",
+            "[max_gram]",
+            "no group 1",
+            "[k]: [type]",
+            "normalizer [n]",
+            "needs [tokenizer]",
+            "[absent]");
+  }
+
+  @Test
   void namesEveryFaultAtOnce() {
     String json =
         """
@@ -126,7 +172,9 @@ class MappingJsonTest {
           """
           {} | from 1 to 1000 fields
           {'properties':{'a':{'type':'geo_point'}}} | [geo_point]
-          {'properties':{'a':{'type':'text','analyzer':'french'}}} | [french]
+          {'properties':{'a':{'type':'text','analyzer':'klingon'}}} | [klingon]
+          {'properties':{'a':{'type':'keyword','normalizer':'french'}}} | normalizer [french]
+          {'properties':{'a':{'type':'keyword','analyzer':'french'}}} | [analyzer]
           {'properties':{'a':{'type':'text','norms':false}}} | [norms]
           {'properties':{'a':{'type':'text','index':false}}} | that are indexed
           {'properties':{'a':{'type':'long','null_value':'none'}}} | [null_value] of [a]

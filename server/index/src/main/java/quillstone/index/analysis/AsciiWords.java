@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.function.Consumer;
 import org.apache.lucene.util.BitUtil;
-import quillstone.model.schema.FoldingAnalyzer;
+import quillstone.model.schema.analysis.FoldingAnalyzer;
 
 /**
  * Cuts plain ASCII into the terms of Lucene's standard analyzer, many times as fast. No term spans

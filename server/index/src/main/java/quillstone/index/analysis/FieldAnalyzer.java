@@ -1,6 +1,6 @@
 package quillstone.index.analysis;
 
-import static quillstone.model.schema.FoldingAnalyzer.GRAVE;
+import static quillstone.model.schema.analysis.FoldingAnalyzer.GRAVE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,12 +45,12 @@ final class FieldAnalyzer {
   }
 
   private void addByLucene(String value) {
-    try (TokenStream stream = Analyzers.of(field.analysis()).tokenStream("", value)) {
+    try (TokenStream stream = Analyzers.of(field).tokenStream("", value)) {
       var text = stream.getAttribute(TermToBytesRefAttribute.class);
       var step = stream.addAttribute(PositionIncrementAttribute.class);
       stream.reset();
       while (stream.incrementToken()) {
-        tokens.skip(Math.max(0, step.getPositionIncrement() - 1));
+        tokens.skip(step.getPositionIncrement() - 1);
         tokens.add(text.getBytesRef());
       }
       stream.end();

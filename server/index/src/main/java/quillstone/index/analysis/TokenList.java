@@ -36,8 +36,8 @@ public final class TokenList implements AnalyzedDocument.Field {
   }
 
   /**
-   * Makes a <em>row</em> of the numbers that stand for its tokens. A negative entry in a row leaves
-   * that many positions empty, and a term always follows it.
+   * Makes a <em>row</em> of the numbers that stand for its tokens. A negative entry in a row stands
+   * for a {@link #shiftOf}, and a term always follows it.
    */
   public int[] rowOf(int[] numbers) {
     if (gaps.isEmpty()) {
@@ -48,11 +48,16 @@ public final class TokenList implements AnalyzedDocument.Field {
     for (int gap = 0; 2 * gap < gaps.size(); gap++) {
       int next = gaps.get(2 * gap);
       System.arraycopy(numbers, copied, row, copied + gap, next - copied);
-      row[next + gap] = -gaps.get(2 * gap + 1);
+      row[next + gap] = ~(gaps.get(2 * gap + 1) + 1);
       copied = next;
     }
     System.arraycopy(numbers, copied, row, row.length - (size - copied), size - copied);
     return row;
+  }
+
+  /** How many positions a negative entry leaves empty, or -1 if two terms share one. */
+  public static int shiftOf(int entry) {
+    return ~entry - 1;
   }
 
   void add(BytesRef text) {
@@ -63,7 +68,7 @@ public final class TokenList implements AnalyzedDocument.Field {
     size++;
   }
 
-  /** Leaves so many positions empty before the next token. */
+  /** Leaves so many positions empty before the next token. With -1 it shares the last one's. */
   void skip(int positions) {
     pendingGap += positions;
   }
@@ -102,7 +107,7 @@ public final class TokenList implements AnalyzedDocument.Field {
   }
 
   private void closeGap() {
-    if (pendingGap > 0) {
+    if (pendingGap != 0) {
       gaps.add(size, pendingGap);
       pendingGap = 0;
     }

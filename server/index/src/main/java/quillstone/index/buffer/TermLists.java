@@ -9,6 +9,7 @@ import java.util.function.IntFunction;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.analysis.TokenList;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
@@ -157,7 +158,7 @@ final class TermLists implements PostingsBuffer {
     int position = 0;
     for (int entry : row) {
       if (entry < 0) {
-        position -= entry;
+        position += TokenList.shiftOf(entry);
         continue;
       }
       // No processor could predict whether a word is new to the document.
@@ -199,7 +200,7 @@ final class TermLists implements PostingsBuffer {
     int position = 0;
     for (int entry : row) {
       if (entry < 0) {
-        position -= entry;
+        position += TokenList.shiftOf(entry);
         continue;
       }
       int place = positions[(int) (states[2 * entry + 1] - first)];

@@ -28,10 +28,14 @@ final class FieldWriter {
   private final PairWriter pairs;
   private final ColumnWriter column;
 
+  /** Pairs are found by the one term at each position. */
+  private final boolean hasPairs;
+
   FieldWriter(Mapping mapping, int field, DocOrder order, SectionOutput out) {
     this.order = order;
     this.out = out;
     type = mapping.fields().get(field).type();
+    hasPairs = !mapping.fields().get(field).stacks();
     sources = order.segments().stream().map(each -> each.field(field)).toArray(FieldIndex[]::new);
     lengths = new int[order.size()];
     norms = new byte[order.size()];
@@ -85,7 +89,9 @@ final class FieldWriter {
       occurrences += frequencies[i];
       entries[i] = entryOf(docs[i], frequencies[i]);
     }
-    pairs.consider(source.term(), size, occurrences);
+    if (hasPairs) {
+      pairs.consider(source.term(), size, occurrences);
+    }
     long positionsOffset = positions.write(frequencies, size, source);
     postings.write(entries, size, positionsOffset, terms.add(source.term()));
   }

@@ -1,6 +1,7 @@
 package quillstone.index.segment;
 
 import java.util.function.IntFunction;
+import quillstone.index.analysis.TokenList;
 
 /**
  * Every occurrence of every term of some {@link DocumentRows}, found by one counting sort.
@@ -45,7 +46,7 @@ public record InvertedRows(long[] occurrences, int[] starts) {
       if (entry >= 0) {
         occurrences[next[entry]++] = occurrence++;
       } else {
-        occurrence -= entry;
+        occurrence += TokenList.shiftOf(entry);
       }
     }
   }

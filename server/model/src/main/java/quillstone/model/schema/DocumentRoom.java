@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.internal.hppc.LongHashSet;
@@ -44,9 +45,11 @@ public final class DocumentRoom {
     var chars = new Chars();
     parser.parse(source, chars);
     long needed = HEAP_PER_CHAR * chars.count;
-    // Analysis is costly, and a text has no more words than characters.
-    if (chars.count > MAX_DIFFERENT_WORDS && needed <= heapBytes) {
-      var terms = new Terms();
+    // Analysis is costly, and a text has no more words than characters. But a custom analyzer may
+    // make any number, or refuse the text.
+    boolean isLong = chars.count > MAX_DIFFERENT_WORDS;
+    if ((isLong || chars.anyCustom) && needed <= heapBytes) {
+      var terms = new Terms(field -> isLong || field.analysis() == Mapping.Analysis.CUSTOM);
       parser.parse(source, terms);
       needed += terms.heapBytes;
     }
@@ -61,10 +64,12 @@ public final class DocumentRoom {
 
   private static final class Chars implements SourceParser.Sink {
     long count;
+    boolean anyCustom;
 
     @Override
     public void text(Field field, String value) {
       count += value.length();
+      anyCustom |= field.analysis() == Mapping.Analysis.CUSTOM;
     }
 
     @Override
@@ -75,22 +80,33 @@ public final class DocumentRoom {
     /** Hashes, so that counting takes little heap however long the terms are. */
     private final Map<Field, LongHashSet> seen = new HashMap<>();
 
+    private final Predicate<Field> counted;
     private int words;
     private int differentWords;
     long heapBytes;
 
+    Terms(Predicate<Field> counted) {
+      this.counted = counted;
+    }
+
     @Override
     public void text(Field field, String value) {
+      if (!counted.test(field)) {
+        return;
+      }
       LongHashSet ofField = seen.computeIfAbsent(field, _ -> new LongHashSet());
       if (field.type() == Mapping.Type.KEYWORD) {
         var _ = add(new BytesRef(value), ofField);
         return;
       }
-      try (TokenStream stream = Analyzers.of(field.analysis()).tokenStream("", value)) {
+      try (TokenStream stream = Analyzers.of(field).tokenStream("", value)) {
         var term = stream.getAttribute(TermToBytesRefAttribute.class);
+        // A term that shares its position takes as much again in its row.
+        int extraBytes = field.stacks() ? HEAP_PER_TERM : 0;
         stream.reset();
         while (stream.incrementToken()) {
-          differentWords += add(term.getBytesRef(), ofField) ? 1 : 0;
+          heapBytes += extraBytes;
+          differentWords += add(SourceParser.checked(term.getBytesRef()), ofField) ? 1 : 0;
           if (++words > MAX_WORDS || differentWords > MAX_DIFFERENT_WORDS) {
             throw new InvalidValueException(
                 "a document may index at most %d words, and %d different ones: split it"

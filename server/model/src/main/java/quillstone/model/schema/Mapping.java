@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.schema.analysis.AnalyzerSpec;
+import quillstone.model.schema.analysis.FoldingAnalyzer;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
@@ -22,6 +24,7 @@ import quillstone.model.wire.Tag;
  *     them
  * @param allowsUnmapped whether a search may name any field that is not indexed
  * @param unindexed fields whose values are checked and copied, but which a search may not name
+ * @param analysisSettings the JSON that defines analyzers and their parts by name, or empty
  */
 public record Mapping(
     List<Field> fields,
@@ -29,7 +32,8 @@ public record Mapping(
     float b,
     @Added(1) List<String> disabled,
     @Added(2) boolean allowsUnmapped,
-    @Added(3) List<Field> unindexed) {
+    @Added(3) List<Field> unindexed,
+    @Added(4) String analysisSettings) {
   /** Archives write 19200105 for a day. No whole second has that form in epoch milliseconds. */
   private static final String PUBLISHED_FORMAT =
       "strict_date_optional_time||yyyyMMdd||yyyyMMddHHmmss||epoch_millis";
@@ -83,7 +87,10 @@ public record Mapping(
     ENGLISH,
     /** See {@link FoldingAnalyzer}. */
     @Tag(2)
-    FOLDED;
+    FOLDED,
+    /** By the field's own {@link Field#analyzer}. */
+    @Tag(3)
+    CUSTOM;
 
     /** Whether each word between spaces and signs of ASCII is a term, in lower case. */
     public boolean keepsPlainWords() {
@@ -103,6 +110,9 @@ public record Mapping(
    * @param copyTo the paths of other fields that index its values too
    * @param leadingWildcards whether a pattern may start with one, and so read every term
    * @param tuning options that change no answer, as a JSON object. They are only shown again.
+   * @param analyzer a text's, if its analysis is custom, or a keyword's normalizer
+   * @param searchAnalyzer for queries, if that is another
+   * @param quoteAnalyzer for phrases, if that is yet another
    */
   public record Field(
       String name,
@@ -115,7 +125,10 @@ public record Mapping(
       @Added(3) @Nullable String nullValue,
       @Added(4) List<String> copyTo,
       @Added(5) boolean leadingWildcards,
-      @Added(6) String tuning) {
+      @Added(6) String tuning,
+      @Added(7) @Nullable AnalyzerSpec analyzer,
+      @Added(8) @Nullable AnalyzerSpec searchAnalyzer,
+      @Added(9) @Nullable AnalyzerSpec quoteAnalyzer) {
     private static final LoadingCache<String, DateFormat> FORMATS =
         Caffeine.newBuilder().executor(Runnable::run).maximumSize(1000).build(DateFormat::of);
 
@@ -124,7 +137,21 @@ public record Mapping(
     }
 
     public Field(String name, String path, Type type, Analysis analysis, int ignoreAbove) {
-      this(name, path, type, analysis, ignoreAbove, "", false, null, List.of(), false, "");
+      this(
+          name,
+          path,
+          type,
+          analysis,
+          ignoreAbove,
+          "",
+          false,
+          null,
+          List.of(),
+          false,
+          "",
+          null,
+          null,
+          null);
     }
 
     public Field(String name, String path, Type type, Analysis analysis) {
@@ -147,7 +174,34 @@ public record Mapping(
           nullValue,
           copyTo,
           leadingWildcards,
-          tuning);
+          tuning,
+          analyzer,
+          searchAnalyzer,
+          quoteAnalyzer);
+    }
+
+    /** This text field with a custom analyzer. */
+    public Field withAnalyzer(AnalyzerSpec custom) {
+      return new Field(
+          name,
+          path,
+          type,
+          Analysis.CUSTOM,
+          ignoreAbove,
+          format,
+          ignoreMalformed,
+          nullValue,
+          copyTo,
+          leadingWildcards,
+          tuning,
+          custom,
+          searchAnalyzer,
+          quoteAnalyzer);
+    }
+
+    /** Whether it may have several terms at one position. */
+    public boolean stacks() {
+      return analyzer != null && analyzer.stacks();
     }
 
     /** Equal for fields that index the same values in the same way. */
@@ -163,7 +217,10 @@ public record Mapping(
           nullValue,
           List.of(),
           false,
-          "");
+          "",
+          analyzer,
+          null,
+          null);
     }
 
     /** How its dates are written, in documents and in requests that name no format. */
@@ -179,11 +236,11 @@ public record Mapping(
   }
 
   public Mapping(List<Field> fields, float k1, float b) {
-    this(fields, k1, b, List.of(), false, List.of());
+    this(fields, k1, b, List.of(), false, List.of(), "");
   }
 
   public Mapping allowingUnmapped() {
-    return new Mapping(fields, k1, b, disabled, true, unindexed);
+    return new Mapping(fields, k1, b, disabled, true, unindexed, analysisSettings);
   }
 
   /** The fields, indexed or not. */

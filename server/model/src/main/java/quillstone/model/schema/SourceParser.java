@@ -41,6 +41,11 @@ public final class SourceParser {
     /** One value of a text or keyword field. */
     void text(Field field, String value);
 
+    /** One value of a keyword field, as it is written and as its normalizer leaves it. */
+    default void keyword(Field field, String written, String term) {
+      text(field, term);
+    }
+
     /** One value of any other field, in the form that the mapping indexes. */
     void number(Field field, long value);
   }
@@ -74,7 +79,7 @@ public final class SourceParser {
   public static void checkNullValue(Field field) {
     String value = field.nullValue();
     if (value != null && field.type().isTextual()) {
-      var _ = keyword(value);
+      var _ = termOf(field, value);
     } else if (value != null) {
       var _ = number(field, value);
     }
@@ -184,8 +189,10 @@ public final class SourceParser {
       try {
         if (!field.type().isTextual()) {
           addNumber(field, text, indexed);
+        } else if (indexed && field.type() == Mapping.Type.TEXT) {
+          sink.text(field, text);
         } else if (indexed && text.length() <= field.ignoreAbove()) {
-          sink.text(field, field.type() == Mapping.Type.TEXT ? text : keyword(text));
+          sink.keyword(field, text, termOf(field, text));
         }
       } catch (InvalidValueException e) {
         if (!field.ignoreMalformed()) {
@@ -236,12 +243,18 @@ public final class SourceParser {
   }
 
   /** The keyword as Lucene will hold it, where half a surrogate pair becomes U+FFFD. */
-  private static String keyword(String text) {
-    var bytes = new BytesRef(text);
+  private static String termOf(Field field, String text) {
+    return checked(new BytesRef(Analyzers.exactForm(field, text))).utf8ToString();
+  }
+
+  static BytesRef checked(BytesRef bytes) {
     if (bytes.length > IndexWriter.MAX_TERM_LENGTH) {
       throw new InvalidValueException(
-          "a keyword may have " + IndexWriter.MAX_TERM_LENGTH + " bytes, not " + bytes.length);
+          "a keyword or term may have "
+              + IndexWriter.MAX_TERM_LENGTH
+              + " bytes, not "
+              + bytes.length);
     }
-    return bytes.utf8ToString();
+    return bytes;
   }
 }

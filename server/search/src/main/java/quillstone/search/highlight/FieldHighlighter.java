@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Bisection;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Fetch.Highlight;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.highlight.Matches.Word;
@@ -34,7 +35,9 @@ record FieldHighlighter(Highlight highlight, SoughtTerms sought, SearchAccount a
   List<String> snippets(FieldText text) {
     int fragments = highlight.fragments();
     int perSnippet = Math.max(MATCHES_PER_SNIPPET, highlight.fragmentChars() / CHARS_PER_MATCH);
-    int enough = fragments == 0 ? Integer.MAX_VALUE : perSnippet * fragments;
+    // A snippet's surroundings cannot be analyzed again by themselves with a custom analyzer.
+    boolean findsAll = fragments == 0 || sought.field().analysis() == Mapping.Analysis.CUSTOM;
+    int enough = findsAll ? Integer.MAX_VALUE : perSnippet * fragments;
     try (Matches matches =
         MatchFinder.find(sought, text, new Span(0, text.length()), enough, account)) {
       List<Word> words = matches.marked();

@@ -112,6 +112,11 @@ final class FieldReader {
           }
 
           @Override
+          public void keyword(Mapping.Field of, String written, String term) {
+            text.addValue(of.analyzer() == null ? term : written);
+          }
+
+          @Override
           public void number(Mapping.Field of, long value) {}
         });
   }

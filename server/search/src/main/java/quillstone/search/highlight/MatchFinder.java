@@ -21,7 +21,8 @@ import quillstone.search.highlight.SnippetCutter.Span;
 /**
  * Finds the matches in one text. No term spans a space, so each <em>stretch</em> between spaces can
  * be analyzed alone. Only those in which an {@link Opening} fits are analyzed, with as many after
- * them as a phrase may reach. In a folded field, so are those with a char that could hide one.
+ * them as a phrase may reach. In a folded field, so are those with a char that could hide one. A
+ * custom analyzer may join anything, so there a stretch is a whole value.
  */
 final class MatchFinder {
   /** For each char of a stretch, its string and the chars that this is made from. */
@@ -110,8 +111,11 @@ final class MatchFinder {
     int end = start;
     if (field.type() == Mapping.Type.KEYWORD) {
       end = Math.min(text.valueEnd(start), limit);
-      matches.add(text.substring(start, end), start, end, nextPosition++);
+      matches.add(
+          Analyzers.exactForm(field, text.substring(start, end)), start, end, nextPosition++);
     } else {
+      end =
+          field.analysis() == Mapping.Analysis.CUSTOM ? Math.min(text.valueEnd(start), limit) : end;
       while (end < limit && !endsStretch(text.bytes()[end])) {
         end++;
       }
@@ -154,8 +158,7 @@ final class MatchFinder {
   }
 
   private void analyzeWithLucene(int start, int end) {
-    try (TokenStream stream =
-        Analyzers.of(field.analysis()).tokenStream("", text.substring(start, end))) {
+    try (TokenStream stream = Analyzers.of(field).tokenStream("", text.substring(start, end))) {
       var term = stream.addAttribute(CharTermAttribute.class);
       var offsets = stream.addAttribute(OffsetAttribute.class);
       var step = stream.addAttribute(PositionIncrementAttribute.class);
@@ -164,8 +167,8 @@ final class MatchFinder {
         nextPosition += step.getPositionIncrement();
         matches.add(
             term.toString(),
-            start + offsets.startOffset(),
-            start + offsets.endOffset(),
+            Math.min(start + offsets.startOffset(), end),
+            Math.min(start + offsets.endOffset(), end),
             nextPosition - 1);
       }
       stream.end();

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import quillstone.index.segment.Bisection;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.highlight.SoughtTerms.Phrase;
@@ -26,7 +27,7 @@ final class Matches implements AutoCloseable {
   /** A term of the text that is marked, or may yet be as part of a phrase. */
   static final class Word {
     final int start;
-    final int end;
+    int end;
     private final int position;
     private int clause = SoughtTerms.NO_CLAUSE;
 
@@ -71,10 +72,29 @@ final class Matches implements AutoCloseable {
 
   /** The marked words, in the order of the text. */
   List<Word> marked() {
-    if (!phraseWords.isEmpty()) {
+    boolean mayOverlap = sought.field().analysis() == Mapping.Analysis.CUSTOM;
+    if (mayOverlap || !phraseWords.isEmpty()) {
       words.sort(Comparator.comparingInt(word -> word.start));
     }
+    if (mayOverlap) {
+      joinOverlapping();
+    }
     return words;
+  }
+
+  /** Grams and synonyms cover the same text, which is marked once. */
+  private void joinOverlapping() {
+    int kept = 0;
+    for (Word word : words) {
+      if (kept > 0 && word.start < words.get(kept - 1).end) {
+        Word before = words.get(kept - 1);
+        before.end = Math.max(before.end, word.end);
+        before.exactEnd = Math.max(before.exactEnd, word.exactEnd);
+      } else if (word.start < word.end) {
+        words.set(kept++, word);
+      }
+    }
+    words.subList(kept, words.size()).clear();
   }
 
   int clauses() {

@@ -61,7 +61,7 @@ final class SoughtTerms {
   SoughtTerms(Mapping.Field field, Query query, SearchAccount account) {
     this.account = account;
     this.field = field;
-    skims = field.type() == Mapping.Type.TEXT;
+    skims = field.type() == Mapping.Type.TEXT && field.analysis() != Mapping.Analysis.CUSTOM;
     add(query);
   }
 

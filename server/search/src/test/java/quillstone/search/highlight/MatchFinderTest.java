@@ -16,10 +16,12 @@ import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Analyzers.Token;
-import quillstone.model.schema.FoldingAnalyzer;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.analysis.AnalyzerSpec;
+import quillstone.model.schema.analysis.FoldingAnalyzer;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
@@ -84,7 +86,7 @@ class MatchFinderTest {
   private static final Pattern MARK = Pattern.compile("\\[(.*?)]", Pattern.DOTALL);
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "CUSTOM", mode = EnumSource.Mode.EXCLUDE)
   void skimmingMarksWhatAnalyzingAllOfTheTextWould(Mapping.Analysis analysis) throws IOException {
     var random = new SplittableRandom(1);
     var field = new Mapping.Field("body", "body", Mapping.Type.TEXT, analysis, Integer.MAX_VALUE);
@@ -115,6 +117,32 @@ class MatchFinderTest {
         checkSnippets(sought, text, random.nextInt(120), expected);
         marked += expected.isEmpty() ? 0 : 1;
       }
+    }
+    assertThat(marked).isGreaterThan(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'tokenizer':{'type':'ngram','min_gram':2,'max_gram':4}",
+        "'tokenizer':{'type':'whitespace'},'filter':{'type':'word_delimiter_graph','catenate_all':true}",
+        "'tokenizer':{'type':'standard'},'filter':{'type':'synonym_graph','synonyms':'seal, under order'}",
+        "'tokenizer':{'type':'standard'},'char_filter':[{'type':'html_strip'},{'type':'pattern_replace','pattern':'l( |$)','replacement':'l of '}]"
+      })
+  void aCustomAnalyzersMatchesAreAllShownOnceAndInPlace(String parts) throws IOException {
+    var random = new SplittableRandom(1);
+    var spec = new AnalyzerSpec("a", ("{'type':'custom'," + parts + "}").replace('\'', '"'));
+    var field = Mapping.Field.of("body", Mapping.Type.TEXT).withAnalyzer(spec);
+    int marked = 0;
+    for (int i = 0; i < 2_000; i++) {
+      String text = text(random, 1 + random.nextInt(80)).replace('\n', ' ');
+      List<Token> tokens = Analyzers.tokens(spec.analyzer(), text(random, 2), 3);
+      List<String> terms = tokens.stream().map(Token::term).toList();
+      var sought = new SoughtTerms(field, new Query.Terms("body", terms), SearchAccount.alone());
+      List<String> expected = marks(analyzeAll(sought, text), text);
+
+      checkSnippets(sought, text, random.nextInt(120), expected);
+      marked += expected.isEmpty() ? 0 : 1;
     }
     assertThat(marked).isGreaterThan(500);
   }
@@ -188,7 +216,7 @@ class MatchFinderTest {
     int start = 0;
     int position = 0;
     for (String value : text.split("\0", -1)) {
-      try (TokenStream stream = Analyzers.of(sought.field().analysis()).tokenStream("", value)) {
+      try (TokenStream stream = Analyzers.of(sought.field()).tokenStream("", value)) {
         var term = stream.addAttribute(CharTermAttribute.class);
         var offsets = stream.addAttribute(OffsetAttribute.class);
         var step = stream.addAttribute(PositionIncrementAttribute.class);

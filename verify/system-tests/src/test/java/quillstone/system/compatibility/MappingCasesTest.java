@@ -28,7 +28,7 @@ class MappingCasesTest {
   private static final String INDEX = "quillstone-mapping-cases";
 
   @ParameterizedTest
-  @ValueSource(strings = {"types"})
+  @ValueSource(strings = {"types", "analyzers"})
   void weGiveTheListedAnswers(String name, @TempDir Path folder) throws IOException {
     Path mapping = CASES.resolve(name + ".json");
     try (var cluster =
@@ -39,7 +39,7 @@ class MappingCasesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"types"})
+  @ValueSource(strings = {"types", "analyzers"})
   void soDoesOpenSearch(String name) throws IOException {
     String url = System.getProperty("opensearch");
     assumeTrue(url != null, "give -Dopensearch=URL to run beside OpenSearch");

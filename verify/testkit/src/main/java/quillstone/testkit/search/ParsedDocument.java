@@ -46,8 +46,8 @@ record ParsedDocument(Change change, Map<String, Content> fields) {
       }
     }
 
-    private void addText(Mapping.Analysis analysis, String text) {
-      try (TokenStream stream = Analyzers.of(analysis).tokenStream("", text)) {
+    private void addText(Mapping.Field field, String text) {
+      try (TokenStream stream = Analyzers.of(field).tokenStream("", text)) {
         var term = stream.addAttribute(CharTermAttribute.class);
         var step = stream.addAttribute(PositionIncrementAttribute.class);
         stream.reset();
@@ -74,7 +74,7 @@ record ParsedDocument(Change change, Map<String, Content> fields) {
           public void text(Mapping.Field field, String value) {
             Content content = add(field, new Value.Text(value));
             if (field.type() == Mapping.Type.TEXT) {
-              content.addText(field.analysis(), value);
+              content.addText(field, value);
             } else {
               content.addKeyword(value);
             }

@@ -129,7 +129,7 @@ public final class RandomQueries {
     if (field.type() == KEYWORD) {
       return corpus.keyword();
     }
-    var tokens = Analyzers.tokens(field.analysis(), corpus.word(), 1);
+    var tokens = Analyzers.tokens(Analyzers.of(field), corpus.word(), 1);
     return tokens.isEmpty() ? "absent" : tokens.getFirst().term();
   }
 

@@ -1,4 +1,4 @@
-package quillstone.model.schema;
+package quillstone.model.schema.analysis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import quillstone.model.schema.Analyzers;
+import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Analysis;
 
 class FoldingAnalyzerTest {

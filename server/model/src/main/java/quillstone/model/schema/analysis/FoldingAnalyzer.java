@@ -1,4 +1,4 @@
-package quillstone.model.schema;
+package quillstone.model.schema.analysis;
 
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UProperty;
@@ -14,6 +14,7 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.icu.ICUFoldingFilter;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import quillstone.model.schema.Mapping;
 
 /**
  * The analyzer {@code folded}, which gives a word one term however it was typed or typeset. It
@@ -46,8 +47,6 @@ public final class FoldingAnalyzer extends Analyzer {
               .addAll("^\u2047\u2048\u2049\u204E\uFE16\uFE56\uFE61\uFE68\uFF0A\uFF1F\uFF3C")
               .complement()
               .freeze());
-
-  FoldingAnalyzer() {}
 
   /** What a char is folded to wherever it stands, or {@link #IRREGULAR}. */
   public static int foldAlone(char each) {
@@ -90,7 +89,7 @@ public final class FoldingAnalyzer extends Analyzer {
     };
   }
 
-  private static final class Respelling extends CharFilter {
+  static final class Respelling extends CharFilter {
     private char previous;
     private boolean hyphenated;
 
@@ -134,7 +133,7 @@ public final class FoldingAnalyzer extends Analyzer {
   }
 
   /** Asks ICU only beyond ASCII. A word of nothing but marks is dropped, and takes no position. */
-  private static final class FoldedWords extends TokenFilter {
+  static final class FoldedWords extends TokenFilter {
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
 
     FoldedWords(TokenStream input) {

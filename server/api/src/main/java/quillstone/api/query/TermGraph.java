@@ -1,0 +1,91 @@
+package quillstone.api.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.search.IndexSearcher;
+import quillstone.model.schema.Analyzers.Token;
+import quillstone.model.search.Query;
+
+/**
+ * The readings of a query's text. Synonyms and word delimiters give some of its parts several, each
+ * of one or more terms.
+ */
+final class TermGraph {
+  /** Terms in a row, with their positions from 0. */
+  record Reading(List<String> terms, List<Integer> positions) {
+    Query phrase(String field, int slop) {
+      return terms.size() == 1
+          ? new Query.Term(field, terms.getFirst())
+          : new Query.Phrase(field, terms, positions, slop);
+    }
+
+    List<Query> words(String field) {
+      var words = new ArrayList<Query>(terms.size());
+      terms.forEach(term -> words.add(new Query.Term(field, term)));
+      return words;
+    }
+  }
+
+  private final List<Token> tokens;
+  private final List<Reading> readings = new ArrayList<>();
+  private final List<String> terms = new ArrayList<>();
+  private final List<Integer> positions = new ArrayList<>();
+  private int termsLeft;
+
+  private TermGraph(List<Token> tokens, int maxTerms) {
+    this.tokens = tokens;
+    termsLeft = maxTerms;
+  }
+
+  /** Cuts the tokens wherever all readings meet. */
+  static List<List<Token>> parts(List<Token> tokens) {
+    var parts = new ArrayList<List<Token>>();
+    int first = 0;
+    int reach = 0;
+    for (int i = 0; i < tokens.size(); i++) {
+      reach = Math.max(reach, tokens.get(i).end());
+      if (i + 1 == tokens.size() || tokens.get(i + 1).position() >= reach) {
+        parts.add(tokens.subList(first, i + 1));
+        first = i + 1;
+      }
+    }
+    return parts;
+  }
+
+  /** Every way through some tokens, unless those have more terms than this in all. */
+  static List<Reading> readings(List<Token> tokens, int maxTerms) {
+    var graph = new TermGraph(tokens, maxTerms);
+    graph.walk(0, 0);
+    return graph.readings;
+  }
+
+  /** Goes on with each token that starts where this one does, as the term at this position. */
+  private void walk(int first, int position) {
+    int start = tokens.get(first).position();
+    for (int i = first; i < tokens.size() && tokens.get(i).position() == start; i++) {
+      Token token = tokens.get(i);
+      terms.add(token.term());
+      positions.add(position);
+      int next = i + 1;
+      while (next < tokens.size() && tokens.get(next).position() < token.end()) {
+        next++;
+      }
+      if (next < tokens.size()) {
+        // Where no token starts, a stop word was.
+        walk(next, position + 1 + tokens.get(next).position() - token.end());
+      } else {
+        addReading();
+      }
+      terms.removeLast();
+      positions.removeLast();
+    }
+  }
+
+  private void addReading() {
+    termsLeft -= terms.size();
+    if (termsLeft < 0) {
+      throw new IndexSearcher.TooManyClauses();
+    }
+    readings.add(new Reading(List.copyOf(terms), List.copyOf(positions)));
+  }
+}

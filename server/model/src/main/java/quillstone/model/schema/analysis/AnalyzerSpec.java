@@ -1,0 +1,82 @@
+package quillstone.model.schema.analysis;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.List;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharArraySet;
+import org.apache.lucene.analysis.LowerCaseFilter;
+import org.apache.lucene.analysis.StopFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.en.EnglishAnalyzer;
+import quillstone.model.schema.InvalidValueException;
+
+/**
+ * An analyzer or a normalizer, complete in itself.
+ *
+ * @param name what its mapping calls it
+ * @param definition OpenSearch's JSON, with the definition of each part in place of its name
+ */
+public record AnalyzerSpec(String name, String definition) {
+  /** The type that sets a normalizer's definition apart. */
+  public static final String NORMALIZER = "normalizer";
+
+  private static final LoadingCache<String, Analyzer> BUILT =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(4096).build(AnalyzerSpec::build);
+
+  /** The shared analyzer. Throws {@link InvalidValueException} for a bad definition. */
+  public Analyzer analyzer() {
+    return BUILT.get(definition);
+  }
+
+  /** Whether it may put several terms at one position. */
+  public boolean stacks() {
+    return analyzer() instanceof ChainAnalyzer chain && chain.stacks();
+  }
+
+  /** A new analyzer, which its caller closes. */
+  public static Analyzer build(String definition) {
+    var settings = PartSettings.parse(definition);
+    return settings.read(
+        type ->
+            switch (type) {
+              case "custom" -> ChainAnalyzer.of(settings, settings.part("tokenizer"));
+              case NORMALIZER ->
+                  ChainAnalyzer.of(settings, PartSettings.named("keyword")).asNormalizer();
+              case "folded" -> new FoldingAnalyzer();
+              case "keyword", "whitespace" -> plain(type, settings);
+              case "simple" -> plain("letter", settings, lowercase(true));
+              case "stop" ->
+                  plain(
+                      "letter",
+                      settings,
+                      lowercase(true),
+                      stop(settings, EnglishAnalyzer.ENGLISH_STOP_WORDS_SET));
+              case "standard" ->
+                  plain(type, settings, lowercase(true), stop(settings, CharArraySet.EMPTY_SET));
+              case "pattern" ->
+                  plain(
+                      type,
+                      settings,
+                      lowercase(settings.flag("lowercase", true)),
+                      stop(settings, CharArraySet.EMPTY_SET));
+              default -> Languages.analyzer(type, settings);
+            });
+  }
+
+  @SafeVarargs
+  @SuppressWarnings("varargs") // The array is only read.
+  private static Analyzer plain(
+      String tokenizer, PartSettings settings, Part<TokenStream>... filters) {
+    return new ChainAnalyzer(List.of(), Tokenizers.of(tokenizer, settings), List.of(filters));
+  }
+
+  private static Part<TokenStream> lowercase(boolean wanted) {
+    return Part.of(Part.Kind.CHARS, in -> wanted ? new LowerCaseFilter(in) : in);
+  }
+
+  private static Part<TokenStream> stop(PartSettings settings, CharArraySet ifAbsent) {
+    CharArraySet words = Languages.stopWords(settings, ifAbsent, false);
+    return Part.of(Part.Kind.LINEAR, in -> new StopFilter(in, words));
+  }
+}

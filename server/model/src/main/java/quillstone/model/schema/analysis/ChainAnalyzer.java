@@ -1,0 +1,171 @@
+package quillstone.model.schema.analysis;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharFilter;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.core.KeywordTokenizer;
+import org.apache.lucene.analysis.miscellaneous.LengthFilter;
+import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.schema.Analyzers;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.analysis.Part.Kind;
+
+/**
+ * Filters of characters, a tokenizer, and filters of terms. It gives no empty term, and none twice
+ * at one position. Its streams throw {@link InvalidValueException} past their {@link WorkBudget}.
+ */
+public final class ChainAnalyzer extends Analyzer {
+  /** Of each kind of filter. */
+  public static final int MAX_PARTS = 32;
+
+  private final List<Part<Reader>> charFilters;
+  private final Function<WorkBudget, Tokenizer> tokenizer;
+  private final List<Part<TokenStream>> filters;
+  private volatile @Nullable Analyzer ofPieces;
+
+  ChainAnalyzer(
+      List<Part<Reader>> charFilters,
+      Function<WorkBudget, Tokenizer> tokenizer,
+      List<Part<TokenStream>> filters) {
+    this.charFilters = List.copyOf(charFilters);
+    this.tokenizer = tokenizer;
+    this.filters = List.copyOf(filters);
+  }
+
+  static ChainAnalyzer of(PartSettings definition, PartSettings tokenizerSettings) {
+    var _ = definition.choice("position_increment_gap", Integer.toString(Analyzers.POSITION_GAP));
+    List<PartSettings> ofChars = definition.parts("char_filter");
+    List<PartSettings> ofTerms = definition.parts("filter");
+    var charFilters = ofChars.stream().map(CharFilters::of).toList();
+    var tokenizer = tokenizerSettings.read(type -> Tokenizers.of(type, tokenizerSettings));
+    var filters = new ArrayList<Part<TokenStream>>();
+    for (PartSettings settings : ofTerms) {
+      try (var before = new ChainAnalyzer(charFilters, tokenizer, upTo(Kind.LINEAR, filters))) {
+        filters.add(TokenFilters.of(settings, before));
+      }
+    }
+    return new ChainAnalyzer(charFilters, tokenizer, filters);
+  }
+
+  ChainAnalyzer asNormalizer() {
+    if (upTo(Kind.WHOLE, filters).size() < filters.size()) {
+      throw new InvalidValueException("a normalizer cannot have a filter that drops or adds terms");
+    }
+    return this;
+  }
+
+  boolean stacks() {
+    return filters.stream().anyMatch(filter -> filter.kind() == Kind.STACKING);
+  }
+
+  /** Respells a piece of a word, such as a prefix, as one term. */
+  public Analyzer ofPieces() {
+    Analyzer known = ofPieces;
+    if (known == null) {
+      known =
+          new ChainAnalyzer(
+              upTo(Kind.CHARS, charFilters),
+              _ -> new KeywordTokenizer(),
+              upTo(Kind.CHARS, filters));
+      ofPieces = known;
+    }
+    return known;
+  }
+
+  private static <T> List<Part<T>> upTo(Kind most, List<Part<T>> parts) {
+    return parts.stream().filter(part -> part.isAtMost(most)).toList();
+  }
+
+  @Override
+  protected TokenStreamComponents createComponents(String field) {
+    var budget = new WorkBudget();
+    Tokenizer source = tokenizer.apply(budget);
+    TokenStream terms = new Metered(source, budget);
+    for (Part<TokenStream> filter : filters) {
+      terms = new Metered(filter.wrap().apply(terms, budget), budget);
+    }
+    terms = new RemoveDuplicatesTokenFilter(new LengthFilter(terms, 1, Integer.MAX_VALUE));
+    return new TokenStreamComponents(text -> source.setReader(filtered(text, budget)), terms);
+  }
+
+  private Reader filtered(Reader text, WorkBudget budget) {
+    budget.reset();
+    Reader filtered = new Counted(text, budget::noteRead);
+    for (Part<Reader> filter : charFilters) {
+      filtered = new Counted(filter.wrap().apply(filtered, budget), budget::checkLength);
+    }
+    return filtered;
+  }
+
+  /** Tells how many characters have been read in all. */
+  private static final class Counted extends CharFilter {
+    private final LongConsumer listener;
+    private long total;
+
+    Counted(Reader input, LongConsumer listener) {
+      super(input);
+      this.listener = listener;
+    }
+
+    @Override
+    public int read(char[] chars, int from, int length) throws IOException {
+      int count = input.read(chars, from, length);
+      total += Math.max(0, count);
+      listener.accept(total);
+      return count;
+    }
+
+    @Override
+    protected int correct(int offset) {
+      return offset;
+    }
+  }
+
+  private static final class Metered extends TokenFilter {
+    private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+    private final PositionIncrementAttribute step = addAttribute(PositionIncrementAttribute.class);
+    private final WorkBudget budget;
+    private boolean begun;
+
+    Metered(TokenStream input, WorkBudget budget) {
+      super(input);
+      this.budget = budget;
+    }
+
+    @Override
+    public void reset() throws IOException {
+      super.reset();
+      begun = false;
+    }
+
+    @Override
+    public boolean incrementToken() throws IOException {
+      try {
+        if (!input.incrementToken()) {
+          return false;
+        }
+      } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+        // Some of Lucene's filters cannot follow one that stacks or drops terms.
+        throw new InvalidValueException(
+            "its analyzer's filters do not work in this order on this text");
+      }
+      if (!begun && step.getPositionIncrement() == 0) {
+        step.setPositionIncrement(1);
+      }
+      begun = true;
+      budget.spendOnTerm(term.length());
+      return true;
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package quillstone.model.schema.analysis;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import java.util.ArrayList;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Function;
+
+/**
+ * A user's regular expression. RE2/J runs it, since Java's own can take for ever without reading a
+ * character, or overflow one node's stack and not another's. So it cannot look around or refer
+ * back.
+ */
+final class LinearPattern {
+  private static final int MAX_SIZE = 500;
+  private static final Pattern REPEAT = Pattern.compile("(\\)?)\\{(\\d{1,9})(?:,(\\d{0,9}))?\\}");
+  private static final Pattern PIECE = Pattern.compile("(?s)\\\\(.)|\\$(\\d)|[^\\\\$]+|.");
+
+  private final Pattern pattern;
+
+  /** Reads {@code flags}. */
+  LinearPattern(PartSettings settings, String regex) {
+    if (regex.length() > 4 * MAX_SIZE || unrolled(regex) > 20 * MAX_SIZE) {
+      throw settings.invalid("has a [pattern] that is too large");
+    }
+    try {
+      pattern = Pattern.compile(regex, flags(settings));
+    } catch (PatternSyntaxException e) {
+      throw settings.invalid(
+          "needs a [pattern] in the syntax of RE2, with no look-around or back-reference: "
+              + e.getMessage());
+    }
+    if (pattern.programSize() > MAX_SIZE) {
+      throw settings.invalid("has a [pattern] that is too large");
+    }
+  }
+
+  int groups() {
+    return pattern.groupCount();
+  }
+
+  /** Each character that the matcher reads is charged. */
+  Matcher matcher(String text, WorkBudget budget) {
+    return pattern.matcher(new Charged(text, pattern.programSize(), budget));
+  }
+
+  /** Reads {@code replacement}, in which {@code $1} is a group and a backslash escapes. */
+  Replacement replacement(PartSettings settings) {
+    String template = settings.text("replacement", "");
+    var pieces = new ArrayList<Function<Matcher, String>>();
+    for (var found = PIECE.matcher(template); found.find(); ) {
+      String escaped = found.group(1);
+      String digit = found.group(2);
+      if (digit == null && found.group().equals("$")) {
+        throw settings.invalid(
+            "needs a group's number, or a backslash, with each $ of [replacement]");
+      } else if (digit == null) {
+        String text = escaped == null ? found.group() : escaped;
+        pieces.add(_ -> text);
+      } else if (Integer.parseInt(digit) > groups()) {
+        throw settings.invalid("has no group " + digit + " for its [replacement]");
+      } else {
+        int group = Integer.parseInt(digit);
+        pieces.add(match -> Objects.requireNonNullElse(match.group(group), ""));
+      }
+    }
+    return (match, out, budget) ->
+        pieces.forEach(piece -> budget.checkLength(out.append(piece.apply(match)).length()));
+  }
+
+  /** Appends what takes the place of a match. */
+  interface Replacement {
+    void append(Matcher match, StringBuilder out, WorkBudget budget);
+  }
+
+  /** A bound on how often any part is written out when counted repeats are compiled. */
+  private static double unrolled(String regex) {
+    double ofGroups = 1;
+    double ofOthers = 1;
+    for (Matcher repeat = REPEAT.matcher(regex); repeat.find(); ) {
+      String most =
+          repeat.group(3) == null || repeat.group(3).isEmpty() ? repeat.group(2) : repeat.group(3);
+      int count = Math.max(1, Integer.parseInt(most));
+      if (repeat.group(1).isEmpty()) {
+        ofOthers = Math.max(ofOthers, count);
+      } else {
+        ofGroups *= count;
+      }
+    }
+    return ofGroups * ofOthers;
+  }
+
+  private static int flags(PartSettings settings) {
+    int flags = 0;
+    for (String flag : settings.text("flags", "").toUpperCase(Locale.ROOT).split("\\|", -1)) {
+      flags |=
+          switch (flag.strip()) {
+            case "" -> 0;
+            case "CASE_INSENSITIVE" -> Pattern.CASE_INSENSITIVE;
+            case "DOTALL" -> Pattern.DOTALL;
+            case "MULTILINE" -> Pattern.MULTILINE;
+            default -> throw settings.invalid("does not support the flag [" + flag + "]");
+          };
+    }
+    return flags;
+  }
+
+  private record Charged(String text, int stepsPerChar, WorkBudget budget) implements CharSequence {
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public char charAt(int index) {
+      budget.spend(stepsPerChar);
+      return text.charAt(index);
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+}
