@@ -47,11 +47,11 @@
     <maven.compiler.target>25</maven.compiler.target>
     <lucene.version>10.6.0</lucene.version>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF ${errorprone.severity}</errorprone>
-    <!-- javac always warns of an incubating module, so a module that uses the Vector API sets this to false. -->
     <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
-    <!-- bin/lint sets these two. -->
+    <!-- bin/lint sets these. -->
     <buildFolder>target</buildFolder>
     <errorprone.severity/>
+    <nullaway.severity>ERROR</nullaway.severity>
   </properties>
 
   <dependencyManagement>
@@ -376,7 +376,7 @@
                 <id>default-compile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>${errorprone} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=quillstone</arg>
+                    <arg>${errorprone} -Xep:NullAway:${nullaway.severity} -XepOpt:NullAway:AnnotatedPackages=quillstone</arg>
                   </compilerArgs>
                 </configuration>
               </execution>
