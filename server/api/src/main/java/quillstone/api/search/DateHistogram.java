@@ -38,7 +38,7 @@ record DateHistogram(
     Facet facet = facetOf(options.required("field"), options);
     return new DateHistogram(
         name,
-        field == null ? Optional.empty() : Optional.of(facet),
+        field == null ? Optional.empty() : Optional.of(facet.in(field.type())),
         options.number("min_doc_count", 0, 0, Long.MAX_VALUE),
         BucketOrder.parse(options, BucketOrder.BY_KEY),
         DateMath.format(options.text("format"), field));
@@ -59,7 +59,7 @@ record DateHistogram(
   private long spanOf(FacetCounts counts) {
     long first = start(counts, 0);
     long last = start(counts, counts.size() - 1);
-    if (facet.orElseThrow() instanceof Facet.ByInterval fixed) {
+    if (steps() instanceof Facet.ByInterval fixed) {
       return 1 + Math.min(MAX_BUCKETS, Long.divideUnsigned(last - first, fixed.intervalMillis()));
     }
     Period step = calendarStep();
@@ -125,14 +125,20 @@ record DateHistogram(
   }
 
   private long next(long startMillis) {
-    if (facet.orElseThrow() instanceof Facet.ByInterval fixed) {
+    if (steps() instanceof Facet.ByInterval fixed) {
       return startMillis + fixed.intervalMillis();
     }
     return inUtc(startMillis).plus(calendarStep()).toInstant().toEpochMilli();
   }
 
+  /** The facet as it is of milliseconds. */
+  private Facet steps() {
+    Facet asked = facet.orElseThrow();
+    return asked instanceof Facet.OfNanos(Facet histogram) ? histogram : asked;
+  }
+
   private Period calendarStep() {
-    return switch (((Facet.ByCalendar) facet.orElseThrow()).unit()) {
+    return switch (((Facet.ByCalendar) steps()).unit()) {
       case WEEK -> Period.ofWeeks(1);
       case MONTH -> Period.ofMonths(1);
       case QUARTER -> Period.ofMonths(3);

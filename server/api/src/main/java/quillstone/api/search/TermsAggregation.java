@@ -32,7 +32,7 @@ record TermsAggregation(
     List.of("shard_size", "execution_hint", "collect_mode").forEach(options::node);
     return new TermsAggregation(
         name,
-        field == null ? Optional.empty() : Optional.of(new Facet.ByValue(field.name())),
+        field == null ? Optional.empty() : Optional.of(new Facet.ByValue(field.name()).in(type)),
         type,
         (int) options.number("size", 10, 1, MAX_BUCKETS),
         options.number("min_doc_count", 1, 1, Long.MAX_VALUE),

@@ -8,9 +8,8 @@ public sealed interface Facet {
   String field();
 
   /** This facet, with buckets of milliseconds even if the field holds nanoseconds. */
-  default Facet in(Mapping mapping) {
-    Mapping.Field known = mapping.field(field());
-    if (known == null || known.type() != Mapping.Type.DATE_NANOS) {
+  default Facet in(Mapping.Type type) {
+    if (type != Mapping.Type.DATE_NANOS) {
       return this;
     }
     return new OfNanos(this instanceof ByValue ? new ByInterval(field(), 1) : this);
