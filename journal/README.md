@@ -114,6 +114,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Search defaults, and fields that the mapping lacks](search-defaults-and-unmapped-fields.md)
 - [Paging by score while the statistics move](paging-by-score.md)
 - [Keeping a part from passing for the whole](parts-and-wholes.md)
+- [Scrolls and points in time without snapshots](walks-without-snapshots.md)
 - [Years, wildcards, colons and ids in the search box](reading-the-search-box.md)
 
 ## The JVM

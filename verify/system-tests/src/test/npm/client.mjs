@@ -44,12 +44,18 @@ for (let search_after; ; ) {
 assert.equal(visited[0], "Docket 49");
 assert.deepEqual(visited.toSorted(), documents.map((document) => document.title).toSorted());
 
+const scrolled = [];
+for await (const { title } of client.helpers.scrollDocuments({ index, body: { query, size: 7 } })) {
+  scrolled.push(title);
+}
+assert.deepEqual(scrolled.toSorted(), visited.toSorted());
+
 await client.http.post({ path: `/${index}/_takedown/Docket%2049`, body: { reason: "sealed" } });
 assert.equal((await client.count({ index, timeout, body: { query } })).body.count, 49);
 const many = await client.msearch({ body: [{ index }, { query, size: 3, timeout }] });
 assert.equal(many.body.responses[0].hits.hits.length, 3);
 await assert.rejects(
-  client.search({ index, body: { query: { fuzzy: { title: "docket" } } } }),
-  /unsupported query \[fuzzy]/,
+  client.search({ index, body: { query: { percolate: { title: "docket" } } } }),
+  /unsupported query \[percolate]/,
 );
 await client.close();

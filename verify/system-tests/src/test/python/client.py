@@ -22,3 +22,7 @@ client.transport.perform_request("POST", f"/{index}/_takedown/python-0", body={"
 query = {"term": {"kind": "python"}}
 found = client.search(index=index, body={"query": query, "size": 500, **patient})
 assert {hit["_id"] for hit in found["hits"]["hits"]} == {f"python-{i}" for i in range(1, 200)}
+
+for options in ({}, {"preserve_order": True}):
+    scanned = helpers.scan(client, index=index, query={"query": query}, size=30, **options)
+    assert [hit["_id"] for hit in scanned] == sorted(f"python-{i}" for i in range(1, 200))

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.api.RawClient.Reply;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Query;
+import quillstone.testkit.KnownBug;
 
 /** Scrolls, points in time, slices and {@code fields}. */
 class ExportTest {
@@ -80,6 +81,20 @@ class ExportTest {
     }
 
     assertThat(walked).isEqualTo(IDS.stream().filter(id -> !id.matches("d2[01]")).toList());
+  }
+
+  @Test
+  @KnownBug("a-dump-that-stops-at-the-first-total-misses-documents")
+  void aClientThatStopsAtTheFirstTotalHasEveryDocumentThatWasThere() throws IOException {
+    var walked = new ArrayList<String>();
+    Reply page = ok(client.call(OPEN, "{'size':5}"));
+    put("d30a", "{}");
+    for (int total = page.at("/hits/total/value").asInt(); walked.size() < total; ) {
+      walked.addAll(ids(page));
+      page = ok(next(page));
+    }
+
+    assertThat(walked).containsAll(IDS);
   }
 
   @Test

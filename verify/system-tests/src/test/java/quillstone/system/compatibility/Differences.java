@@ -16,6 +16,7 @@ final class Differences {
           "took",
           "_shards",
           "coverage",
+          "_scroll_id",
           "_shard",
           "_version",
           "_seq_no",

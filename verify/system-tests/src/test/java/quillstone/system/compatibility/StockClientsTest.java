@@ -37,6 +37,8 @@ import org.opensearch.client.opensearch._types.query_dsl.Query;
 import org.opensearch.client.opensearch.core.BulkRequest;
 import org.opensearch.client.opensearch.core.SearchRequest;
 import org.opensearch.client.opensearch.core.search.Hit;
+import org.opensearch.client.opensearch.core.search.Pit;
+import org.opensearch.client.opensearch.core.search.SearchResult;
 import org.opensearch.client.transport.OpenSearchTransport;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 import org.opensearch.client.transport.httpclient5.ResponseException;
@@ -187,6 +189,39 @@ class StockClientsTest {
       client.delete(d -> d.index(INDEX).id(seen.getLast()).timeout(t -> t.time(PATIENT)));
     }
     assertThat(seen).isEqualTo(reprints);
+  }
+
+  @Test
+  void theJavaClientScrollsThroughSlicesWithEachPageFromAnotherNode() throws IOException {
+    var ids = IntStream.range(10, 50).mapToObj(i -> "export-" + i).toList();
+    var bulk = new BulkRequest.Builder().index(INDEX).timeout(t -> t.time(PATIENT));
+    var filing = new Filing("Export", "exported", "export", "2020-01-01");
+    ids.forEach(id -> bulk.operations(op -> op.index(put -> put.id(id).document(filing))));
+    assertThat(client.bulk(bulk.build()).errors()).isFalse();
+    Query exported = Query.of(q -> q.term(t -> t.field("kind").value(FieldValue.of("export"))));
+
+    var seen = new ArrayList<String>();
+    for (int slice : List.of(0, 1)) {
+      var opening = search(exported).size(3).scroll(t -> t.time("1m"));
+      SearchResult<Filing> page =
+          client.search(opening.slice(s -> s.id(slice).max(2)).build(), Filing.class);
+      for (int turn = 0; !page.hits().hits().isEmpty(); turn++) {
+        page.hits().hits().forEach(hit -> seen.add(hit.id()));
+        String id = page.scrollId();
+        try (var other = transportTo("n" + (turn % 3 + 1))) {
+          page = new OpenSearchClient(other).scroll(s -> s.scrollId(id), Filing.class);
+        }
+      }
+      String last = page.scrollId();
+      assertThat(client.clearScroll(c -> c.scrollId(last)).succeeded()).isTrue();
+    }
+
+    assertThat(seen).containsExactlyInAnyOrderElementsOf(ids);
+    String pit = client.createPit(c -> c.index(INDEX).keepAlive(t -> t.time("1m"))).pitId();
+    assertThat(
+            client.search(s -> s.query(exported).pit(Pit.of(p -> p.id(pit))), Filing.class).pitId())
+        .isEqualTo(pit);
+    assertThat(client.deletePit(d -> d.pitId(pit)).pits()).hasSize(1);
   }
 
   @Test
