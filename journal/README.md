@@ -112,6 +112,8 @@ and [the layout](layout.md) lists those that have changed since.
 
 - [Answering as OpenSearch does](opensearch-compatibility.md)
 - [Search defaults, and fields that the mapping lacks](search-defaults-and-unmapped-fields.md)
+- [Finding text as people type it](folded-text.md)
+- [Analyzers that a mapping defines](custom-analyzers.md)
 - [Paging by score while the statistics move](paging-by-score.md)
 - [Keeping a part from passing for the whole](parts-and-wholes.md)
 - [Scrolls and points in time without snapshots](walks-without-snapshots.md)

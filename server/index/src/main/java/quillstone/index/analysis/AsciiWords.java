@@ -1,14 +1,15 @@
 package quillstone.index.analysis;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static quillstone.model.schema.analysis.FoldingAnalyzer.GRAVE;
 
 import java.util.function.Consumer;
 import org.apache.lucene.util.BitUtil;
 import quillstone.model.schema.analysis.FoldingAnalyzer;
 
 /**
- * Cuts plain ASCII into the terms of Lucene's standard analyzer, many times as fast. No term spans
- * a space, so any stretch between spaces that is not plain can be left to Lucene itself.
+ * Cuts plain ASCII into the terms of the standard or the folded analyzer, many times as fast. No
+ * term spans a space, so any stretch between spaces that is not plain can be left to Lucene itself.
  *
  * <p>A processor cannot predict where a word ends. So this looks at eight characters in one long,
  * gathers a bit for each of 64, and finds the words' edges in those bits.
@@ -29,7 +30,7 @@ final class AsciiWords {
   private AsciiWords() {}
 
   /** Adds a text's terms in order, and gives {@code rest} each stretch for Lucene to add. */
-  static void cut(String text, TokenList tokens, Consumer<String> rest) {
+  static void cut(String text, boolean folded, TokenList tokens, Consumer<String> rest) {
     if (!text.isEmpty() && Character.isHighSurrogate(text.charAt(text.length() - 1))) {
       // Lucene then drops whatever its last buffer holds, and only it knows how much that is.
       rest.accept(text);
@@ -37,6 +38,9 @@ final class AsciiWords {
     }
     int start = tokens.appendText(narrowed(text), 0, text.length());
     int end = start + text.length();
+    for (int at = folded ? text.indexOf(GRAVE) : -1; at >= 0; at = text.indexOf(GRAVE, at + 1)) {
+      tokens.bytes[start + at] = '\'';
+    }
     for (int from = start, to; from < end; from = to) {
       to = endOfPlain(tokens.bytes, from, end);
       if (to == from || !cutPlain(tokens, from, to)) {

@@ -1,7 +1,5 @@
 package quillstone.index.analysis;
 
-import static quillstone.model.schema.analysis.FoldingAnalyzer.GRAVE;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
@@ -31,9 +29,7 @@ final class FieldAnalyzer {
       return;
     }
     if (field.analysis().keepsPlainWords()) {
-      // The search is many times quicker than a replacement that finds nothing.
-      boolean respells = field.analysis() == Mapping.Analysis.FOLDED && value.indexOf(GRAVE) >= 0;
-      AsciiWords.cut(respells ? value.replace(GRAVE, '\'') : value, tokens, this::addByLucene);
+      AsciiWords.cut(value, field.analysis() == Mapping.Analysis.FOLDED, tokens, this::addByLucene);
     } else {
       addByLucene(value);
     }
