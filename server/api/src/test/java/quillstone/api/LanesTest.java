@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.api.RawClient.Reply;
+import quillstone.api.index.Indices;
 import quillstone.api.search.ScrollTokens;
 import quillstone.api.search.SearchApi;
 import quillstone.api.search.SearchDefaults;
@@ -28,6 +29,7 @@ import quillstone.http.Access;
 import quillstone.http.Lane;
 import quillstone.http.Response;
 import quillstone.http.Route;
+import quillstone.model.store.SoleCollection;
 
 /** No kind of request waits behind another, for room or for a worker. */
 class LanesTest {
@@ -107,7 +109,11 @@ class LanesTest {
       String path, String inBody, boolean gzip) throws IOException {
     var patient = new SearchDefaults(Duration.ofMinutes(5), true);
     served.server.serve(
-        new SearchApi(Served.COLLECTION, served.collection, () -> patient, ScrollTokens.local())
+        new SearchApi(
+                new Indices(
+                    new SoleCollection(Served.COLLECTION, served.collection, served.collection)),
+                () -> patient,
+                ScrollTokens.local())
             .routes());
     block(Lane.SEARCHES);
     String search = withTimeoutLast(inBody);
@@ -123,7 +129,11 @@ class LanesTest {
   void aGzippedSearchWhoseBodyAsksForMoreTimeWaitsForAWorker() throws Exception {
     var defaults = new SearchDefaults(Duration.ofSeconds(2), true);
     served.server.serve(
-        new SearchApi(Served.COLLECTION, served.collection, () -> defaults, ScrollTokens.local())
+        new SearchApi(
+                new Indices(
+                    new SoleCollection(Served.COLLECTION, served.collection, served.collection)),
+                () -> defaults,
+                ScrollTokens.local())
             .routes());
     block(Lane.SEARCHES);
     send("POST /_search", withTimeoutLast("1m"), true);
@@ -139,7 +149,11 @@ class LanesTest {
   void aGzippedSearchThatHasWaitedPastTheDefaultStillGetsTheTimeItAsksFor() throws Exception {
     var defaults = new SearchDefaults(Duration.ofSeconds(2), true);
     served.server.serve(
-        new SearchApi(Served.COLLECTION, served.collection, () -> defaults, ScrollTokens.local())
+        new SearchApi(
+                new Indices(
+                    new SoleCollection(Served.COLLECTION, served.collection, served.collection)),
+                () -> defaults,
+                ScrollTokens.local())
             .routes());
     block(Lane.SEARCHES);
     String put = "PUT /archive/_doc/ahead?timeout=1m";

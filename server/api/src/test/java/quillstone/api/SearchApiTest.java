@@ -111,8 +111,9 @@ class SearchApiTest {
     String ignoring = "/_search?timeout=1m&ignore_unavailable=true";
     assertThat(ids(client.call("POST /archive,retired" + ignoring, "{}"))).hasSize(3);
     assertThat(client.call("POST /archive,retired/_search", "{}").status()).isEqualTo(404);
-    assertThat(client.call("POST /retired" + ignoring, "{}").reason())
-        .contains("ignore_unavailable");
+    assertThat(client.call("POST /retired" + ignoring, "{}").at("/_shards/total")).hasToString("0");
+    assertThat(client.call("POST /retired" + ignoring + "&allow_no_indices=false", "{}").status())
+        .isEqualTo(404);
     String header = "{'index':['archive','retired'],'ignore_unavailable':true}\n{}\n";
     assertThat(client.call("POST /_msearch?timeout=1m", header).at("/responses/0/hits/hits"))
         .hasSize(3);

@@ -110,6 +110,8 @@ final class Served implements AutoCloseable {
 
   /** Sends a request, and lets the time pass once its handler has been called for. */
   RawClient.Reply callAndWait(String line, String body, Duration time) throws IOException {
+    // The last call stops counting as running only after its answer has been sent.
+    var _ = loopThreadId();
     int before = running();
     client.send(line, body.replace('\'', '"').getBytes(UTF_8));
     awaitUntil(() -> running() > before || client.hasInput());

@@ -55,10 +55,18 @@ function parse(text, status) {
   }
 }
 
-/** The collection's name, and its fields. The `source` of a sub-field is its parent's path. */
+/**
+ * The index that the address names, or else the default or the first, with its fields and the names of all.
+ * The `source` of a sub-field is its parent's path.
+ */
 export async function fetchCollection() {
-  const [[name, { mappings }]] = Object.entries(await fetchJson("/_mapping"));
-  return { name, fields: fieldsIn(mappings.properties, "") };
+  const indices = await fetchJson("/_mapping");
+  const names = Object.keys(indices);
+  const name = new URLSearchParams(location.search).get("index") ?? (names.includes("archive") ? "archive" : names[0]);
+  if (!names.includes(name)) {
+    throw new Error(name === undefined ? "there is no index yet" : `there is no index ${name}`);
+  }
+  return { name, names, fields: fieldsIn(indices[name].mappings.properties, "") };
 }
 
 function fieldsIn(properties = {}, prefix, parent) {

@@ -20,11 +20,20 @@ async function identify() {
   if (!collection) {
     collection = await fetchCollection();
     startSearch(collection);
+    offerIndices(collection);
   }
   faults ??= (await fetchJson("/_console/settings")).faults;
   // This is refused while the node cannot serve, for reasons that health gives.
   self ??= (await fetchJson("/").catch(() => ({}))).name;
   byId("identity").textContent = self ? `${collection.name}, through ${self}` : collection.name;
+}
+
+/** Choosing another loads the page anew, so that no hit of one index can be taken down in another. */
+function offerIndices({ name, names }) {
+  const choice = byId("index");
+  choice.replaceChildren(...names.map((each) => new Option(each, each, false, each === name)));
+  choice.hidden = names.length < 2;
+  choice.onchange = () => location.assign(`?${new URLSearchParams({ index: choice.value })}`);
 }
 
 async function refreshHealth() {

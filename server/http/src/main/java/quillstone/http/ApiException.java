@@ -48,6 +48,10 @@ public final class ApiException extends RuntimeException {
     return new ApiException(429, "rejected_execution_exception", reason);
   }
 
+  public String type() {
+    return type;
+  }
+
   public int status() {
     return status;
   }

@@ -7,25 +7,32 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.Stream;
 import quillstone.api.CollectionApi;
+import quillstone.api.index.AliasApi;
+import quillstone.api.index.IndexAdminApi;
+import quillstone.api.index.Indices;
 import quillstone.api.search.SearchDefaults;
+import quillstone.api.search.SharedScrollTokens;
+import quillstone.api.status.IndexCatApi;
 import quillstone.api.status.StatusApi;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
 import quillstone.control.RestoreProgress;
 import quillstone.control.shards.Group;
+import quillstone.control.state.ClusterState;
 import quillstone.http.Authenticator;
 import quillstone.http.Parameters;
 import quillstone.http.Route;
 import quillstone.model.cluster.HealthProblem;
+import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
-import quillstone.model.document.Documents;
+import quillstone.model.cluster.Role;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.records.api.BackupApi;
 import quillstone.records.api.ReceiptApi;
 import quillstone.records.api.RestoreApi;
-import quillstone.records.backup.RestoreGate;
 import quillstone.records.erasure.Registrar;
+import quillstone.records.lineage.CollectionService;
 import quillstone.records.listing.Lister;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.coordinator.Coordinator;
@@ -52,6 +59,13 @@ final class CoordinatorRole {
         .toList();
   }
 
+  private static List<NodeId> coordinatorsIn(ClusterState state) {
+    return state.members().stream()
+        .filter(member -> member.has(Role.COORDINATOR))
+        .map(Member::id)
+        .toList();
+  }
+
   static List<Route> start(
       Machine machine,
       ControlClient controllers,
@@ -64,8 +78,7 @@ final class CoordinatorRole {
     var settings = ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory());
     Loop writes = machine.newLoop("writes");
     var coordinator = Coordinator.start(writes, network, controllers, settings, metrics);
-    Documents documents =
-        coordinator.documentsOf(controllers.state().catalog().entries().getFirst());
+
     var searches =
         SearchCoordinator.start(
             machine.newLoop("searches"),
@@ -91,29 +104,44 @@ final class CoordinatorRole {
     controllers.reportProblemsFrom(
         () ->
             unanswered(network.self(), searches.outOfReach(), controllers.state().groups().list()));
-    var contact = new SearchContact(searches.searchesOf(collection.shards()), System::nanoTime);
-    var readiness = new ReadinessProbe(documents, contact, System::nanoTime);
+    var collections =
+        new CollectionService(
+            writes,
+            network.self(),
+            new CollectionService.Means(
+                controllers,
+                coordinator::documentsOf,
+                searches::searchesOf,
+                searches.gate(),
+                listings,
+                InstantSource.system()));
+    var probed = new ProbedCollection(collections);
+    var contact = new SearchContact(probed, System::nanoTime);
+    var readiness = new ReadinessProbe(probed::get, contact, System::nanoTime);
+    var indices = new Indices(new ClientAccess(collections, contact, coordinator));
     // On one core the searches take turns with the compiler and the warm-up.
     Duration longest = Duration.ofSeconds(machine.cores() == 1 ? 25 : 5);
     Thread.ofPlatform()
         .name("rehearsal")
         .daemon()
-        .start(() -> readiness.rehearse(collection.mapping(), longest));
+        .start(() -> readiness.rehearse(probed.mapping(), longest));
     return Stream.of(
             List.of(
                 StatusApi.root(
                     network.self(),
                     () -> readiness.obstacle().thenApply(why -> why.or(keys::obstacle)))),
             CollectionApi.routes(
-                collection,
-                new RestoreGate(documents, controllers),
-                new PacingSearches(contact, coordinator),
-                () -> SearchDefaults.of(new Parameters(controllers.state().settings()))),
+                indices,
+                () -> SearchDefaults.of(new Parameters(controllers.state().settings())),
+                SharedScrollTokens.start(
+                    writes, network, () -> coordinatorsIn(controllers.state()))),
+            new IndexAdminApi(indices, collections).routes(),
+            new AliasApi(indices, collections).routes(),
             new SettingsApi(new Operator(controllers)).routes(),
-            new ReceiptApi(collection, documents, listings, controllers).routes(),
-            new BackupApi(collection, listings, controllers).routes(),
-            new RestoreApi(collection, documents, listings, new RestoreProgress(controllers))
-                .routes())
+            new IndexCatApi(indices, new StatusView(controllers, collection)).routes(),
+            new ReceiptApi(indices, listings, controllers).routes(),
+            new BackupApi(indices, listings, controllers).routes(),
+            new RestoreApi(indices, listings, new RestoreProgress(controllers)).routes())
         .flatMap(List::stream)
         .toList();
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import quillstone.api.index.ControlFailures;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
 import quillstone.http.Access;
@@ -15,7 +16,6 @@ import quillstone.http.Route;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Requester;
-import quillstone.records.api.ControlFailures;
 
 /** {@code /_cluster/drain} and {@code /_cluster/override}. */
 final class MembershipApi {

@@ -7,8 +7,12 @@ import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 import quillstone.replication.coordinator.Coordinator;
 
-/** Tells the coordinator of writes how clients' searches fare, so that loads make way for them. */
-record PacingSearches(Searches searches, Coordinator writes) implements Searches {
+/**
+ * A client's searches. It tells the coordinator of writes how they fare, so that loads make way for
+ * them.
+ */
+record PacingSearches(Searches searches, SearchContact contact, Coordinator writes)
+    implements Searches {
   /** A search is slow if it takes over a fifth of its time: 45 ms by default. */
   private static final int SLOW_DIVISOR = 5;
 
@@ -16,8 +20,8 @@ record PacingSearches(Searches searches, Coordinator writes) implements Searches
   public CompletableFuture<Answer> search(Search search, boolean fresh, long deadlineNanos) {
     long startNanos = System.nanoTime();
     long slowFromNanos = startNanos + (deadlineNanos - startNanos) / SLOW_DIVISOR;
-    return searches
-        .search(search, fresh, deadlineNanos)
+    return contact
+        .noting(searches.search(search, fresh, deadlineNanos))
         .whenComplete(
             (answer, _) ->
                 writes.noteSearch(

@@ -12,7 +12,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
@@ -51,13 +50,18 @@ final class ReadinessProbe {
   private static final String NO_SHARD =
       "no shard answers this node: it is cut off from the cluster, or the data nodes are down";
 
-  private final Documents documents;
+  /** Reads documents by their ids. */
+  interface Reader {
+    CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos);
+  }
+
+  private final Reader documents;
   private final SearchContact searches;
   private final LongSupplier clock;
   private volatile String unready = "this node is warming up, and no shard has answered it yet";
   private volatile boolean rehearsed;
 
-  ReadinessProbe(Documents documents, SearchContact searches, LongSupplier clock) {
+  ReadinessProbe(Reader documents, SearchContact searches, LongSupplier clock) {
     this.documents = documents;
     this.searches = searches;
     this.clock = clock;

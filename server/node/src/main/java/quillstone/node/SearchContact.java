@@ -54,15 +54,19 @@ final class SearchContact implements Searches {
 
   @Override
   public CompletableFuture<Answer> search(Search search, boolean fresh, long deadlineNanos) {
-    return searches
-        .search(search, fresh, deadlineNanos)
-        .whenComplete(
-            (answer, _) -> {
-              if (answer instanceof Answer.Found found && !found.coverage().covered().isEmpty()) {
-                coveredNanos = clock.getAsLong();
-                lost = false;
-              }
-            });
+    return noting(searches.search(search, fresh, deadlineNanos));
+  }
+
+  /** Learns from the answer to any search. */
+  CompletableFuture<Answer> noting(CompletableFuture<Answer> search) {
+    return search.whenComplete(
+        (answer, _) -> {
+          if (answer instanceof Answer.Found found
+              && (!found.coverage().covered().isEmpty() || !found.coverage().partial())) {
+            coveredNanos = clock.getAsLong();
+            lost = false;
+          }
+        });
   }
 
   @Override

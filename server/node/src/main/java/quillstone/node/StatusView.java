@@ -8,10 +8,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.status.ClusterStatus;
 import quillstone.control.ControlClient;
+import quillstone.control.state.ClusterState;
 import quillstone.control.status.ClusterStatus.NodeStatus;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.store.Snapshot;
 
@@ -26,15 +28,16 @@ record StatusView(ControlClient control, CollectionSpec configured) implements C
   @Override
   public CompletableFuture<Snapshot> snapshot() {
     boolean joined = control.joined().state() == Future.State.SUCCESS;
-    CollectionSpec collection = joined ? control.state().founding() : configured;
+    ClusterState state = joined ? control.state() : null;
+    CollectionCatalog catalog = state == null ? CollectionCatalog.of(configured) : state.catalog();
     // From the groups, and not from the nodes' reports: a silent node's replicas count as missing.
-    Map<NodeId, ShardSet> placed = joined ? control.state().groups().shardsByNode() : Map.of();
+    Map<NodeId, ShardSet> placed = state == null ? Map.of() : state.groups().shardsByNode();
     return control
         .recentStatus(PATIENCE_NANOS)
         .thenApply(
             status ->
                 new Snapshot(
-                    collection,
+                    catalog,
                     status.nodes().stream()
                         .map(node -> view(node, placed, status.leader()))
                         .toList(),
@@ -43,7 +46,7 @@ record StatusView(ControlClient control, CollectionSpec configured) implements C
         .exceptionally(
             _ ->
                 new Snapshot(
-                    collection,
+                    catalog,
                     List.of(),
                     List.of(),
                     List.of(

@@ -35,7 +35,7 @@ class ReadinessProbeTest {
   private LongUnaryOperator shardsUpAtSecond = _ -> SHARDS;
   private final SearchContact contact = new SearchContact(this::search, () -> nowNanos);
   private final ReadinessProbe probe =
-      new ReadinessProbe(new NoDocuments(), contact, () -> nowNanos);
+      new ReadinessProbe(new NoDocuments()::get, contact, () -> nowNanos);
 
   @Test
   void itWarmsUpForAsLongAsNoShardAnswers() {

@@ -3,6 +3,7 @@ package quillstone.security;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -39,7 +40,14 @@ record ApiKeys(int format, List<Entry> keys, List<String> revoked) {
 
   static final ApiKeys NONE = new ApiKeys(FORMAT, List.of(), List.of());
 
-  record Entry(String name, Scope scope, String sha256) {}
+  /**
+   * @param indices as in {@link Caller}. The file leaves out an empty list
+   */
+  record Entry(
+      String name,
+      Scope scope,
+      String sha256,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> indices) {}
 
   static ApiKeys read(Path file) throws IOException {
     try {
@@ -51,6 +59,13 @@ record ApiKeys(int format, List<Entry> keys, List<String> revoked) {
         throw new IOException(
             file + " is not in format 1 or " + FORMAT + ", which this release reads");
       }
+      tree.path("keys")
+          .forEach(
+              key -> {
+                if (key instanceof ObjectNode fields && !key.has("indices")) {
+                  fields.putArray("indices");
+                }
+              });
       ApiKeys read = JSON.treeToValue(tree, ApiKeys.class);
       if (!read.revoked.stream().allMatch(hash -> hash != null && HASH.matcher(hash).matches())) {
         throw new IOException(file + " is damaged: a revoked key is not given by its SHA-256");
@@ -75,10 +90,11 @@ record ApiKeys(int format, List<Entry> keys, List<String> revoked) {
     return keys.stream().anyMatch(key -> key.name.equals(name));
   }
 
-  ApiKeys with(String name, Scope scope, String secret) {
+  ApiKeys with(String name, Scope scope, List<String> indices, String secret) {
     return new ApiKeys(
         format,
-        Stream.concat(keys.stream(), Stream.of(new Entry(name, scope, hash(secret)))).toList(),
+        Stream.concat(keys.stream(), Stream.of(new Entry(name, scope, hash(secret), indices)))
+            .toList(),
         revoked);
   }
 
@@ -97,7 +113,8 @@ record ApiKeys(int format, List<Entry> keys, List<String> revoked) {
   /** By the hash of their keys. */
   Map<String, Caller> callers() {
     Map<String, Caller> byHash = new HashMap<>();
-    keys.forEach(key -> byHash.put(key.sha256, new Caller(key.name, key.scope.grants())));
+    keys.forEach(
+        key -> byHash.put(key.sha256, new Caller(key.name, key.scope.grants(), key.indices)));
     revoked.forEach(byHash::remove);
     return byHash;
   }

@@ -85,6 +85,15 @@ public final class Keyring {
   }
 
   public void addKey(String name, Scope scope) throws IOException {
+    addKey(name, scope, List.of());
+  }
+
+  /**
+   * Adds a key that may use only the indices and aliases which fit these names and patterns, or any
+   * if there are none.
+   */
+  public void addKey(String name, Scope scope, List<String> indices) throws IOException {
+    requireFit(scope, indices);
     ApiKeys keys = apiKeys();
     if (keys.has(name)) {
       publish(keys); // The run that added it may not have reached every node's folder.
@@ -92,7 +101,7 @@ public final class Keyring {
     }
     String secret = ApiKeys.newSecret();
     OperatorFiles.replaceSecret(keyFile(name), (secret + "\n").getBytes(StandardCharsets.US_ASCII));
-    publish(keys.with(name, scope, secret));
+    publish(keys.with(name, scope, indices, secret));
   }
 
   /**
@@ -123,6 +132,19 @@ public final class Keyring {
           "there is no key called "
               + String.join(" or ", unknown)
               + (unknown.size() < names.size() ? ". The others are revoked" : ""));
+    }
+  }
+
+  /** Throws an {@link IllegalArgumentException} unless a key of this scope can be limited so. */
+  public static void requireFit(Scope scope, List<String> indices) {
+    if (scope == Scope.ADMIN && !indices.isEmpty()) {
+      throw new IllegalArgumentException(
+          "an admin key can give any index another name, so it cannot be limited to some");
+    }
+    for (String pattern : indices) {
+      if (!pattern.matches("[a-z0-9*][a-z0-9_.*-]{0,254}")) {
+        throw new IllegalArgumentException("[" + pattern + "] is no name or pattern of an index");
+      }
     }
   }
 

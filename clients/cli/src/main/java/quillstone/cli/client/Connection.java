@@ -34,8 +34,9 @@ public final class Connection {
   @Option(
       names = "--collection",
       paramLabel = "NAME",
-      description = "The collection's name, with --url.")
-  String collection = "archive";
+      description =
+          "An index or an alias. Without it: the one that the cluster in --dir was created with, or archive.")
+  @Nullable String collection;
 
   @Option(names = "--ca", paramLabel = "FILE", description = "The certificate to trust, as PEM.")
   @Nullable Path certificate;
@@ -53,8 +54,15 @@ public final class Connection {
     ClientOptions options =
         dir != null
             ? ClusterFile.clientOptions(dir)
-            : ClientOptions.of(urls == null ? DEFAULT_URLS : urls).withCollection(collection);
-    return new Client(options.withCredentials(certificate, apiKeyFile));
+            : ClientOptions.of(urls == null ? DEFAULT_URLS : urls);
+    return new Client(
+        (collection == null ? options : options.withCollection(collection))
+            .withCredentials(certificate, apiKeyFile));
+  }
+
+  /** Whether the user chose the collection. */
+  public boolean namesCollection() {
+    return collection != null;
   }
 
   /** The body of a good response. Any other becomes a failure with the server's reason. */

@@ -40,8 +40,9 @@ public final class CredentialsCommand implements Callable<Integer> {
 
   @Option(
       names = "--key",
-      paramLabel = "NAME=SCOPE",
-      description = "Make FOLDER/keys/NAME.key, to read, write, takedown or admin.")
+      paramLabel = "NAME=SCOPE[:INDEX,...]",
+      description =
+          "Make FOLDER/keys/NAME.key, to read, write, takedown or admin. After a colon, the only indices and aliases that it may use, where * is any text.")
   List<String> keys = new ArrayList<>();
 
   @Option(names = "--revoke", paramLabel = "NAME", description = "Withdraw that API key.")
@@ -51,9 +52,9 @@ public final class CredentialsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Map<String, List<String>> hosts = byName("--node NAME=HOST", nodes);
     hosts.values().forEach(ofNode -> ofNode.forEach(HostNames::require));
-    var scopes = new LinkedHashMap<String, Scope>();
+    var grants = new LinkedHashMap<String, Grant>();
     byName("--key NAME=SCOPE", keys)
-        .forEach((name, given) -> scopes.put(name, scopeOf(name, given)));
+        .forEach((name, given) -> grants.put(name, grantOf(name, given)));
     revoked.forEach(NodeOptions::requireName);
     var keyring = new Keyring(out);
     boolean existed = keyring.exists();
@@ -65,8 +66,8 @@ public final class CredentialsCommand implements Callable<Integer> {
       if (!revoked.isEmpty()) {
         keyring.revokeKeys(revoked);
       }
-      for (var key : scopes.entrySet()) {
-        keyring.addKey(key.getKey(), key.getValue());
+      for (var key : grants.entrySet()) {
+        keyring.addKey(key.getKey(), key.getValue().scope, key.getValue().indices);
       }
       for (var node : hosts.entrySet()) {
         keyring.addNode(node.getKey(), node.getValue().toArray(String[]::new));
@@ -95,6 +96,22 @@ public final class CredentialsCommand implements Callable<Integer> {
       values.computeIfAbsent(parts[0], _ -> new ArrayList<>()).add(parts[1]);
     }
     return values;
+  }
+
+  private record Grant(Scope scope, List<String> indices) {}
+
+  private static Grant grantOf(String key, List<String> given) {
+    String[] parts = given.getFirst().split(":", 2);
+    if (parts.length == 1) {
+      return new Grant(scopeOf(key, given), List.of());
+    }
+    if (given.size() > 1) {
+      throw new IllegalArgumentException(
+          "give the key " + key + " once, with all its indices after the colon");
+    }
+    var grant = new Grant(scopeOf(key, List.of(parts[0])), List.of(parts[1].split(",", -1)));
+    Keyring.requireFit(grant.scope, grant.indices);
+    return grant;
   }
 
   private static Scope scopeOf(String key, List<String> given) {

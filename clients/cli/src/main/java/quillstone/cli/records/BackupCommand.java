@@ -76,6 +76,7 @@ public final class BackupCommand implements Callable<Integer> {
           manifest.total(Part::documents),
           manifest.total(Part::deletions),
           manifest.total(Part::takedowns));
+      session.requireNoneLeftOut("the backup");
     }
     return 0;
   }

@@ -66,11 +66,12 @@ public final class ReceiptsCommand implements Callable<Integer> {
     // The list may be larger than the heap, and nothing is written until it is whole.
     Path folder =
         out == null ? Path.of(System.getProperty("java.io.tmpdir")) : file(out).resolveSibling("");
-    try (var draft =
-        FileChannel.open(
-            Files.createTempFile(folder, ".receipts", null), READ, WRITE, DELETE_ON_CLOSE)) {
+    try (var session = new Session(connection, /* mayBeDeleted= */ true);
+        var draft =
+            FileChannel.open(
+                Files.createTempFile(folder, ".receipts", null), READ, WRITE, DELETE_ON_CLOSE)) {
       var lines = new BufferedOutputStream(Channels.newOutputStream(draft));
-      Set<String> ids = export(lines);
+      Set<String> ids = export(session, lines);
       lines.flush();
       InputStream list = Channels.newInputStream(draft.position(0));
       if (out == null) {
@@ -78,6 +79,7 @@ public final class ReceiptsCommand implements Callable<Integer> {
       } else {
         save(list, ids, out);
       }
+      session.requireNoneLeftOut("the list");
     }
     return 0;
   }
@@ -102,23 +104,23 @@ public final class ReceiptsCommand implements Callable<Integer> {
     System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", ids.size(), out);
   }
 
-  private Set<String> export(OutputStream list) throws IOException, InterruptedException {
+  private Set<String> export(Session session, OutputStream list)
+      throws IOException, InterruptedException {
     Instant asOf = Instant.now();
     var ids = new HashSet<String>();
-    try (var session = new Session(connection)) {
-      Origin origin = session.origin("/_takedowns", incomplete);
-      for (String after = Page.cursor(Listings.START); after != null; ) {
-        JsonNode page = session.page("/_takedowns", origin, incomplete, after).json();
-        for (JsonNode receipt : page.required("receipts")) {
-          list.write((receipt + "\n").getBytes(UTF_8));
-          ids.add(receipt.required("_id").asText());
-        }
-        after = page.required("next").textValue();
+
+    Origin origin = session.origin("/_takedowns", incomplete);
+    for (String after = Page.cursor(Listings.START); after != null; ) {
+      JsonNode page = session.page("/_takedowns", origin, incomplete, after).json();
+      for (JsonNode receipt : page.required("receipts")) {
+        list.write((receipt + "\n").getBytes(UTF_8));
+        ids.add(receipt.required("_id").asText());
       }
-      if (!incomplete) {
-        var seal = new TakedownList.Seal(session.collection(), origin, asOf, ids.size());
-        list.write((seal.line() + "\n").getBytes(UTF_8));
-      }
+      after = page.required("next").textValue();
+    }
+    if (!incomplete) {
+      var seal = new TakedownList.Seal(session.collection(), origin, asOf, ids.size());
+      list.write((seal.line() + "\n").getBytes(UTF_8));
     }
     return ids;
   }

@@ -1,5 +1,7 @@
 package quillstone.cli.records;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -17,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.index.IndexJson;
 import quillstone.cli.client.BulkSender;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Patience;
@@ -49,14 +52,33 @@ final class Session implements AutoCloseable {
 
   private final Client client;
   private final String collection;
-  private final JsonNode mapping;
+  private final boolean named;
+
+  /** Null if the index has been deleted, which leaves only its takedowns. */
+  private final @Nullable JsonNode described;
+
+  /** Of the index that an export began with. A node of an earlier release names none. */
+  private volatile String indexUuid = "";
 
   Session(Connection connection) throws IOException, InterruptedException {
+    this(connection, false);
+  }
+
+  /** Opens one that may be of a deleted index, if that is allowed. */
+  Session(Connection connection, boolean mayBeDeleted) throws IOException, InterruptedException {
     client = connection.open();
+    named = connection.namesCollection();
     try {
-      JsonNode described = Connection.expectOk(Patience.ask(client, client.collectionPath()));
-      collection = described.fieldNames().next();
-      mapping = described.required(collection);
+      Response response = Patience.ask(client, client.collectionPath());
+      JsonNode indices =
+          mayBeDeleted && response.status() == 404 ? null : Connection.expectOk(response);
+      if (indices != null && indices.size() != 1) {
+        throw new IOException(
+            "--collection must stand for one index, and %s stands for %d"
+                .formatted(client.collection(), indices.size()));
+      }
+      collection = indices == null ? client.collection() : indices.fieldNames().next();
+      described = indices == null ? null : indices.required(collection);
     } catch (IOException | InterruptedException | RuntimeException e) {
       client.close();
       throw e;
@@ -69,7 +91,27 @@ final class Session implements AutoCloseable {
 
   /** The collection's fields, as a cluster is created with them. */
   JsonNode mapping() {
-    return mapping;
+    return IndexJson.mappingIn(requireNonNull(described));
+  }
+
+  /**
+   * Fails if the user named no collection, and so may take an export of one for an export of all.
+   */
+  void requireNoneLeftOut(String done) throws IOException, InterruptedException {
+    List<String> others =
+        named
+            ? List.of()
+            : insist(Request.read("/_mapping"))
+                .json()
+                .propertyStream()
+                .map(Map.Entry::getKey)
+                .filter(name -> !name.equals(collection))
+                .toList();
+    if (!others.isEmpty()) {
+      throw new IOException(
+          "%s of %s alone is whole. The cluster also has %s: run this once for each index, with --collection"
+              .formatted(done, collection, String.join(", ", others)));
+    }
   }
 
   int dataNodes() throws IOException, InterruptedException {
@@ -100,18 +142,24 @@ final class Session implements AutoCloseable {
    * @param incomplete whether an export that lacks the earlier takedowns will do
    */
   Origin origin(String endpoint, boolean incomplete) throws IOException, InterruptedException {
+    JsonNode origin = get(endpoint + "/origin" + (incomplete ? "?incomplete=true" : "")).json();
+    indexUuid = origin.path("index_uuid").asText();
+    if (described != null && !described.at("/settings/index/uuid").asText().equals(indexUuid)) {
+      throw new IOException(client.collection() + " has just been replaced: run this again");
+    }
     return JSON.readerFor(Origin.class)
         .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-        .readValue(get(endpoint + "/origin" + (incomplete ? "?incomplete=true" : "")).json());
+        .readValue(origin);
   }
 
-  /** A page of an export, from that cluster and no other. */
+  /** A page of an export, from that cluster and index and no other. */
   Response page(String endpoint, Origin origin, boolean incomplete, String after)
       throws IOException, InterruptedException {
     return get(
         endpoint
             + "?cluster_uuid="
             + origin.cluster()
+            + (indexUuid.isEmpty() ? "" : "&index_uuid=" + indexUuid)
             + "&after="
             + Request.escape(after)
             + (incomplete ? "&incomplete=true" : ""));

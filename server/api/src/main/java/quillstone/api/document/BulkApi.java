@@ -11,33 +11,30 @@ import org.jspecify.annotations.Nullable;
 import quillstone.api.document.BulkParser.Invalid;
 import quillstone.api.document.BulkParser.Item;
 import quillstone.api.document.BulkParser.Valid;
+import quillstone.api.index.Index;
+import quillstone.api.index.IndexNames;
+import quillstone.api.index.Indices;
 import quillstone.http.Access;
 import quillstone.http.Lane;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
-import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
-import quillstone.model.schema.CollectionSpec;
 
 /** {@code _bulk}. */
 public final class BulkApi {
   private static final int BODY_BYTES = 100 << 20;
   private static final long ITEM_RESPONSE_BYTES = 200;
 
-  private final CollectionSpec collection;
-  private final Documents documents;
-  private final BulkParser parser;
+  private final Indices indices;
 
   private record Row(String action, String index, @Nullable String id, WriteResult result) {}
 
-  public BulkApi(CollectionSpec collection, Documents documents) {
-    this.collection = collection;
-    this.documents = documents;
-    this.parser = new BulkParser(collection);
+  public BulkApi(Indices indices) {
+    this.indices = indices;
   }
 
   public List<Route> routes() {
@@ -51,15 +48,27 @@ public final class BulkApi {
 
   private CompletableFuture<Response> bulk(Request request) {
     WriteOptions.checkUrl(request.parameters());
-    List<Item> items =
-        parser.parse(request.body(), request.parameters().text("index"), request.caller());
+    List<Item> items = parse(request, indices.known());
+    if (items.stream()
+        .anyMatch(item -> item instanceof Invalid bad && IndexNames.mayBeOutdated(bad.error()))) {
+      return indices.withLatest(names -> run(request, parse(request, names)));
+    }
+    return run(request, items);
+  }
+
+  private static List<Item> parse(Request request, IndexNames names) {
+    return new BulkParser(names)
+        .parse(request.body(), request.parameters().text("index"), request.caller());
+  }
+
+  private CompletableFuture<Response> run(Request request, List<Item> items) {
     var writes = new ArrayList<Write>(items.size());
     for (Item item : items) {
       if (item instanceof Valid valid) {
         writes.add(valid.write());
       }
     }
-    CompletableFuture<List<Outcome>> outcomes = submit(request, writes);
+    CompletableFuture<List<Outcome>> outcomes = submit(request, items, writes);
     LongSupplier tookMillis = request.stopwatch();
     return outcomes.thenApply(
         done ->
@@ -73,7 +82,8 @@ public final class BulkApi {
         .sum();
   }
 
-  private CompletableFuture<List<Outcome>> submit(Request request, List<Write> writes) {
+  private CompletableFuture<List<Outcome>> submit(
+      Request request, List<Item> items, List<Write> writes) {
     if (writes.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -91,19 +101,25 @@ public final class BulkApi {
         .thenCompose(
             _ -> {
               long leftNanos = patient ? nanos : nanos - (request.clock().nanos() - askedNanos);
-              return documents.write(writes, new WriteTerms(leftNanos, patient, requester));
+              return new BulkRun(
+                      indices,
+                      request.caller(),
+                      request.clock()::nanos,
+                      items,
+                      new WriteTerms(leftNanos, patient, requester))
+                  .run();
             });
   }
 
-  private List<Row> rows(List<Item> items, Iterator<Outcome> outcomes) {
+  private static List<Row> rows(List<Item> items, Iterator<Outcome> outcomes) {
     var rows = new ArrayList<Row>(items.size());
     for (Item item : items) {
       rows.add(
           switch (item) {
-            case Valid(String action, Write write) ->
+            case Valid(String action, _, Index index, Write write) ->
                 new Row(
                     action,
-                    collection.name(),
+                    index.name(),
                     write.id(),
                     WriteResult.of(write.action(), outcomes.next()));
             case Invalid bad ->

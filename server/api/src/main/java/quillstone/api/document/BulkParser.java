@@ -1,16 +1,20 @@
 package quillstone.api.document;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.index.Index;
+import quillstone.api.index.IndexNames;
 import quillstone.api.input.Lines;
-import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Caller;
+import quillstone.model.document.Action;
 import quillstone.model.document.Write;
-import quillstone.model.schema.CollectionSpec;
 
 /**
  * Reads a bulk body. A bad document or option fails its own item only. A line that names no action
@@ -20,22 +24,31 @@ import quillstone.model.schema.CollectionSpec;
 final class BulkParser {
   static final int MAX_ITEMS = 100_000;
 
-  private final CollectionSpec collection;
-  private final Writes writes;
+  private final IndexNames names;
 
   /** One action of a bulk. */
   sealed interface Item {
     String action();
   }
 
-  record Valid(String action, Write write) implements Item {}
+  /** One that can be sent to the index which its name stands for. */
+  record Valid(String action, String name, Index index, Write write) implements Item {
+    /** The same, for whatever its name stands for now. */
+    Item lookedUpIn(IndexNames later, Caller caller) {
+      try {
+        Index now = later.toWrite(name, caller, write.action() == Action.TAKEDOWN);
+        return new Valid(action, name, now, new Writes(now).checked(write));
+      } catch (ApiException error) {
+        return new Invalid(action, name, write.id(), error);
+      }
+    }
+  }
 
   record Invalid(String action, String index, @Nullable String id, ApiException error)
       implements Item {}
 
-  BulkParser(CollectionSpec collection) {
-    this.collection = collection;
-    this.writes = new Writes(collection.mapping());
+  BulkParser(IndexNames names) {
+    this.names = names;
   }
 
   List<Item> parse(byte[] body, @Nullable String defaultIndex, Caller caller) {
@@ -71,7 +84,8 @@ final class BulkParser {
     try {
       id = options.text("_id");
       index = options.node("_index") == null ? defaultIndex : options.text("_index");
-      Names.requireIndex(collection, index);
+      Index target = names.toWrite(index, caller, action.equals("takedown"));
+      var writes = new Writes(target);
       caller.require(action.equals("takedown") ? Access.TAKEDOWN : Access.WRITE);
       WriteOptions.checkAction(options);
       Write write =
@@ -85,9 +99,9 @@ final class BulkParser {
                     "the [" + action + "] action is not supported: use [index]");
           };
       options.finish();
-      return new Valid(action, write);
+      return new Valid(action, requireNonNull(index), target, write);
     } catch (ApiException error) {
-      return new Invalid(action, index == null ? collection.name() : index, id, error);
+      return new Invalid(action, requireNonNullElse(index, ""), id, error);
     }
   }
 }

@@ -3,12 +3,16 @@ package quillstone.api.document;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.index.Index;
+import quillstone.api.index.IndexNames;
+import quillstone.api.index.Indices;
 import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.api.input.SourceChoice;
@@ -20,10 +24,8 @@ import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
-import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
-import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.SourceFilter;
 
 /** {@code GET _doc} and {@code _mget}. */
@@ -38,27 +40,38 @@ public final class GetApi {
   /** For an id that no document could have, which is no reason to fail the others of an _mget. */
   private static final Outcome NONE = new Outcome.Found(Change.absent(new Key(0, "none")));
 
-  private final CollectionSpec collection;
-  private final Documents documents;
+  private final Indices indices;
 
-  private record Wanted(String id, SourceChoice source) {}
+  private record Wanted(Index index, String id, SourceChoice source) {}
 
-  public GetApi(CollectionSpec collection, Documents documents) {
-    this.collection = collection;
-    this.documents = documents;
+  public GetApi(Indices indices) {
+    this.indices = indices;
   }
 
   public List<Route> routes() {
     return List.of(
-        Route.of("GET", "/{index}/_doc/{id}", Access.READ, this::get).taking(PARAMETERS),
-        Route.of("GET POST", "/_mget /{index}/_mget", Access.READ, this::getMany)
+        Route.of(
+                "GET",
+                "/{index}/_doc/{id}",
+                Access.READ,
+                request -> indices.attempt(names -> get(request, names)))
+            .taking(PARAMETERS),
+        Route.of(
+                "GET POST",
+                "/_mget /{index}/_mget",
+                Access.READ,
+                request -> indices.attempt(names -> getMany(request, names)))
             .taking(PARAMETERS));
   }
 
-  private CompletableFuture<Response> get(Request request) {
+  private static CompletableFuture<Response> get(Request request, IndexNames names) {
     Parameters url = request.parameters();
     Options.parse("get", request.body()).finish();
-    Wanted wanted = wanted(url.text("index"), url.text("id"), SourceChoice.ALL.overriddenBy(url));
+    Wanted wanted =
+        wanted(
+            names.toRead(url.text("index"), request.caller()),
+            url.text("id"),
+            SourceChoice.ALL.overriddenBy(url));
     var _ = Names.requireId(wanted.id);
     LongSupplier due = Timeouts.dueNanos(request, 1);
     return read(request, List.of(wanted))
@@ -74,8 +87,8 @@ public final class GetApi {
             });
   }
 
-  private CompletableFuture<Response> getMany(Request request) {
-    List<Wanted> wanted = parseMany(request.parameters(), Options.parse("mget", request.body()));
+  private static CompletableFuture<Response> getMany(Request request, IndexNames names) {
+    List<Wanted> wanted = parseMany(request, names, Options.parse("mget", request.body()));
     LongSupplier due = Timeouts.dueNanos(request, wanted.size());
     return read(request, wanted)
         .thenApply(
@@ -88,15 +101,21 @@ public final class GetApi {
                     .dueBy(due.getAsLong()));
   }
 
-  private List<Wanted> parseMany(Parameters url, Options body) {
+  private static List<Wanted> parseMany(Request request, IndexNames names, Options body) {
+    Parameters url = request.parameters();
     SourceChoice source = SourceChoice.ALL.overriddenBy(url);
     var wanted = new ArrayList<Wanted>();
     // Answers are matched to requests by their place, so the two lists keep the body's order.
     for (String key : body.otherKeys()) {
       if (key.equals("ids")) {
-        body.texts(key).forEach(id -> wanted.add(wanted(url.text("index"), id, source)));
+        body.texts(key)
+            .forEach(
+                id ->
+                    wanted.add(
+                        wanted(names.toRead(url.text("index"), request.caller()), id, source)));
       } else if (key.equals("docs")) {
-        body.nodes(key).forEach(doc -> wanted.add(wanted(url, Options.of(key, doc), source)));
+        body.nodes(key)
+            .forEach(doc -> wanted.add(wanted(request, names, Options.of(key, doc), source)));
       }
     }
     body.finish();
@@ -106,35 +125,71 @@ public final class GetApi {
     return wanted;
   }
 
-  private Wanted wanted(Parameters url, Options doc, SourceChoice source) {
+  private static Wanted wanted(
+      Request request, IndexNames names, Options doc, SourceChoice source) {
     WriteOptions.requireAbsent(doc, List.of("routing", "version", "version_type"));
-    String index = doc.node("_index") == null ? url.text("index") : doc.text("_index");
-    Wanted wanted = wanted(index, doc.text("_id"), source.overriddenBy(doc));
+    String index =
+        doc.node("_index") == null ? request.parameters().text("index") : doc.text("_index");
+    Wanted wanted =
+        wanted(names.toRead(index, request.caller()), doc.text("_id"), source.overriddenBy(doc));
     doc.finish();
     return wanted;
   }
 
-  private Wanted wanted(@Nullable String index, @Nullable String id, SourceChoice source) {
-    Names.requireIndex(collection, index);
-    return new Wanted(id == null || id.isEmpty() ? Names.requireId(id) : id, source);
+  private static Wanted wanted(Index index, @Nullable String id, SourceChoice source) {
+    return new Wanted(index, id == null || id.isEmpty() ? Names.requireId(id) : id, source);
   }
 
-  private CompletableFuture<List<Outcome>> read(Request request, List<Wanted> wanted) {
+  private static CompletableFuture<List<Outcome>> read(Request request, List<Wanted> wanted) {
     var _ = request.parameters().flag("realtime", true);
     var _ = request.parameters().flag("refresh", false);
     // This one would leave out the documents of other shards.
     if (request.parameters().text("preference", "").startsWith("_shards:")) {
       throw ApiException.badRequest("parameter [preference] does not support [_shards]");
     }
-    List<String> ids = wanted.stream().map(Wanted::id).filter(Names::isId).toList();
     long nanos = Timeouts.remainingNanos(request, wanted.size());
     boolean anySource = wanted.stream().anyMatch(each -> each.source.wanted());
-    return (anySource ? documents.get(ids, nanos) : documents.getWithoutSources(ids, nanos))
+    var places = new IdentityHashMap<Index, List<Integer>>(2);
+    for (int i = 0; i < wanted.size(); i++) {
+      if (Names.isId(wanted.get(i).id)) {
+        places.computeIfAbsent(wanted.get(i).index, _ -> new ArrayList<>()).add(i);
+      }
+    }
+    var outcomes = new ArrayList<>(Collections.nCopies(wanted.size(), NONE));
+    var reads = new ArrayList<CompletableFuture<Void>>();
+    places.forEach(
+        (index, own) ->
+            reads.add(
+                read(
+                        request,
+                        index,
+                        own.stream().map(place -> wanted.get(place).id).toList(),
+                        anySource,
+                        nanos)
+                    .thenAccept(
+                        found -> {
+                          for (int i = 0; i < own.size(); i++) {
+                            outcomes.set(own.get(i), found.get(i));
+                          }
+                        })));
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
         .thenApply(
-            outcomes -> {
-              Iterator<Outcome> read = outcomes.iterator();
-              return wanted.stream().map(each -> Names.isId(each.id) ? read.next() : NONE).toList();
+            _ -> {
+              if (outcomes.stream().anyMatch(Outcome::isIndexChanged)) {
+                throw Indices.changed();
+              }
+              return outcomes;
             });
+  }
+
+  private static CompletableFuture<List<Outcome>> read(
+      Request request, Index index, List<String> ids, boolean sources, long nanos) {
+    if (!index.filter().isEmpty()) {
+      return FilteredReads.get(index, ids, request.clock().nanos(), nanos);
+    }
+    return sources
+        ? index.documents().get(ids, nanos)
+        : index.documents().getWithoutSources(ids, nanos);
   }
 
   private static long bytesOf(Wanted wanted, Outcome outcome) {
@@ -145,7 +200,7 @@ public final class GetApi {
             : 0);
   }
 
-  private void writeMany(JsonGenerator json, List<Wanted> wanted, List<Outcome> outcomes)
+  private static void writeMany(JsonGenerator json, List<Wanted> wanted, List<Outcome> outcomes)
       throws IOException {
     json.writeArrayFieldStart("docs");
     for (int i = 0; i < wanted.size(); i++) {
@@ -156,8 +211,9 @@ public final class GetApi {
     json.writeEndArray();
   }
 
-  private void writeFields(JsonGenerator json, Wanted wanted, Outcome outcome) throws IOException {
-    json.writeStringField("_index", collection.name());
+  private static void writeFields(JsonGenerator json, Wanted wanted, Outcome outcome)
+      throws IOException {
+    json.writeStringField("_index", wanted.index.name());
     json.writeStringField("_id", wanted.id);
     if (!(outcome instanceof Outcome.Found(Change change))) {
       WriteResult.errorOf(outcome).writeFields(json);

@@ -2,7 +2,9 @@ package quillstone.api.document;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import quillstone.api.input.Names;
+import java.util.function.Function;
+import quillstone.api.index.Index;
+import quillstone.api.index.Indices;
 import quillstone.api.input.Options;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
@@ -11,11 +13,8 @@ import quillstone.http.Parameters;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
-import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
-import quillstone.model.schema.CollectionSpec;
-import quillstone.model.search.Gate;
 
 /** The put, delete and takedown of one document. */
 public final class WriteApi {
@@ -24,16 +23,10 @@ public final class WriteApi {
   private static final Response OVERLOADED =
       ApiException.overloaded("the cluster is past its capacity: try again shortly").toResponse();
 
-  private final CollectionSpec collection;
-  private final Documents documents;
-  private final Writes writes;
-  private final Gate gate;
+  private final Indices indices;
 
-  public WriteApi(CollectionSpec collection, Documents documents, Gate gate) {
-    this.gate = gate;
-    this.collection = collection;
-    this.documents = documents;
-    this.writes = new Writes(collection.mapping());
+  public WriteApi(Indices indices) {
+    this.indices = indices;
   }
 
   public List<Route> routes() {
@@ -56,7 +49,7 @@ public final class WriteApi {
 
   /** Only puts are shed. A delete or a takedown is cheap, and may be urgent. */
   private CompletableFuture<Response> put(Request request) {
-    if (!gate.admitsPut()) {
+    if (!indices.gate().admitsPut()) {
       return CompletableFuture.completedFuture(OVERLOADED);
     }
     Parameters url = checked(request);
@@ -64,42 +57,55 @@ public final class WriteApi {
     String id = url.text("id");
     return submit(
         request,
-        create ? writes.create(id, url, request.body()) : writes.put(id, url, request.body()));
+        /* takedown= */ false,
+        writes ->
+            create ? writes.create(id, url, request.body()) : writes.put(id, url, request.body()));
   }
 
   private CompletableFuture<Response> delete(Request request) {
     Parameters url = checked(request);
     Options.parse("delete", request.body()).finish();
-    return submit(request, Writes.delete(url.text("id"), url));
+    return submit(request, /* takedown= */ false, _ -> Writes.delete(url.text("id"), url));
   }
 
   private CompletableFuture<Response> takedown(Request request) {
     Options body = Options.parse("takedown", request.body());
     Write write = Writes.takedown(checked(request).text("id"), body, request.caller());
     body.finish();
-    return submit(request, write);
+    return submit(request, /* takedown= */ true, _ -> write);
   }
 
-  private Parameters checked(Request request) {
-    Names.requireIndex(collection, request.parameters().text("index"));
+  private static Parameters checked(Request request) {
+
     WriteOptions.checkUrl(request.parameters());
     return request.parameters();
   }
 
-  private CompletableFuture<Response> submit(Request request, Write write) {
-    return documents
-        .write(List.of(write), Timeouts.termsOfOne(request, write))
-        .thenApply(outcomes -> respond(write, outcomes.getFirst()));
+  private CompletableFuture<Response> submit(
+      Request request, boolean takedown, Function<Writes, Write> build) {
+    return indices.attempt(
+        names -> {
+          Index index =
+              names.toWrite(request.parameters().text("index"), request.caller(), takedown);
+          Write write = build.apply(new Writes(index));
+          return index
+              .documents()
+              .write(List.of(write), Timeouts.termsOfOne(request, write))
+              .thenApply(outcomes -> respond(index, write, outcomes.getFirst()));
+        });
   }
 
-  private Response respond(Write write, Outcome outcome) {
+  private static Response respond(Index index, Write write, Outcome outcome) {
+    if (outcome.isIndexChanged()) {
+      throw Indices.changed();
+    }
     return switch (WriteResult.of(write.action(), outcome)) {
       case WriteResult.Failed failed -> failed.error().toResponse();
       case WriteResult.Acknowledged done ->
           Response.json(
               done.status(),
               json -> {
-                json.writeStringField("_index", collection.name());
+                json.writeStringField("_index", index.name());
                 json.writeStringField("_id", write.id());
                 done.writeFields(json);
               });

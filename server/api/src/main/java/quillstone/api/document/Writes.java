@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.index.Index;
 import quillstone.api.input.Names;
 import quillstone.http.ApiException;
 import quillstone.http.Caller;
@@ -12,7 +13,6 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 import quillstone.model.schema.DocumentRoom;
 import quillstone.model.schema.InvalidValueException;
-import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
 
 /** Builds valid writes, from a URL's parameters and from a bulk's action lines alike. */
@@ -23,8 +23,8 @@ final class Writes {
 
   private final SourceParser parser;
 
-  Writes(Mapping mapping) {
-    this.parser = new SourceParser(mapping);
+  Writes(Index index) {
+    this.parser = index.sources().get();
   }
 
   /** A put, under a new random id if none is given. */
@@ -34,12 +34,22 @@ final class Writes {
     }
     String checkedId = id == null ? UUID.randomUUID().toString() : Names.requireId(id);
     long version = externalVersion(options);
+    return checked(new Write(Action.PUT, checkedId, version, source));
+  }
+
+  /**
+   * The write, which may have been made for another index, unless its document does not fit this
+   * one.
+   */
+  Write checked(Write write) {
     try {
-      parser.validate(source);
+      if (write.action() == Action.PUT) {
+        parser.validate(write.body());
+      }
     } catch (InvalidValueException e) {
       throw new ApiException(400, "mapper_parsing_exception", e.getMessage());
     }
-    return new Write(Action.PUT, checkedId, version, source);
+    return write;
   }
 
   /** A put that must not replace a document, which we can promise only of a new random id. */

@@ -2,62 +2,26 @@ package quillstone.api.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.ApiException;
-import quillstone.model.schema.CollectionSpec;
-import quillstone.model.schema.Glob;
 
-/** Checks the names that requests give to the collection and to documents. */
+/** Checks the names that requests give to indices and to documents. */
 public final class Names {
   public static final int ID_BYTES = 512;
-  public static final String IGNORE_UNAVAILABLE = "ignore_unavailable";
 
   private Names() {}
 
-  /** Requires the collection's own name. */
-  public static void requireIndex(CollectionSpec collection, @Nullable String index) {
-    if (index == null) {
-      throw invalid("index is missing");
-    }
-    if (!index.equals(collection.name())) {
+  /** For a new index or alias. */
+  public static String requireIndexName(String name) {
+    if (!name.matches("[a-z0-9][a-z0-9_.-]{0,254}")) {
       throw new ApiException(
-          404,
-          "index_not_found_exception",
-          "no such index [" + index + "]: this cluster serves [" + collection.name() + "]");
+          400,
+          "invalid_index_name_exception",
+          "invalid name [%s]: it is up to 255 lower-case letters, digits, '_', '.' and '-', and starts with a letter or digit"
+              .formatted(name));
     }
-  }
-
-  /** Requires no name, or a list of names and patterns that all fit the collection. */
-  public static void requireSelected(CollectionSpec collection, @Nullable String indices) {
-    if (indices != null && !indices.equals(collection.name())) {
-      for (String pattern : indices.split(",", -1)) {
-        if (!fits(collection, pattern)) {
-          requireIndex(collection, pattern);
-        }
-      }
-    }
-  }
-
-  /** The same, but with {@code ignore_unavailable} it is enough that one of them fits. */
-  public static void requireSelected(
-      CollectionSpec collection, @Nullable String indices, boolean ignoreUnavailable) {
-    if (indices == null || !ignoreUnavailable) {
-      requireSelected(collection, indices);
-      return;
-    }
-    List<String> patterns = List.of(indices.split(",", -1));
-    if (patterns.stream().anyMatch(pattern -> pattern.startsWith("-"))
-        || patterns.stream().noneMatch(pattern -> fits(collection, pattern))) {
-      throw ApiException.badRequest(
-          "[ignore_unavailable] needs a list of indices that selects [%s], and excludes none"
-              .formatted(collection.name()));
-    }
-  }
-
-  private static boolean fits(CollectionSpec collection, String pattern) {
-    return pattern.equals("_all") || Glob.matches(pattern, collection.name());
+    return name;
   }
 
   /** Half a surrogate pair has no UTF-8 form, so such an id would be stored as another. */

@@ -1,5 +1,6 @@
 package quillstone.api.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static quillstone.api.query.Queries.ALL;
 import static quillstone.api.query.Queries.NONE;
 
@@ -42,6 +43,24 @@ public final class QueryParser {
   /** Reads {@code ?q=}. */
   public Query parse(Parameters url) {
     return QueryLimits.normalized(() -> QueryString.fromUrl(context, url));
+  }
+
+  /**
+   * The query, with the same scores, among the documents that an alias shows.
+   *
+   * @param filter the JSON of a query, or empty for all
+   */
+  public Query limited(Query query, String filter) {
+    if (filter.isEmpty()) {
+      return query;
+    }
+    JsonNode clause =
+        Options.parse("alias", ("{\"filter\":" + filter + "}").getBytes(UTF_8))
+            .requiredNode("filter");
+    return QueryLimits.normalized(
+        () ->
+            new Query.Bool(
+                List.of(query), List.of(), List.of(clause("filter", clause)), List.of(), 0));
   }
 
   /** What is wrong with the query that was read, if it proves to match nothing. */

@@ -9,7 +9,7 @@ import quillstone.model.wire.Codec;
  * A point in time. It fixes the collection and the meaning of {@code now}, and no document: a
  * frozen one would outlive its takedown.
  */
-record PitId(String index, long nowMillis) {
+record PitId(WalkTarget index, long nowMillis) {
   static final String KEEP_ALIVE = "keep_alive";
 
   private static final Codec<PitId> CODEC = Codec.of(PitId.class);

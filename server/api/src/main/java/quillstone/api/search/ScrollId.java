@@ -22,7 +22,7 @@ import quillstone.model.wire.Codec;
  * @param token unless it is 0, the id may be used only once: see {@link ScrollTokens}
  */
 record ScrollId(
-    String index,
+    WalkTarget index,
     Map<String, String> parameters,
     byte[] body,
     long nowMillis,
@@ -40,7 +40,7 @@ record ScrollId(
   private static final int MAX_BODY_BYTES = Limits.BODY_BYTES / 2;
 
   /** What the first page is asked for with. No client sees it. */
-  static ScrollId opening(String index, Parameters url, byte[] body) {
+  static ScrollId opening(WalkTarget index, Parameters url, byte[] body) {
     var _ = url.timeout(PARAMETER, Limits.TIMEOUT);
     if (body.length > MAX_BODY_BYTES) {
       throw ApiException.tooLarge("the search of a scroll", MAX_BODY_BYTES);

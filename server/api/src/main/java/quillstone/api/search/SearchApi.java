@@ -11,8 +11,10 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.index.IndexSelection;
+import quillstone.api.index.Indices;
 import quillstone.api.input.Lines;
-import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.api.query.QueryParser;
 import quillstone.http.Access;
@@ -26,40 +28,31 @@ import quillstone.http.Route;
 import quillstone.http.Values;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.HeapShare;
-import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Finding;
-import quillstone.model.search.Searches;
 
 /** {@code _search}, with its scrolls, {@code _count} and {@code _msearch}. */
 public final class SearchApi {
   private static final int MAX_SEARCHES = 256;
   private static final CompletableFuture<Void> NO_OTHERS = CompletableFuture.completedFuture(null);
 
-  private final CollectionSpec collection;
+  private final Indices indices;
   private final Supplier<SearchDefaults> defaults;
-  private final SearchParser parser;
-  private final SearchRunner runner;
+  private final NamedSearches searches;
   private final ScrollTokens tokens;
 
   private final Allowance waiting = Allowance.of(HeapShare.WAITING_FINDINGS);
 
-  public SearchApi(
-      CollectionSpec collection,
-      Searches searches,
-      Supplier<SearchDefaults> defaults,
-      ScrollTokens tokens) {
-    this.tokens = tokens;
-    this.collection = collection;
+  public SearchApi(Indices indices, Supplier<SearchDefaults> defaults, ScrollTokens tokens) {
+    this.indices = indices;
     this.defaults = defaults;
-    this.parser = new SearchParser(collection.mapping());
+    this.tokens = tokens;
     // Large queries get as much room as reads by id have.
-    this.runner =
-        new SearchRunner(searches, collection.shardCount(), Allowance.of(HeapShare.READ_REQUESTS));
+    this.searches = new NamedSearches(indices, Allowance.of(HeapShare.READ_REQUESTS));
   }
 
   public List<Route> routes() {
-    var routes = new ArrayList<>(new WalkApi(collection).routes());
+    var routes = new ArrayList<>(new WalkApi(indices).routes());
     Collections.addAll(
         routes,
         Route.of(
@@ -90,17 +83,24 @@ public final class SearchApi {
   }
 
   private CompletableFuture<Response> search(Request request) {
-    SearchPolicy policy = policy(request, forSearch(request.elapsedMillis()));
-    if (runner.turnsAway(request, policy)) {
+    SearchPolicy policy = forSearch(request.elapsedMillis()).overriddenBy(request.parameters());
+    if (SearchRunner.turnsAway(indices.gate(), request, policy)) {
       return CompletableFuture.completedFuture(turnedAway());
     }
     Parameters url = request.parameters();
-    ScrollId scroll =
-        url.text(ScrollId.PARAMETER) == null
-            ? null
-            : ScrollId.opening(collection.name(), url, request.body());
     Options body = Options.parse("search", request.body());
-    return run(request, parser.search(url, body, policy, scroll), NO_OTHERS, _ -> {})
+    IndexSelection selection = IndexSelection.of(url);
+    NamedSearches.Reader reader =
+        (parser, chosen) ->
+            parser.search(
+                url,
+                body,
+                policy,
+                url.text(ScrollId.PARAMETER) == null
+                    ? null
+                    : ScrollId.opening(
+                        WalkTarget.of(selection, chosen, request.caller()), url, request.body()));
+    return run(request, selection, pitOf(body), reader, NO_OTHERS, _ -> {})
         .thenApply(Result::toResponse);
   }
 
@@ -111,11 +111,17 @@ public final class SearchApi {
     ScrollId id = ScrollId.parse(named.required("scroll_id"));
     var _ = asked.timeout(ScrollId.PARAMETER, Limits.TIMEOUT);
     asked.finish();
-    Names.requireIndex(collection, id.index());
+
     var url = new Parameters(id.parameters());
     SearchPolicy policy = defaults.get().forSearch().overriddenBy(url);
-    SearchRequest page = parser.search(url, Options.parse("search", id.body()), policy, id);
-    return run(request, page, NO_OTHERS, _ -> {})
+    Options body = Options.parse("search", id.body());
+    return run(
+            request,
+            id.index().selection(),
+            id.index(),
+            (parser, _) -> parser.search(url, body, policy, id),
+            NO_OTHERS,
+            _ -> {})
         .thenCompose(result -> unlessRepeated(request, result, id.token()))
         .thenApply(Result::toResponse);
   }
@@ -134,12 +140,19 @@ public final class SearchApi {
   }
 
   private CompletableFuture<Response> count(Request request) {
-    SearchPolicy policy = policy(request, defaults.get().forCount());
-    if (runner.turnsAway(request, policy)) {
+    SearchPolicy policy = defaults.get().forCount().overriddenBy(request.parameters());
+    if (SearchRunner.turnsAway(indices.gate(), request, policy)) {
       return CompletableFuture.completedFuture(turnedAway());
     }
-    var search = parser.count(request.parameters(), Options.parse("count", request.body()), policy);
-    return runner.run(request, search, NO_OTHERS, SearchApi::countOf).thenApply(Result::toResponse);
+    Options body = Options.parse("count", request.body());
+    return searches
+        .run(
+            request,
+            IndexSelection.of(request.parameters()),
+            (parser, _) -> parser.count(request.parameters(), body, policy),
+            NO_OTHERS,
+            (_, found) -> countOf(found))
+        .thenApply(Result::toResponse);
   }
 
   /** It names the cluster's deadline, which our client then keeps for its other searches. */
@@ -166,7 +179,7 @@ public final class SearchApi {
   }
 
   private CompletableFuture<Response> searchMany(Request request) {
-    SearchPolicy shared = policy(request, defaults.get().forSearch());
+    SearchPolicy shared = defaults.get().forSearch().overriddenBy(request.parameters());
     var lines = new Lines(request.body());
     var heldBytes = new AtomicLong();
     var ended = new CompletableFuture<Void>();
@@ -205,19 +218,18 @@ public final class SearchApi {
       AtomicLong heldBytes,
       CompletableFuture<Void> ended) {
     try {
-      List<String> indices = header.texts("index");
-      Names.requireSelected(
-          collection,
-          indices.isEmpty() ? null : String.join(",", indices),
-          header.flag(
-              Names.IGNORE_UNAVAILABLE,
-              request.parameters().flag(Names.IGNORE_UNAVAILABLE, false)));
+      List<String> named = header.texts("index");
+      IndexSelection selection =
+          IndexSelection.of(request.parameters())
+              .overriddenBy(named.isEmpty() ? null : String.join(",", named), header);
       var _ = header.node("request_cache");
       SearchPolicy policy = shared.overriddenBy(header);
       header.finish();
       return run(
               request,
-              parser.search(request.parameters(), body, policy, null),
+              selection,
+              pitOf(body),
+              (parser, _) -> parser.search(request.parameters(), body, policy, null),
               ended,
               finding -> hold(finding, heldBytes))
           .exceptionally(failure -> Result.failed(ApiException.of(failure)));
@@ -251,26 +263,31 @@ public final class SearchApi {
     Response.writeTook(json, tookMillis);
   }
 
-  private SearchPolicy policy(Request request, SearchPolicy base) {
-    Parameters url = request.parameters();
-    Names.requireSelected(collection, url.text("index"), url.flag(Names.IGNORE_UNAVAILABLE, false));
-    return base.overriddenBy(url);
+  private static @Nullable WalkTarget pitOf(Options body) {
+    PitId pit = PitId.of(body);
+    return pit == null ? null : pit.index();
   }
 
+  /** A page of a walk is of the walk's index, which the request need not name. */
   private CompletableFuture<Result> run(
       Request request,
-      SearchRequest search,
+      IndexSelection named,
+      @Nullable WalkTarget walk,
+      NamedSearches.Reader reader,
       CompletableFuture<Void> others,
       Consumer<Finding> onFound) {
-    if (search.pit() != null) {
-      Names.requireIndex(collection, search.pit().index());
-    }
-    return runner.run(
+    return searches.run(
         request,
-        search,
+        walk != null && named.expression() == null ? walk.selection() : named,
+        (parser, chosen) -> {
+          if (walk != null) {
+            walk.require(chosen);
+          }
+          return reader.read(parser, chosen);
+        },
         others,
-        found -> {
-          var result = SearchResult.of(collection.name(), search, found, request.stopwatch());
+        (plan, found) -> {
+          var result = SearchResult.of(plan, found, request.stopwatch());
           onFound.accept(result.found().ranked());
           return result.toResult();
         });

@@ -19,8 +19,12 @@ import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.Slice;
 
-/** Reads a search's body and URL. Where both give an option, the URL wins. */
-record SearchParser(Mapping declared) {
+/**
+ * Reads a search's body and URL. Where both give an option, the URL wins.
+ *
+ * @param filter the JSON of a query that every hit must match too, or empty
+ */
+record SearchParser(Mapping declared, String filter) {
   /** What {@link SearchPolicy} reads, and options that cannot change an answer. */
   static final String POLICY_PARAMETERS =
       "timeout search_type allow_partial_search_results preference request_cache"
@@ -87,7 +91,7 @@ record SearchParser(Mapping declared) {
     boolean isWalk = scroll != null || pit != null;
     var search =
         new Search(
-                query(parser, url, body),
+                parser.limited(query(parser, url, body), filter),
                 size == 0 ? 0 : from + size,
                 sorting.indexedKeys(),
                 sorting.after(),
@@ -154,7 +158,7 @@ record SearchParser(Mapping declared) {
   /** A search that counts every match and returns none. */
   SearchRequest count(Parameters url, Options body, SearchPolicy policy) {
     var parser = new QueryParser(mappingFor(url, body), System.currentTimeMillis());
-    Query query = query(parser, url, body);
+    Query query = parser.limited(query(parser, url, body), filter);
     body.finish();
     var search = new Search(query, 0, List.of(), null, COUNT_ALL, List.of(), Fetch.NOTHING);
     return new SearchRequest(

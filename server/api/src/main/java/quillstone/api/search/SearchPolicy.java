@@ -46,8 +46,7 @@ record SearchPolicy(
     if (options.text("preference", "").startsWith("_shards")) {
       throw ApiException.badRequest("[preference] cannot choose shards");
     }
-    // It cannot change which collection answers: any other name is a 404.
-    var _ = options.flag("allow_no_indices", true);
+    // Every index is open.
     String wildcards = options.text("expand_wildcards");
     if (wildcards != null && !wildcards.matches("(.*,)?(open|all)(,.*)?")) {
       throw options.invalid("expand_wildcards", "a list with open or all");

@@ -24,7 +24,7 @@ import quillstone.model.search.Hit;
  * @param found has only the buckets that will be shown, so it is cheap to keep and to write
  */
 record SearchResult(
-    String index,
+    SearchPlan plan,
     SearchRequest request,
     Answer.Found found,
     List<Aggregation.Choice> choices,
@@ -40,10 +40,10 @@ record SearchResult(
   private static final SerializableString SCORE = new SerializedString("_score");
 
   /** Chooses the buckets. Throws if the aggregations have too many. */
-  static SearchResult of(
-      String index, SearchRequest request, Answer.Found found, LongSupplier tookMillis) {
+  static SearchResult of(SearchPlan plan, Answer.Found found, LongSupplier tookMillis) {
+    SearchRequest request = plan.request();
     if (request.aggregations().isEmpty()) {
-      return new SearchResult(index, request, found, List.of(), tookMillis);
+      return new SearchResult(plan, request, found, List.of(), tookMillis);
     }
     var choices = new ArrayList<Aggregation.Choice>();
     Finding.Ranked all = found.ranked();
@@ -60,7 +60,7 @@ record SearchResult(
     List<FacetCounts> kept = choices.stream().map(Aggregation.Choice::counts).toList();
     var shown = new Finding.Ranked(all.hits(), all.total(), all.totalExact(), kept);
     return new SearchResult(
-        index,
+        plan,
         request,
         new Answer.Found(shown, found.coverage(), found.statistics()),
         choices,
@@ -72,7 +72,8 @@ record SearchResult(
     for (Aggregation.Choice choice : choices) {
       bytes += BUCKET_BYTES * choice.shown() + choice.counts().keys().length;
     }
-    String cursor = ScoreCursor.write(request.search(), found.statistics());
+    String cursor =
+        plan.indices().size() == 1 ? ScoreCursor.write(request.search(), found.statistics()) : "";
     String suffix = found.coverage().partial() ? Sorting.PARTIAL + cursor : cursor;
     for (Hit hit : page()) {
       bytes += HIT_FRAME_BYTES + hit.id().length() + hit.textBytes() + suffix.length();
@@ -174,7 +175,7 @@ record SearchResult(
   private void writeHit(JsonGenerator json, Hit hit, String suffix) throws IOException {
     json.writeStartObject();
     json.writeFieldName(INDEX);
-    json.writeString(index);
+    json.writeString(plan.nameOf(hit.shard()));
     json.writeFieldName(ID);
     json.writeString(hit.id());
     json.writeFieldName(SHARD);

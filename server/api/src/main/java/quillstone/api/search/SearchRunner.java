@@ -12,6 +12,7 @@ import quillstone.model.runtime.Allowance;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Finding;
+import quillstone.model.search.Gate;
 import quillstone.model.search.Search;
 import quillstone.model.search.SearchWeight;
 import quillstone.model.search.Searches;
@@ -34,13 +35,12 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
   private static final long HARMLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** Whether to refuse the request unread. A body that may ask for more time is always read. */
-  boolean turnsAway(Request request, SearchPolicy policy) {
+  static boolean turnsAway(Gate gate, Request request, SearchPolicy policy) {
     long timeoutNanos = policy.timeout().toNanos();
     long waitedNanos = request.clock().nanos() - request.arrivalNanos();
     boolean expired =
         waitedNanos > Math.max(timeoutNanos - Margin.nanos(timeoutNanos), HARMLESS_NANOS);
-    return !request.namesTimeout()
-        && (expired || !searches.gate().admitsSearch(waitedNanos, timeoutNanos));
+    return !request.namesTimeout() && (expired || !gate.admitsSearch(waitedNanos, timeoutNanos));
   }
 
   /**

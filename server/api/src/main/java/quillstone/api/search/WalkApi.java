@@ -1,7 +1,12 @@
 package quillstone.api.search;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.List;
-import quillstone.api.input.Names;
+import quillstone.api.index.Index;
+import quillstone.api.index.IndexNames;
+import quillstone.api.index.IndexSelection;
+import quillstone.api.index.Indices;
 import quillstone.api.input.Options;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
@@ -11,16 +16,18 @@ import quillstone.http.Parameters;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
-import quillstone.model.schema.CollectionSpec;
 
 /**
  * Opens a point in time, and closes that or a scroll. The cluster keeps nothing for either, so
  * closing one has nothing to free, and a reader may do it.
  */
-record WalkApi(CollectionSpec collection) {
+record WalkApi(Indices indices) {
   List<Route> routes() {
     return List.of(
-        route("POST", "/{index}/_search/point_in_time", Route.Handler.now(this::openPit))
+        route(
+                "POST",
+                "/{index}/_search/point_in_time",
+                request -> indices.withLatest(names -> completedFuture(openPit(request, names))))
             .taking(PitId.KEEP_ALIVE + " allow_partial_pit_creation"),
         route(
             "DELETE",
@@ -37,19 +44,22 @@ record WalkApi(CollectionSpec collection) {
     return Route.of(method, paths, Access.READ, handler).in(Lane.READS);
   }
 
-  private Response openPit(Request request) {
+  private static Response openPit(Request request, IndexNames names) {
     Parameters url = request.parameters();
-    Names.requireSelected(collection, url.text("index"));
+    IndexSelection selection = IndexSelection.of(url);
+    List<Index> chosen = names.toSearch(selection, request.caller());
     var _ = url.timeout(PitId.KEEP_ALIVE, Limits.TIMEOUT);
     if (request.body().length > 0) {
       Options.parse("point_in_time", request.body()).finish();
     }
-    var id = new PitId(collection.name(), System.currentTimeMillis());
+    var id =
+        new PitId(WalkTarget.of(selection, chosen, request.caller()), System.currentTimeMillis());
+    int shards = chosen.getFirst().spec().shardCount();
     return Response.json(
         200,
         json -> {
           json.writeStringField("pit_id", id.text());
-          CoverageFields.writeShards(json, collection.shardCount(), collection.shardCount());
+          CoverageFields.writeShards(json, shards, shards);
           json.writeNumberField("creation_time", id.nowMillis());
         });
   }

@@ -2,11 +2,13 @@ package quillstone.api.status;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.List;
 import java.util.Locale;
 import quillstone.api.status.ClusterStatus.Node;
 import quillstone.api.status.ClusterStatus.Snapshot;
 import quillstone.model.cluster.Member;
-import quillstone.model.schema.CollectionSpec;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.CollectionEntry;
 
 /** What {@code _cat} lists. */
 final class CatTables {
@@ -31,18 +33,19 @@ final class CatTables {
     return table;
   }
 
-  static Table shards(Snapshot snapshot) {
-    CollectionSpec collection = snapshot.collection();
+  static Table shards(Snapshot snapshot, List<CollectionEntry> collections) {
     var table = new Table("index", "shard", "state", "node", "rack");
-    for (int shard = 0; shard < collection.shardCount(); shard++) {
-      for (Node node : snapshot.nodes()) {
-        if (node.assigned().contains(shard)) {
-          table.add(
-              collection.name(),
-              Integer.toString(shard),
-              node.stateOf(shard).name(),
-              node.id().name(),
-              node.member().rack());
+    for (CollectionEntry collection : collections) {
+      for (int shard : collection.isListed() ? collection.shards() : ShardSet.EMPTY) {
+        for (Node node : snapshot.nodes()) {
+          if (node.assigned().contains(shard)) {
+            table.add(
+                collection.name(),
+                Integer.toString(shard - collection.id()),
+                node.stateOf(shard).name(),
+                node.id().name(),
+                node.member().rack());
+          }
         }
       }
     }

@@ -2,10 +2,14 @@ package quillstone.api.status;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import quillstone.api.index.IndexSelection;
+import quillstone.http.Request;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 
 /** What this node knows of the cluster. Any thread may call it, and it must not block. */
@@ -20,10 +24,30 @@ public interface ClusterStatus {
    * @param problems warnings that also keep health from green
    */
   record Snapshot(
-      CollectionSpec collection,
+      CollectionCatalog catalog,
       List<Node> nodes,
       List<String> warnings,
-      List<HealthProblem> problems) {}
+      List<HealthProblem> problems) {
+    /** Of a cluster that has one collection. */
+    public Snapshot(
+        CollectionSpec collection,
+        List<Node> nodes,
+        List<String> warnings,
+        List<HealthProblem> problems) {
+      this(CollectionCatalog.of(collection), nodes, warnings, problems);
+    }
+
+    /**
+     * The collections that a request names. If it names none, they include those that users do not
+     * see.
+     */
+    List<CollectionEntry> chosenBy(Request request) {
+      IndexSelection selection = IndexSelection.of(request.parameters());
+      return selection.expression() == null && request.caller().indices().isEmpty()
+          ? catalog.entries()
+          : selection.entriesIn(catalog, request.caller());
+    }
+  }
 
   /**
    * One member and its replicas.

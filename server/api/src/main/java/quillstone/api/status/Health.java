@@ -16,6 +16,8 @@ import quillstone.api.status.ClusterStatus.ReplicaState;
 import quillstone.api.status.ClusterStatus.Snapshot;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.CollectionEntry;
 
 /** A snapshot of the cluster, summed up. */
 final class Health {
@@ -29,21 +31,32 @@ final class Health {
     RED
   }
 
+  private static final int MAX_NAMED = 10;
+
   private final Snapshot snapshot;
+  private final List<CollectionEntry> collections;
+  private final ShardSet shards;
+
+  // For the shards of the open collections, one after another.
   private final int[] assignedByShard;
   private final int[] startedByShard;
   private final Map<ReplicaState, Integer> replicasByState = new EnumMap<>(ReplicaState.class);
 
-  Health(Snapshot snapshot) {
-    int shardCount = snapshot.collection().shardCount();
+  /** Of these collections. One that is being created or deleted makes it no worse than yellow. */
+  Health(Snapshot snapshot, List<CollectionEntry> collections) {
     this.snapshot = snapshot;
-    assignedByShard = new int[shardCount];
-    startedByShard = new int[shardCount];
+    this.collections = collections;
+    shards =
+        ShardSet.unionOf(collections, entry -> entry.isOpen() ? entry.shards() : ShardSet.EMPTY);
+    int[] numbers = shards.stream().toArray();
+    assignedByShard = new int[numbers.length];
+    startedByShard = new int[numbers.length];
     for (Node node : snapshot.nodes()) {
-      for (int shard : node.assigned()) {
+      for (int shard : node.assigned().intersect(shards)) {
         ReplicaState state = node.stateOf(shard);
-        assignedByShard[shard]++;
-        startedByShard[shard] += state == ReplicaState.STARTED ? 1 : 0;
+        int place = Arrays.binarySearch(numbers, shard);
+        assignedByShard[place]++;
+        startedByShard[place] += state == ReplicaState.STARTED ? 1 : 0;
         replicasByState.merge(state, 1, Integer::sum);
       }
     }
@@ -72,7 +85,8 @@ final class Health {
   }
 
   boolean isEveryReplicaStarted() {
-    return Arrays.equals(startedByShard, assignedByShard);
+    return collections.stream().allMatch(CollectionEntry::isOpen)
+        && Arrays.equals(startedByShard, assignedByShard);
   }
 
   long nodesUp() {
@@ -98,7 +112,9 @@ final class Health {
     json.writeNumberField("unassigned_shards", replicas(ReplicaState.UNASSIGNED));
     json.writeNumberField(
         "active_shards_percent_as_number",
-        100.0 * started / Math.max(1, Arrays.stream(assignedByShard).sum()));
+        shards.isEmpty()
+            ? 100.0
+            : 100.0 * started / Math.max(1, Arrays.stream(assignedByShard).sum()));
     // Stock clients require these. A moving replica counts as initializing, and no task queues.
     json.writeNumberField("relocating_shards", 0);
     json.writeNumberField("delayed_unassigned_shards", 0);
@@ -119,6 +135,10 @@ final class Health {
             .map(HealthProblem::description);
     return Stream.of(
             problems,
+            collections.stream()
+                .filter(entry -> !entry.isOpen())
+                .limit(MAX_NAMED)
+                .map(Health::describeChange),
             nodesWith(ReplicaState.UNASSIGNED, "These nodes hold replicas, and are away: "),
             nodesWith(ReplicaState.INITIALIZING, "Replicas on these nodes are catching up: "),
             snapshot.warnings().stream())
@@ -127,10 +147,20 @@ final class Health {
         .toList();
   }
 
+  private static String describeChange(CollectionEntry entry) {
+    return (entry.isClosing()
+            ? "[%s] is deleted, and its shards (%s) stay until a majority of each has handed over its takedowns."
+            : "[%s] opens once its shards (%s) have started, and have the takedowns of its lineage.")
+        .formatted(entry.name(), entry.shards());
+  }
+
   private Stream<String> nodesWith(ReplicaState state, String sentence) {
     List<String> names =
         snapshot.nodes().stream()
-            .filter(node -> node.assigned().stream().anyMatch(s -> node.stateOf(s) == state))
+            .filter(
+                node ->
+                    node.assigned().intersect(shards).stream()
+                        .anyMatch(s -> node.stateOf(s) == state))
             .map(node -> node.id().name())
             .toList();
     return names.isEmpty() ? Stream.of() : Stream.of(sentence + String.join(", ", names) + ".");

@@ -16,8 +16,6 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.lucene.util.Version;
-import quillstone.api.input.Names;
-import quillstone.api.status.ClusterStatus.Snapshot;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
@@ -131,10 +129,11 @@ public final class StatusApi {
 
   private CompletableFuture<Response> await(
       Request request, Predicate<Health> wanted, long deadlineNanos) {
-    return snapshot(request)
+    return status
+        .snapshot()
         .thenComposeAsync(
             snapshot -> {
-              var health = new Health(snapshot);
+              var health = new Health(snapshot, snapshot.chosenBy(request));
               boolean met = wanted.test(health);
               if (met
                   || request.clock().nanos() - deadlineNanos >= 0
@@ -148,16 +147,6 @@ public final class StatusApi {
             OFF_LOOP);
   }
 
-  private CompletableFuture<Snapshot> snapshot(Request request) {
-    return status
-        .snapshot()
-        .thenApply(
-            snapshot -> {
-              Names.requireSelected(snapshot.collection(), request.parameters().text("index"));
-              return snapshot;
-            });
-  }
-
   private static Response healthResponse(Health health, boolean timedOut) {
     return Response.json(
         timedOut ? 408 : 200,
@@ -169,13 +158,17 @@ public final class StatusApi {
   }
 
   private CompletableFuture<Response> nodes(Request request) {
-    return snapshot(request)
+    return status
+        .snapshot()
         .thenApplyAsync(now -> CatTables.nodes(now).toResponse(request.parameters()), OFF_LOOP);
   }
 
   private CompletableFuture<Response> shards(Request request) {
 
-    return snapshot(request)
-        .thenApplyAsync(now -> CatTables.shards(now).toResponse(request.parameters()), OFF_LOOP);
+    return status
+        .snapshot()
+        .thenApplyAsync(
+            now -> CatTables.shards(now, now.chosenBy(request)).toResponse(request.parameters()),
+            OFF_LOOP);
   }
 }

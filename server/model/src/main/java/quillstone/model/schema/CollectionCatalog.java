@@ -1,5 +1,7 @@
 package quillstone.model.schema;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,21 @@ public record CollectionCatalog(
         .filter(each -> each.isListed() && each.name().equals(name))
         .findFirst()
         .orElse(null);
+  }
+
+  /** The listed collections of each name and alias, in a new map. */
+  public Map<String, List<CollectionEntry>> byName() {
+    var byName = new HashMap<String, List<CollectionEntry>>();
+    for (CollectionEntry entry : entries) {
+      if (entry.isListed()) {
+        byName.put(entry.name(), List.of(entry));
+        entry
+            .aliases()
+            .keySet()
+            .forEach(alias -> byName.computeIfAbsent(alias, _ -> new ArrayList<>()).add(entry));
+      }
+    }
+    return byName;
   }
 
   public List<CollectionEntry> withAlias(String alias) {

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import quillstone.api.input.Names;
+import quillstone.api.index.IndexJson;
 import quillstone.control.Controllers;
 import quillstone.control.state.ClusterState;
 import quillstone.http.ApiException;
@@ -15,16 +15,21 @@ import quillstone.http.Parameters;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.model.document.Key;
-import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.records.backup.Origin;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 import quillstone.records.listing.Selection;
 
-/** Listings as a client walks them to export them. */
-record Paging(CollectionSpec collection, Listings listings, Controllers controllers) {
-  /** A walk names its cluster, since another may come to answer at the same address. */
-  static final String PARAMETERS = "after cluster_uuid";
+/**
+ * Listings as a client walks them to export them. Its keys count the collection's shards from 0,
+ * but for those of the changes.
+ */
+record Paging(CollectionEntry collection, Listings listings, Controllers controllers) {
+  /**
+   * A walk names its cluster and its index, since others may come to answer under the same names.
+   */
+  static final String PARAMETERS = "after cluster_uuid index_uuid";
 
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -56,28 +61,36 @@ record Paging(CollectionSpec collection, Listings listings, Controllers controll
     }
   }
 
+  int shardCount() {
+    return collection.spec().shardCount();
+  }
+
   /** Where the request wants to go on. */
   Key after(Request request) {
     Parameters url = request.parameters();
-    Names.requireIndex(collection, url.text("index"));
+    String index = IndexJson.uuidOf(collection);
+    if (!url.text("index_uuid", index).equals(index)) {
+      throw ApiException.badRequest(
+          "the index was deleted or replaced while it was being read: start again");
+    }
     String cluster = Origin.of(controllers.state()).cluster();
     if (!url.text("cluster_uuid", cluster).equals(cluster)) {
       throw url.invalid("cluster_uuid", "that of this cluster, " + cluster);
     }
     Matcher parts = CURSOR.matcher(url.text("after", Page.cursor(Listings.START)));
-    if (!parts.matches() || Integer.parseInt(parts.group(1)) >= collection.shardCount()) {
+    if (!parts.matches() || Integer.parseInt(parts.group(1)) >= shardCount()) {
       throw url.invalid("after", "the [next] of an earlier page");
     }
     return new Key(Integer.parseInt(parts.group(1)), parts.group(2));
   }
 
-  CompletableFuture<Response> describeOrigin(Request request, Export export) {
-    Names.requireIndex(collection, request.parameters().text("index"));
+  CompletableFuture<Response> describeOrigin(Export export) {
     return stateUnless(ClusterState::restoring)
         .thenApply(
             state -> {
               export.requireWhole(state);
               ObjectNode origin = JSON.valueToTree(Origin.of(state));
+              origin.put("index_uuid", IndexJson.uuidOf(collection));
               if (state.restoring()) {
                 origin.put("restoring", true);
               }
@@ -104,13 +117,18 @@ record Paging(CollectionSpec collection, Listings listings, Controllers controll
 
   CompletableFuture<Page> read(Selection selection, Key after, int endShard) {
     return listings
-        .page(selection, after, endShard)
+        .page(selection, after.shifted(collection.id()), collection.id() + endShard)
         .exceptionally(
             failure -> {
               String reason = String.valueOf(failure.getMessage());
               throw failure instanceof Listings.UnavailableException
                   ? new ApiException(503, "unavailable_shards_exception", reason)
                   : ApiException.overloaded(reason);
-            });
+            })
+        .thenApply(
+            page ->
+                new Page(
+                    page.changes(),
+                    page.next() == null ? null : page.next().shifted(-collection.id())));
   }
 }

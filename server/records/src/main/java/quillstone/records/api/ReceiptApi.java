@@ -4,9 +4,12 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import quillstone.api.document.Receipt;
 import quillstone.api.document.Timeouts;
 import quillstone.api.document.WriteResult;
+import quillstone.api.index.Index;
+import quillstone.api.index.Indices;
 import quillstone.api.input.Names;
 import quillstone.control.ControlClient;
 import quillstone.http.Access;
@@ -15,42 +18,56 @@ import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Change;
-import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
-import quillstone.model.schema.CollectionSpec;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 
 /** One takedown's receipt, and the list of all. */
 public final class ReceiptApi {
-  private final CollectionSpec collection;
-  private final Documents documents;
-  private final Paging paging;
+  private final Indices indices;
+  private final Listings listings;
+  private final ControlClient controllers;
   private final UnreachedHolders unreached;
 
-  public ReceiptApi(
-      CollectionSpec collection,
-      Documents documents,
-      Listings listings,
-      ControlClient controllers) {
-    this.collection = collection;
-    this.documents = documents;
-    this.paging = new Paging(collection, listings, controllers);
+  public ReceiptApi(Indices indices, Listings listings, ControlClient controllers) {
+    this.indices = indices;
+    this.listings = listings;
+    this.controllers = controllers;
     this.unreached = new UnreachedHolders(controllers);
   }
 
   public List<Route> routes() {
     return List.of(
-        Route.of("GET", "/{index}/_takedown/{id}", Access.TAKEDOWN, this::lookUp).taking("timeout"),
-        Route.of("GET", "/{index}/_takedown", Access.TAKEDOWN, this::lookUp).taking("id timeout"),
-        Route.of("GET", "/{index}/_takedowns", Access.TAKEDOWN, this::list)
+        Route.of("GET", "/{index}/_takedown/{id}", Access.TAKEDOWN, on(this::lookUp))
+            .taking("timeout"),
+        Route.of("GET", "/{index}/_takedown", Access.TAKEDOWN, on(this::lookUp))
+            .taking("id timeout"),
+        Route.of("GET", "/{index}/_takedowns", Access.TAKEDOWN, on(this::list))
             .taking(Paging.PARAMETERS + " incomplete"),
         Route.of(
                 "GET",
                 "/{index}/_takedowns/origin",
                 Access.TAKEDOWN,
-                request -> paging.describeOrigin(request, export(request)))
+                on((request, index) -> paging(index).describeOrigin(export(request))))
             .taking("incomplete"));
+  }
+
+  /** The takedowns of a deleted index can still be read under its name. */
+  private Route.Handler on(BiFunction<Request, Index, CompletableFuture<Response>> handler) {
+    return request ->
+        indices.attempt(
+            names ->
+                handler.apply(
+                    request,
+                    names.withTakedownsOf(request.parameters().text("index"), request.caller())));
+  }
+
+  private Paging paging(Index index) {
+    return new Paging(index.entry(), listings, controllers);
+  }
+
+  private static String nameOf(Request request, Index index) {
+    return index.entry().isKeeper() ? request.parameters().required("index") : index.name();
   }
 
   private static Paging.Export export(Request request) {
@@ -59,15 +76,24 @@ public final class ReceiptApi {
         : Paging.Export.LIST;
   }
 
-  private CompletableFuture<Response> lookUp(Request request) {
-    Names.requireIndex(collection, request.parameters().text("index"));
+  private CompletableFuture<Response> lookUp(Request request, Index index) {
+    String name = nameOf(request, index);
     String id = Names.requireId(request.parameters().text("id"));
-    return documents
+    return index
+        .documents()
         .getWithoutSources(List.of(id), Timeouts.remainingNanos(request, 1))
+        .thenApply(
+            outcomes -> {
+              if (outcomes.getFirst().isIndexChanged()) {
+                throw Indices.changed();
+              }
+              return outcomes;
+            })
         .thenCompose(
             outcomes ->
                 outcomes.getFirst() instanceof Outcome.Found(Change change)
-                    ? unreachedFor(List.of(change)).thenApply(absent -> receipt(change, absent))
+                    ? unreachedFor(List.of(change))
+                        .thenApply(absent -> receipt(name, change, absent))
                     : CompletableFuture.completedFuture(
                         WriteResult.errorOf(outcomes.getFirst()).toResponse()));
   }
@@ -92,12 +118,12 @@ public final class ReceiptApi {
     }
   }
 
-  private Response receipt(Change change, UnreachedHolders.Found absent) {
+  private static Response receipt(String index, Change change, UnreachedHolders.Found absent) {
     boolean found = change.version().takenDown();
     return Response.json(
         found ? 200 : 404,
         json -> {
-          json.writeStringField("_index", collection.name());
+          json.writeStringField("_index", index);
           json.writeStringField("_id", change.key().id());
           json.writeBooleanField("found", found);
           if (found) {
@@ -106,21 +132,24 @@ public final class ReceiptApi {
         });
   }
 
-  private CompletableFuture<Response> list(Request request) {
+  private CompletableFuture<Response> list(Request request, Index index) {
+    Paging paging = paging(index);
+    String name = nameOf(request, index);
     return paging
-        .page(export(request), paging.after(request), collection.shardCount())
+        .page(export(request), paging.after(request), paging.shardCount())
         .thenCompose(
             page ->
                 unreachedFor(page.changes())
                     .thenApply(
                         absent ->
-                            Response.json(200, json -> write(json, page, absent))
+                            Response.json(200, json -> write(json, name, page, absent))
                                 .expecting(page.bytes())));
   }
 
-  private void write(JsonGenerator json, Page page, UnreachedHolders.Found absent)
+  private static void write(
+      JsonGenerator json, String index, Page page, UnreachedHolders.Found absent)
       throws IOException {
-    json.writeStringField("_index", collection.name());
+    json.writeStringField("_index", index);
     json.writeArrayFieldStart("receipts");
     for (Change change : page.changes()) {
       json.writeStartObject();

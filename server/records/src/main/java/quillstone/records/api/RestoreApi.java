@@ -5,6 +5,9 @@ import java.util.concurrent.CompletableFuture;
 import quillstone.api.document.Receipt;
 import quillstone.api.document.Timeouts;
 import quillstone.api.document.WriteResult;
+import quillstone.api.index.ControlFailures;
+import quillstone.api.index.Index;
+import quillstone.api.index.Indices;
 import quillstone.api.input.Names;
 import quillstone.control.RestoreProgress;
 import quillstone.control.state.Command;
@@ -24,7 +27,6 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
-import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.SourceParser;
 import quillstone.model.wire.MalformedException;
@@ -39,19 +41,14 @@ public final class RestoreApi {
   /** A page, and one document of the largest size after it. */
   private static final int BUNDLE_BYTES = 64 << 20;
 
-  private final CollectionSpec collection;
-  private final Documents documents;
+  private final Indices indices;
+  private final Listings listings;
   private final RestoreProgress progress;
-  private final Paging paging;
-  private final SourceParser sources;
 
-  public RestoreApi(
-      CollectionSpec collection, Documents documents, Listings listings, RestoreProgress progress) {
-    this.paging = new Paging(collection, listings, progress.client());
-    this.collection = collection;
-    this.documents = documents;
+  public RestoreApi(Indices indices, Listings listings, RestoreProgress progress) {
+    this.indices = indices;
+    this.listings = listings;
     this.progress = progress;
-    this.sources = new SourceParser(collection.mapping());
   }
 
   public List<Route> routes() {
@@ -67,9 +64,14 @@ public final class RestoreApi {
         Route.of("DELETE", "/_cluster/restoring", Access.ADMIN, _ -> end()));
   }
 
+  /** While a cluster takes a backup, it has only the collection that it was created with. */
+  private Index indexOf(Request request) {
+    return indices.known().toExport(request.parameters().text("index"), request.caller());
+  }
+
   private CompletableFuture<Response> begin(Request request) {
     Parameters url = request.parameters();
-    Names.requireIndex(collection, url.text("index"));
+    var _ = indexOf(request);
     return progress
         .begin(
             new Command.BeginRestore(
@@ -92,10 +94,11 @@ public final class RestoreApi {
 
   /** The digests of what b975c48 has restored, which did not bind the cluster to its backup. */
   private CompletableFuture<Response> listUnbound(Request request) {
+    var paging = new Paging(indexOf(request).entry(), listings, progress.client());
     Key after = paging.after(request);
     CompletableFuture<Page> read =
         progress.client().state().restore() == null
-            ? paging.read(Selection.EVERYTHING, after, collection.shardCount())
+            ? paging.read(Selection.EVERYTHING, after, paging.shardCount())
             : CompletableFuture.completedFuture(new Page(List.of(), null));
     return read.thenApply(
         page ->
@@ -124,11 +127,12 @@ public final class RestoreApi {
   /** It answers 200 only once every write is settled. */
   private CompletableFuture<Response> restore(Request request) {
     Parameters url = request.parameters();
-    Names.requireIndex(collection, url.text("index"));
+    Index index = indexOf(request);
+    Documents documents = index.documents();
     if (!progress.client().state().restoring()) {
       throw ApiException.badRequest(Ledger.NOT_RESTORING);
     }
-    Bundle bundle = decode(request.body());
+    Bundle bundle = decode(request.body(), index.sources().get());
     WriteTerms terms =
         WriteTerms.within(Timeouts.remainingNanos(request, bundle.writes().size()))
             .onBehalfOf(request.sender());
@@ -153,16 +157,17 @@ public final class RestoreApi {
     return (int) url.number(name, min, min, max);
   }
 
-  private Bundle decode(byte[] body) {
+  private static Bundle decode(byte[] body, SourceParser sources) {
     try {
       Bundle sent = Bundle.decode(body);
-      return new Bundle(sent.writes().stream().map(this::checked).toList(), sent.last());
+      return new Bundle(
+          sent.writes().stream().map(write -> checked(write, sources)).toList(), sent.last());
     } catch (MalformedException e) {
       throw ApiException.badRequest("the body is not a bundle of a backup: " + e.getMessage());
     }
   }
 
-  private Write checked(Write write) {
+  private static Write checked(Write write, SourceParser sources) {
     String id = Names.requireId(write.id());
     if (write.externalVersion() < 0
         || (write.action() == Action.DELETE && write.body().length > 0)) {

@@ -1,4 +1,4 @@
-package quillstone.records.api;
+package quillstone.api.index;
 
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;

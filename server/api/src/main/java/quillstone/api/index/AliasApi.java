@@ -1,0 +1,201 @@
+package quillstone.api.index;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import quillstone.api.input.Options;
+import quillstone.http.Access;
+import quillstone.http.ApiException;
+import quillstone.http.Request;
+import quillstone.http.Response;
+import quillstone.http.Route;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.store.CollectionAdmin;
+
+/** Lists and changes aliases. All the actions of one request take effect at once, or none does. */
+public record AliasApi(Indices indices, CollectionAdmin admin) {
+  private static final String ONE = "/{index}/_alias/{name} /{index}/_aliases/{name}";
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of(
+                "GET",
+                "/_alias /_aliases /_alias/{name} /{index}/_alias /{index}/_aliases /{index}/_alias/{name}",
+                Access.READ,
+                request -> indices.withLatest(names -> completedFuture(list(request, names))))
+            .taking(IndexSelection.PARAMETERS)
+            .taking(IndexApi.CONTROL_PARAMETERS),
+        change("POST", "/_aliases", AliasApi::parseActions),
+        change("PUT POST", ONE, AliasApi::parsePut),
+        change(
+            "DELETE",
+            ONE,
+            (request, names) ->
+                removals(inPath(request, names), request.parameters().list("name"), true)));
+  }
+
+  private Route change(
+      String methods, String paths, BiFunction<Request, IndexNames, List<Alias.Action>> parse) {
+    return Route.of(
+            methods,
+            paths,
+            Access.ADMIN,
+            request -> {
+              boolean separate =
+                  request.parameters().choice("lineage", "join", "separate").equals("separate");
+              return indices.withLatest(
+                  names ->
+                      IndexChanges.acknowledge(
+                          admin.changeAliases(
+                              parse.apply(request, names),
+                              separate,
+                              IndexChanges.termsOf(request))));
+            })
+        .taking(IndexChanges.PARAMETERS)
+        .taking("lineage");
+  }
+
+  private static Response list(Request request, IndexNames names) {
+    List<String> asked = request.parameters().list("name");
+    Predicate<String> wanted =
+        alias ->
+            IndexNames.permits(request.caller(), alias)
+                && (asked.isEmpty() || fitsAny(asked, alias));
+    List<CollectionEntry> chosen =
+        names.select(IndexSelection.of(request.parameters()), request.caller()).stream()
+            .map(Index::entry)
+            .filter(entry -> asked.isEmpty() || entry.aliases().keySet().stream().anyMatch(wanted))
+            .toList();
+    List<String> missing =
+        asked.stream()
+            .filter(name -> !IndexSelection.isPattern(name))
+            .filter(
+                name ->
+                    !wanted.test(name)
+                        || chosen.stream().noneMatch(entry -> entry.aliases().containsKey(name)))
+            .toList();
+    int status = missing.isEmpty() ? 200 : 404;
+    return Response.json(
+        status,
+        json -> {
+          if (!missing.isEmpty()) {
+            json.writeStringField("error", "alias " + missing + " missing");
+            json.writeNumberField("status", status);
+          }
+          for (CollectionEntry entry : chosen) {
+            json.writeObjectFieldStart(entry.name());
+            IndexJson.writeAliases(json, entry, wanted);
+            json.writeEndObject();
+          }
+        });
+  }
+
+  private static List<Alias.Action> parsePut(Request request, IndexNames names) {
+    Options body = Options.parse("alias", request.body());
+    List<Alias.Action> actions =
+        additions(inPath(request, names), List.of(request.parameters().required("name")), body);
+    body.finish();
+    return actions;
+  }
+
+  private static List<Alias.Action> parseActions(Request request, IndexNames names) {
+    Options body = Options.parse("aliases", request.body());
+    var actions = new ArrayList<Alias.Action>();
+    List<JsonNode> nodes = body.nodes("actions");
+    body.finish();
+    if (nodes.isEmpty()) {
+      throw ApiException.badRequest("[aliases] needs some [actions]");
+    }
+    for (JsonNode node : nodes) {
+      Options wrapper = Options.of("actions", node);
+      String kind = wrapper.onlyOtherKey("action");
+      Options options = wrapper.object(kind);
+      List<CollectionEntry> chosen =
+          IndexChanges.named(
+              names,
+              new IndexSelection(
+                  String.join(",", oneOrMany(options, "index", "indices")), false, false));
+      actions.addAll(
+          switch (kind) {
+            case "add" -> additions(chosen, oneOrMany(options, "alias", "aliases"), options);
+            case "remove" ->
+                removals(
+                    chosen,
+                    oneOrMany(options, "alias", "aliases"),
+                    options.flag("must_exist", false));
+            case "remove_index" ->
+                chosen.stream().map(entry -> new Alias.RemoveIndex(entry.id())).toList();
+            default ->
+                throw ApiException.malformed(
+                    "[actions] takes add, remove and remove_index, not [%s]".formatted(kind));
+          });
+      options.finish();
+      if (actions.size() > 2 * Alias.MAX_ALIASES) {
+        throw ApiException.badRequest("[actions] are too many for one request");
+      }
+    }
+    if (actions.isEmpty()) {
+      throw missing(List.of());
+    }
+    return actions;
+  }
+
+  private static List<Alias.Action> additions(
+      List<CollectionEntry> chosen, List<String> aliases, Options options) {
+    if ((long) chosen.size() * aliases.size() > Alias.MAX_ALIASES) {
+      throw ApiException.badRequest(
+          "a cluster may have at most %d aliases".formatted(Alias.MAX_ALIASES));
+    }
+    List<CollectionSpec> specs = chosen.stream().map(CollectionEntry::spec).toList();
+    return aliases.stream()
+        .map(name -> AliasJson.parse(name, options, specs))
+        .flatMap(alias -> chosen.stream().map(alias::addTo))
+        .toList();
+  }
+
+  private static List<Alias.Action> removals(
+      List<CollectionEntry> chosen, List<String> patterns, boolean mustExist) {
+    var actions = new ArrayList<Alias.Action>();
+    for (CollectionEntry entry : chosen) {
+      entry.aliases().keySet().stream()
+          .filter(alias -> fitsAny(patterns, alias))
+          .forEach(alias -> actions.add(new Alias.Remove(entry.id(), alias)));
+    }
+    if (mustExist && actions.isEmpty()) {
+      throw missing(patterns);
+    }
+    return actions;
+  }
+
+  private static List<CollectionEntry> inPath(Request request, IndexNames names) {
+    return IndexChanges.named(
+        names, new IndexSelection(request.parameters().required("index"), false, false));
+  }
+
+  private static List<String> oneOrMany(Options options, String one, String many) {
+    List<String> named =
+        Stream.concat(options.texts(one).stream(), options.texts(many).stream()).toList();
+    if (named.isEmpty()) {
+      throw ApiException.malformed(options.describe(one) + " is required");
+    }
+    return named;
+  }
+
+  private static boolean fitsAny(List<String> patterns, String alias) {
+    return patterns.stream().anyMatch(pattern -> IndexSelection.globOf(pattern).matches(alias));
+  }
+
+  private static ApiException missing(List<String> aliases) {
+    return new ApiException(
+        404,
+        "aliases_not_found_exception",
+        aliases.isEmpty() ? "no alias to remove exists" : "aliases " + aliases + " missing");
+  }
+}

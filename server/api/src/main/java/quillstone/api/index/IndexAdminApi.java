@@ -1,0 +1,144 @@
+package quillstone.api.index;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
+import quillstone.api.input.Names;
+import quillstone.api.input.Options;
+import quillstone.http.Access;
+import quillstone.http.ApiException;
+import quillstone.http.Request;
+import quillstone.http.Response;
+import quillstone.http.Route;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.store.CollectionAdmin;
+
+/** Creates and deletes indices, and joins their lineages. */
+public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
+  public List<Route> routes() {
+    return List.of(
+        // A loader that makes sure of its index must be able to learn that it exists.
+        route("PUT", "/{index}", this::create)
+            .orWith(Access.WRITE)
+            .taking("wait_for_active_shards"),
+        route("DELETE", "/{index}", this::delete).taking(IndexSelection.PARAMETERS),
+        route("POST", "/{index}/_lineage", this::join));
+  }
+
+  private Route route(
+      String methods,
+      String path,
+      BiFunction<Request, IndexNames, CompletableFuture<Response>> handler) {
+    return Route.of(
+            methods,
+            path,
+            Access.ADMIN,
+            request -> indices.withLatest(names -> handler.apply(request, names)))
+        .taking(IndexChanges.PARAMETERS);
+  }
+
+  private CompletableFuture<Response> create(Request request, IndexNames names) {
+    String name = Names.requireIndexName(request.parameters().required("index"));
+    if (IndexNames.permits(request.caller(), name)) {
+      requireFree(name, names);
+    }
+    request.caller().require(Access.ADMIN);
+    IndexJson.Definition definition = IndexJson.parse(name, request.body());
+    var aliases = new ArrayList<AliasJson>();
+    for (String alias : definition.aliases().otherKeys()) {
+      if (alias.equals(name) || names.catalog().named(alias) != null) {
+        throw ApiException.badRequest(
+            "[%s] is the name of an index, so it cannot be an alias".formatted(alias));
+      }
+      Options options = definition.aliases().object(alias);
+      aliases.add(AliasJson.parse(alias, options, List.of(definition.spec())));
+      options.finish();
+    }
+    return admin
+        .create(definition.spec(), IndexChanges.termsOf(request))
+        .thenCompose(
+            opened ->
+                addAliases(request, name, aliases)
+                    .thenApply(
+                        added ->
+                            Response.json(
+                                200,
+                                json -> {
+                                  json.writeBooleanField("acknowledged", added);
+                                  json.writeBooleanField("shards_acknowledged", opened);
+                                  json.writeStringField("index", name);
+                                })))
+        .exceptionally(
+            failure -> {
+              if (failure.getCause() instanceof IllegalArgumentException lost
+                  && String.valueOf(lost.getMessage()).endsWith("already exists")) {
+                requireFree(name, indices.known());
+              }
+              return ControlFailures.explain(failure);
+            });
+  }
+
+  private CompletableFuture<Boolean> addAliases(
+      Request request, String name, List<AliasJson> aliases) {
+    CollectionEntry created = indices.known().catalog().named(name);
+    if (aliases.isEmpty() || created == null) {
+      return completedFuture(true);
+    }
+    return admin
+        .changeAliases(
+            aliases.stream().map(alias -> alias.addTo(created)).toList(),
+            false,
+            IndexChanges.termsOf(request))
+        .exceptionally(
+            failure -> {
+              throw failure.getCause() instanceof IllegalArgumentException refusal
+                  ? ApiException.badRequest(
+                      "[%s] was created without its aliases: %s"
+                          .formatted(name, refusal.getMessage()))
+                  : new CompletionException(failure.getCause());
+            });
+  }
+
+  private static void requireFree(String name, IndexNames names) {
+    if (names.catalog().named(name) != null) {
+      throw new ApiException(
+          400, "resource_already_exists_exception", "index [%s] already exists".formatted(name));
+    }
+    if (!names.catalog().withAlias(name).isEmpty()) {
+      throw new ApiException(
+          400, "invalid_index_name_exception", "[%s] already exists as an alias".formatted(name));
+    }
+  }
+
+  private CompletableFuture<Response> delete(Request request, IndexNames names) {
+    Options.parse("delete index", request.body()).finish();
+    IndexSelection selection = IndexSelection.of(request.parameters());
+    if (selection.parts().stream().anyMatch(part -> part.matches("_all|\\*+"))) {
+      throw ApiException.badRequest(
+          "a deletion cannot be undone, so it must name its indices, or a part of their names");
+    }
+    List<Integer> ids = idsOf(names, selection);
+    return IndexChanges.acknowledge(
+        ids.isEmpty() ? completedFuture(true) : admin.delete(ids, IndexChanges.termsOf(request)));
+  }
+
+  private CompletableFuture<Response> join(Request request, IndexNames names) {
+    Options.parse("lineage", request.body()).finish();
+    IndexSelection selection = IndexSelection.of(request.parameters());
+    if (selection.parts().size() < 2
+        || selection.parts().stream().anyMatch(IndexSelection::isPattern)) {
+      throw ApiException.badRequest(
+          "a join cannot be undone, so it must name two indices or more, and no pattern");
+    }
+    return IndexChanges.acknowledge(
+        admin.join(idsOf(names, selection), IndexChanges.termsOf(request)));
+  }
+
+  private static List<Integer> idsOf(IndexNames names, IndexSelection selection) {
+    return IndexChanges.named(names, selection).stream().map(CollectionEntry::id).toList();
+  }
+}

@@ -1,0 +1,63 @@
+package quillstone.api.index;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import quillstone.http.ApiException;
+import quillstone.http.Request;
+import quillstone.http.Response;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.Glob;
+import quillstone.model.store.CollectionAdmin;
+
+/** What the calls that change indices and aliases share. */
+final class IndexChanges {
+  static final String PARAMETERS = "timeout " + IndexApi.CONTROL_PARAMETERS;
+
+  /** The stock npm and Java clients send a request again after 30 s of silence. */
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+
+  private IndexChanges() {}
+
+  static CollectionAdmin.Terms termsOf(Request request) {
+    return new CollectionAdmin.Terms(
+        request.parameters().timeout(DEFAULT_TIMEOUT).toNanos(), request.sender());
+  }
+
+  /** False says that the change is made, and that some coordinator may not go by it yet. */
+  static CompletableFuture<Response> acknowledge(CompletableFuture<Boolean> change) {
+    return change
+        .thenApply(done -> Response.json(200, json -> json.writeBooleanField("acknowledged", done)))
+        .exceptionally(ControlFailures::explain);
+  }
+
+  /**
+   * The indices that a list of their own names and of patterns selects. No alias stands for its
+   * indices here.
+   */
+  static List<CollectionEntry> named(IndexNames names, IndexSelection selection) {
+    var chosen = new TreeMap<String, CollectionEntry>();
+    for (String part : selection.parts()) {
+      boolean excludes = part.startsWith("-") && !chosen.isEmpty();
+      Glob glob = IndexSelection.globOf(excludes ? part.substring(1) : part);
+      List<CollectionEntry> fitting =
+          names.catalog().entries().stream()
+              .filter(entry -> entry.isListed() && glob.matches(entry.name()))
+              .toList();
+      if (excludes) {
+        fitting.forEach(entry -> chosen.remove(entry.name()));
+      } else if (!names.catalog().withAlias(part).isEmpty()) {
+        throw ApiException.badRequest("[%s] is an alias: name its indices instead".formatted(part));
+      } else if (fitting.isEmpty()
+          && (IndexSelection.isPattern(part)
+              ? !selection.allowNone()
+              : !selection.ignoreUnavailable())) {
+        throw IndexNames.notFound(part);
+      } else {
+        fitting.forEach(entry -> chosen.put(entry.name(), entry));
+      }
+    }
+    return List.copyOf(chosen.values());
+  }
+}

@@ -1,0 +1,197 @@
+package quillstone.api.index;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.ApiException;
+import quillstone.http.Caller;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.Glob;
+import quillstone.model.store.CollectionAccess;
+
+/**
+ * What each name stands for in one catalog. A name that leads nowhere gets an {@link ApiException},
+ * as does one that the caller's key may not use. Immutable.
+ */
+public final class IndexNames {
+  private static final String NOT_FOUND = "index_not_found_exception";
+  private static final String NOT_OPEN = "index_not_open_exception";
+
+  private final CollectionCatalog catalog;
+  private final CollectionAccess access;
+  private final Map<String, List<CollectionEntry>> entriesByName;
+
+  /** The indices of each name and alias. */
+  private final Map<String, List<Index>> byName = new HashMap<>();
+
+  IndexNames(CollectionCatalog catalog, CollectionAccess access) {
+    this.catalog = catalog;
+    this.access = access;
+    this.entriesByName = catalog.byName();
+    for (CollectionEntry entry : catalog.entries()) {
+      if (entry.isListed()) {
+        Index index = Index.of(entry, access);
+        byName.put(entry.name(), List.of(index));
+        entry
+            .aliases()
+            .forEach(
+                (name, alias) ->
+                    byName
+                        .computeIfAbsent(name, _ -> new ArrayList<>())
+                        .add(index.limitedTo(alias.filter())));
+      }
+    }
+  }
+
+  /** Whether a later catalog may give another answer. */
+  public static boolean mayBeOutdated(ApiException refusal) {
+    return refusal.type().equals(NOT_FOUND) || refusal.type().equals(NOT_OPEN);
+  }
+
+  public static ApiException notFound(String name) {
+    return new ApiException(404, NOT_FOUND, "no such index [" + name + "]");
+  }
+
+  /** For a name that was to stand for an earlier index. */
+  public static ApiException replaced(String name) {
+    return new ApiException(
+        404, NOT_FOUND, "[" + name + "] no longer stands for the index that this began with");
+  }
+
+  public static boolean permits(Caller caller, String name) {
+    return caller.indices().isEmpty()
+        || caller.indices().stream().anyMatch(pattern -> Glob.matches(pattern, name));
+  }
+
+  public CollectionCatalog catalog() {
+    return catalog;
+  }
+
+  /** For a call on documents by their ids. */
+  public Index toRead(@Nullable String name, Caller caller) {
+    List<Index> found = require(name, caller);
+    if (found.size() > 1) {
+      throw ApiException.badRequest(
+          "alias [%s] has more than one index associated with it, so name the index"
+              .formatted(name));
+    }
+    return open(found.getFirst());
+  }
+
+  public Index toWrite(@Nullable String name, Caller caller, boolean takedown) {
+    List<Index> found = require(name, caller);
+    if (found.size() > 1
+        && takedown
+        && found.stream().map(index -> index.entry().lineage()).distinct().count() > 1) {
+      throw ApiException.badRequest(
+          "alias [%s] spans indices that may give one id to different documents, so a takedown must name the index"
+              .formatted(name));
+    }
+    for (Index index : found) {
+      Alias alias = index.entry().aliases().get(name);
+      Boolean chosen = alias == null ? null : alias.writeIndex();
+      // A takedown holds in the whole lineage, wherever it begins.
+      if (takedown || (chosen == null ? found.size() == 1 : chosen)) {
+        return open(whole(index, caller));
+      }
+    }
+    throw ApiException.badRequest(
+        "no write index is defined for alias [%s]: set [is_write_index] for one of its indices"
+            .formatted(name));
+  }
+
+  /** For a call that no filter can limit, such as a backup. */
+  public Index toExport(@Nullable String name, Caller caller) {
+    return whole(toRead(name, caller), caller);
+  }
+
+  /**
+   * A collection that has all the takedowns which were made under the name, even if that has gone
+   * out of use.
+   */
+  public Index withTakedownsOf(@Nullable String name, Caller caller) {
+    Integer lineage =
+        name != null && permits(caller, name) ? catalog.formerNames().get(name) : null;
+    if (lineage == null || !caller.indices().isEmpty() || byName.containsKey(name)) {
+      return toExport(name, caller);
+    }
+    return open(
+        Index.of(
+            catalog.heirsOf(lineage).stream()
+                .findFirst()
+                .orElseThrow(() -> notFound(String.valueOf(name))),
+            access));
+  }
+
+  /** In order of name. It includes an index that has not opened. */
+  public List<Index> select(IndexSelection selection, Caller caller) {
+    List<Index> plain = byName.get(selection.expression());
+    if (plain != null && plain.size() == 1 && caller.indices().isEmpty()) {
+      return plain;
+    }
+    var chosen = new TreeMap<String, Index>();
+    for (String name : selection.namesIn(entriesByName, caller)) {
+      requireNonNull(byName.get(name))
+          .forEach(index -> chosen.merge(index.name(), index, Index::or));
+    }
+
+    return List.copyOf(chosen.values());
+  }
+
+  /** The same, for a search. One that has not opened has no document yet. */
+  public List<Index> toSearch(IndexSelection selection, Caller caller) {
+    List<Index> chosen = select(selection, caller);
+    return chosen.size() == 1
+        ? List.of(open(chosen.getFirst()))
+        : chosen.stream().filter(index -> index.entry().isOpen()).toList();
+  }
+
+  private List<Index> require(@Nullable String name, Caller caller) {
+    return require(byName, name, caller);
+  }
+
+  static <T> T require(Map<String, T> byName, @Nullable String name, Caller caller) {
+    if (name == null) {
+      throw new ApiException(400, "action_request_validation_exception", "index is missing");
+    }
+    if (!permits(caller, name)) {
+      throw forbidden(caller, "may not use [" + name + "]");
+    }
+    T found = byName.get(name);
+    if (found == null) {
+      throw notFound(name);
+    }
+    return found;
+  }
+
+  private static Index whole(Index index, Caller caller) {
+    if (!index.filter().isEmpty() && !caller.indices().isEmpty()) {
+      throw forbidden(
+          caller,
+          "is limited to some indices, so through a filtered alias it may only search and read");
+    }
+    return index;
+  }
+
+  private static Index open(Index index) {
+    if (!index.entry().isOpen()) {
+      throw new ApiException(
+          503,
+          NOT_OPEN,
+          "[%s] opens once its shards have started, and have the takedowns of its lineage"
+              .formatted(index.name()));
+    }
+    return index;
+  }
+
+  private static ApiException forbidden(Caller caller, String why) {
+    return new ApiException(403, "security_exception", "[" + caller.name() + "] " + why);
+  }
+}

@@ -1,0 +1,100 @@
+package quillstone.api.index;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import quillstone.http.ApiException;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.search.Gate;
+import quillstone.model.store.CollectionAccess;
+
+/**
+ * Looks names up in this node's copy of the catalog, which may be old. So a request is tried again
+ * if a name is unknown, or proves to have changed. Thread-safe.
+ */
+public final class Indices {
+  /** A new try parses the request again, which no core's loop has time for. */
+  public static final Executor OFF_LOOP = Thread::startVirtualThread;
+
+  /** Each further one takes another change to the same index. */
+  public static final int MAX_TRIES = 5;
+
+  private static final String CHANGED = "index_changed_exception";
+
+  /** While the controllers are away, a request for an absent index takes this long. */
+  private static final long READ_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  private static final long PATIENT_READ_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final CollectionAccess access;
+  private volatile IndexNames names;
+
+  public Indices(CollectionAccess access) {
+    this.access = access;
+    names = new IndexNames(access.catalog(), access);
+  }
+
+  /** What a try throws if it has done nothing, and its index has changed. */
+  public static ApiException changed() {
+    return new ApiException(503, CHANGED, "the index has just changed: send the request again");
+  }
+
+  public Gate gate() {
+    return access.gate();
+  }
+
+  /** As this node last heard of them. It is the same instance until they change. */
+  @SuppressWarnings("ReferenceEquality")
+  public IndexNames known() {
+    CollectionCatalog catalog = access.catalog();
+    IndexNames built = names;
+    if (built.catalog() != catalog) {
+      built = new IndexNames(catalog, access);
+      names = built;
+    }
+    return built;
+  }
+
+  /** Gives the action the names as the controllers have them, if they answer soon. */
+  public <T> CompletableFuture<T> withLatest(Function<IndexNames, CompletableFuture<T>> action) {
+    return afterRead(PATIENT_READ_NANOS, action);
+  }
+
+  /** Makes the attempt, which must look up all its names before it does anything. */
+  public <T> CompletableFuture<T> attempt(Function<IndexNames, CompletableFuture<T>> attempt) {
+    return attempt(attempt, known(), false, 1);
+  }
+
+  private <T> CompletableFuture<T> attempt(
+      Function<IndexNames, CompletableFuture<T>> attempt,
+      IndexNames now,
+      boolean latest,
+      int tries) {
+    CompletableFuture<T> result;
+    try {
+      result = attempt.apply(now);
+    } catch (ApiException refusal) {
+      if (latest || !IndexNames.mayBeOutdated(refusal)) {
+        throw refusal;
+      }
+      return afterRead(READ_NANOS, read -> attempt(attempt, read, true, tries));
+    }
+    return result.exceptionallyCompose(
+        failure ->
+            tries < MAX_TRIES
+                    && failure.getCause() instanceof ApiException refusal
+                    && refusal.type().equals(CHANGED)
+                ? completedFuture(tries + 1)
+                    .thenComposeAsync(next -> attempt(attempt, known(), false, next), OFF_LOOP)
+                : failedFuture(failure));
+  }
+
+  private <T> CompletableFuture<T> afterRead(
+      long timeoutNanos, Function<IndexNames, CompletableFuture<T>> action) {
+    return access.latest(timeoutNanos).thenComposeAsync(_ -> action.apply(known()), OFF_LOOP);
+  }
+}

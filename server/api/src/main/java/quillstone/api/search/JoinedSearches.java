@@ -1,0 +1,74 @@
+package quillstone.api.search;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quillstone.api.index.Index;
+import quillstone.api.index.Indices;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Coverage;
+import quillstone.model.search.Facet;
+import quillstone.model.search.FacetCounts;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Gate;
+import quillstone.model.search.Search;
+import quillstone.model.search.Searches;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+
+/**
+ * Runs one request on several indices, each with a search and statistics of its own, and joins the
+ * answers.
+ */
+record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
+  /**
+   * The request as one index's mapping reads it. It lacks the facets of fields which that has not.
+   */
+  record Part(Index index, Search search) {}
+
+  @Override
+  public CompletableFuture<Answer> search(
+      Search whole, boolean freshStatistics, long deadlineNanos) {
+    List<CompletableFuture<Answer>> answers =
+        parts.stream()
+            .map(part -> part.index.searches().search(part.search, freshStatistics, deadlineNanos))
+            .toList();
+    // Off the coordinator's loop, since there may be many hits and buckets.
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .thenApplyAsync(
+            _ -> join(whole, answers.stream().map(CompletableFuture::join).toList()),
+            Indices.OFF_LOOP);
+  }
+
+  private Answer join(Search whole, List<Answer> answers) {
+    var task = new Task.Rank(whole, Statistics.NONE, 0);
+    Finding all = Finding.empty(task);
+    ShardSet covered = ShardSet.EMPTY;
+    int shards = 0;
+    for (int i = 0; i < answers.size(); i++) {
+      if (!(answers.get(i) instanceof Answer.Found found)) {
+        return answers.get(i);
+      }
+      all =
+          Finding.merge(
+              task, all, withFacetsOf(whole, parts.get(i).search, found.ranked().shifted(shards)));
+      covered = covered.union(found.coverage().covered().shifted(shards));
+      shards += found.coverage().shardCount();
+    }
+    return all instanceof Finding.Rejected(String reason)
+        ? new Answer.Rejected(reason)
+        : new Answer.Found((Finding.Ranked) all, new Coverage(shards, covered));
+  }
+
+  private static Finding withFacetsOf(Search whole, Search own, Finding.Ranked found) {
+    var counts = new ArrayList<FacetCounts>();
+    int next = 0;
+    for (Facet facet : whole.facets()) {
+      boolean counted =
+          next < own.facets().size() && own.facets().get(next).field().equals(facet.field());
+      counts.add(counted ? found.facets().get(next++) : FacetCounts.EMPTY);
+    }
+    return new Finding.Ranked(found.hits(), found.total(), found.totalExact(), counts);
+  }
+}

@@ -1,0 +1,73 @@
+package quillstone.api.search;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import quillstone.api.index.Index;
+import quillstone.api.index.IndexNames;
+import quillstone.api.index.IndexSelection;
+import quillstone.api.index.Indices;
+import quillstone.http.ApiException;
+import quillstone.http.Caller;
+import quillstone.http.Request;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.search.Answer;
+
+/**
+ * Runs a search on the indices that some names stand for. The read of the marks brings this node's
+ * catalog up to date, so only the answer shows that the names were looked up rightly.
+ *
+ * @param room for the large queries that wait or run
+ */
+record NamedSearches(Indices indices, Allowance room) {
+  /** Reads the request for one of the chosen indices, or for all of them. */
+  interface Reader {
+    SearchRequest read(SearchParser parser, List<Index> chosen);
+  }
+
+  /** See {@link SearchRunner#run}. */
+  CompletableFuture<Result> run(
+      Request request,
+      IndexSelection selection,
+      Reader reader,
+      CompletableFuture<Void> others,
+      BiFunction<SearchPlan, Answer.Found, Result> present) {
+    BiFunction<IndexNames, List<Index>, CompletableFuture<Result>> search =
+        (names, chosen) -> {
+          var plan = SearchPlan.of(chosen, indices.gate(), parser -> reader.read(parser, chosen));
+          return new SearchRunner(plan.searches(), plan.shardCount(), room)
+              .run(request, plan.request(), others, found -> present.apply(plan, found))
+              .thenApply(
+                  result -> {
+                    if (!indices.known().equals(names)
+                        && !stillSelects(selection, request.caller(), chosen)) {
+                      throw Indices.changed();
+                    }
+                    return result;
+                  });
+        };
+    return indices.attempt(
+        names -> {
+          List<Index> chosen = names.toSearch(selection, request.caller());
+          // A search of no index would read no marks.
+          return chosen.isEmpty()
+              ? indices.withLatest(
+                  latest -> search.apply(latest, latest.toSearch(selection, request.caller())))
+              : search.apply(names, chosen);
+        });
+  }
+
+  private boolean stillSelects(IndexSelection selection, Caller caller, List<Index> chosen) {
+    try {
+      return identities(indices.known().toSearch(selection, caller)).equals(identities(chosen));
+    } catch (ApiException _) {
+      return false;
+    }
+  }
+
+  private static List<List<?>> identities(List<Index> chosen) {
+    return chosen.stream()
+        .<List<?>>map(index -> List.of(index.entry().id(), index.filter()))
+        .toList();
+  }
+}

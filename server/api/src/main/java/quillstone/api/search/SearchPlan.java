@@ -1,0 +1,125 @@
+package quillstone.api.search;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Function;
+import quillstone.api.index.Index;
+import quillstone.http.ApiException;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Facet;
+import quillstone.model.search.Gate;
+import quillstone.model.search.SearchWeight;
+import quillstone.model.search.Searches;
+import quillstone.model.search.SortKey;
+
+/**
+ * A request, parsed for the indices that it names. The shards of several are numbered on through
+ * them all, in order of name.
+ *
+ * @param searches runs the request's search on all of them
+ */
+record SearchPlan(List<Index> indices, SearchRequest request, Searches searches) {
+  /** Each takes a place in the coordinator's window, and a copy of the query. */
+  private static final int MAX_INDICES = 200;
+
+  private static final long MAX_QUERY_BYTES = 16 << 20;
+
+  static SearchPlan of(
+      List<Index> indices, Gate gate, Function<SearchParser, SearchRequest> parse) {
+    if (indices.size() == 1) {
+      Index only = indices.getFirst();
+      return new SearchPlan(
+          indices,
+          parse.apply(new SearchParser(only.spec().mapping(), only.filter())),
+          only.searches());
+    }
+    if (indices.size() > MAX_INDICES) {
+      throw ApiException.badRequest(
+          "a search may name at most %d indices, not %d".formatted(MAX_INDICES, indices.size()));
+    }
+    // A field must be known to one of them, and matches nothing in the others.
+    Mapping all = unionOf(indices);
+    SearchRequest whole = parse.apply(new SearchParser(all, ""));
+    if (whole.search().after() != null
+        && whole.search().sort().stream().anyMatch(key -> key.field().equals(SortKey.SCORE))) {
+      throw ApiException.badRequest(
+          "[search_after] by [_score] needs a single index, whose scores it keeps steady");
+    }
+    var parts = new ArrayList<JoinedSearches.Part>();
+    long bytes = 0;
+    for (Index index : indices) {
+      SearchRequest own =
+          parse.apply(new SearchParser(index.spec().mapping().allowingUnmapped(), index.filter()));
+      requireComparable(whole, all, own, index);
+      parts.add(new JoinedSearches.Part(index, own.search().shownFrom(0)));
+      bytes += SearchWeight.of(own.search());
+      if (bytes > MAX_QUERY_BYTES) {
+        throw ApiException.badRequest("the query is too large for so many indices: name fewer");
+      }
+    }
+    return new SearchPlan(indices, whole, new JoinedSearches(parts, gate));
+  }
+
+  int shardCount() {
+    int count = 0;
+    for (Index index : indices) {
+      count += index.spec().shardCount();
+    }
+    return count;
+  }
+
+  /** The name of the index that has a shard of the answer. */
+  String nameOf(int shard) {
+    int place = 0;
+    for (int left = shard;
+        place < indices.size() - 1 && left >= indices.get(place).spec().shardCount();
+        place++) {
+      left -= indices.get(place).spec().shardCount();
+    }
+    return indices.get(place).name();
+  }
+
+  private static Mapping unionOf(List<Index> indices) {
+    var fields = new LinkedHashMap<String, Mapping.Field>();
+    var unindexed = new LinkedHashMap<String, Mapping.Field>();
+    var disabled = new LinkedHashSet<String>();
+    boolean allowsUnmapped = indices.isEmpty();
+    for (Index index : indices) {
+      Mapping mapping = index.spec().mapping();
+      mapping.fields().forEach(field -> fields.putIfAbsent(field.name(), field));
+      mapping.unindexed().forEach(field -> unindexed.putIfAbsent(field.name(), field));
+      disabled.addAll(mapping.disabled());
+      allowsUnmapped |= mapping.allowsUnmapped();
+    }
+    unindexed.keySet().removeAll(fields.keySet());
+    return new Mapping(
+        List.copyOf(fields.values()),
+        Mapping.DEFAULT.k1(),
+        Mapping.DEFAULT.b(),
+        List.copyOf(disabled),
+        allowsUnmapped,
+        List.copyOf(unindexed.values()),
+        "");
+  }
+
+  private static void requireComparable(
+      SearchRequest whole, Mapping all, SearchRequest own, Index index) {
+    if (!own.sorting().keys().equals(whole.sorting().keys())) {
+      throw ApiException.badRequest(
+          "[%s] lacks a field of the [sort], or has it with another type than the other indices"
+              .formatted(index.name()));
+    }
+    for (Facet facet : own.search().facets()) {
+      if (requireNonNull(index.spec().mapping().field(facet.field())).type()
+          != requireNonNull(all.field(facet.field())).type()) {
+        throw ApiException.badRequest(
+            "cannot aggregate [%s]: [%s] has it with another type than the other indices"
+                .formatted(facet.field(), index.name()));
+      }
+    }
+  }
+}

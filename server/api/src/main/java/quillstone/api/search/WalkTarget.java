@@ -1,0 +1,40 @@
+package quillstone.api.search;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import quillstone.api.index.Index;
+import quillstone.api.index.IndexNames;
+import quillstone.api.index.IndexSelection;
+import quillstone.http.ApiException;
+import quillstone.http.Caller;
+
+/**
+ * The one index of a scroll or a point in time. Each page looks its names up again, with the
+ * caller's key, and must find that very index.
+ */
+record WalkTarget(String names, int id) {
+  /**
+   * Where the index's own name will do, the walk outlasts a move of the alias that it began with.
+   */
+  static WalkTarget of(IndexSelection selection, List<Index> chosen, Caller caller) {
+    if (chosen.size() != 1) {
+      throw ApiException.badRequest(
+          "a scroll or a point in time needs a single index, not " + chosen.size());
+    }
+    Index only = chosen.getFirst();
+    boolean direct = only.filter().isEmpty() && IndexNames.permits(caller, only.name());
+    return new WalkTarget(
+        direct ? only.name() : requireNonNullElse(selection.expression(), "*"), only.entry().id());
+  }
+
+  IndexSelection selection() {
+    return new IndexSelection(names, false, false);
+  }
+
+  void require(List<Index> chosen) {
+    if (chosen.size() != 1 || chosen.getFirst().entry().id() != id) {
+      throw IndexNames.replaced(names);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package quillstone.node;
+
+import java.util.concurrent.CompletableFuture;
+import quillstone.model.document.Documents;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.search.Gate;
+import quillstone.model.search.Searches;
+import quillstone.model.store.CollectionAccess;
+import quillstone.replication.coordinator.Coordinator;
+
+/** The collections as clients' requests reach them. */
+record ClientAccess(CollectionAccess access, SearchContact contact, Coordinator writes)
+    implements CollectionAccess {
+  @Override
+  public CollectionCatalog catalog() {
+    return access.catalog();
+  }
+
+  @Override
+  public CompletableFuture<CollectionCatalog> latest(long timeoutNanos) {
+    return access.latest(timeoutNanos);
+  }
+
+  @Override
+  public Documents documentsOf(CollectionEntry collection) {
+    return access.documentsOf(collection);
+  }
+
+  @Override
+  public Searches searchesOf(CollectionEntry collection) {
+    return new PacingSearches(access.searchesOf(collection), contact, writes);
+  }
+
+  @Override
+  public Gate gate() {
+    return access.gate();
+  }
+}

@@ -1,0 +1,249 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static quillstone.system.harness.Program.quillstone;
+import static quillstone.system.harness.RunningCluster.PATIENCE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.Http.Reply;
+import quillstone.system.harness.Program;
+import quillstone.system.harness.RunningCluster;
+
+/**
+ * Indices and aliases on one real cluster. Changes go through one coordinator, and checks through
+ * another.
+ */
+class CollectionsTest {
+  private static final String WAIT = "?timeout=1m";
+  private static final String FIELDS =
+      "'mappings':{'properties':{'body':{'type':'text'},'court':{'type':'keyword'}}}";
+
+  @TempDir static Path folder;
+
+  @SuppressWarnings("NullAway.Init")
+  private static RunningCluster cluster;
+
+  private final Http one = cluster.http("n1");
+  private final Http two = cluster.http("n2");
+
+  @BeforeAll
+  static void start() {
+    cluster =
+        new RunningCluster(folder.resolve("cluster"), 3, 2, "--set", "erase-within-seconds=4");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aTakedownOutlivesItsIndexAndSparesAnotherWithTheSameIds() throws IOException {
+    create("opinions", 3);
+    create("dockets", 2);
+    for (String index : List.of("opinions", "dockets")) {
+      assertThat(put(two, index, "1", "sealed", "tax").status()).isEqualTo(201);
+      assertThat(put(two, index, "2", "public", "tax").status()).isEqualTo(201);
+    }
+    JsonNode receipt = ok(one.post("/opinions/_takedown/1" + WAIT, "")).get("receipt");
+    String first = two.get("/_cat/indices/opinions?h=shard.numbers").text().split("-", -1)[0];
+
+    acknowledged(one, "DELETE", "/opinions", "");
+    assertThat(two.get("/opinions/_doc/2").status()).isEqualTo(404);
+    assertThat(ok(two.get("/opinions/_takedown/1" + WAIT)).get("time"))
+        .isEqualTo(receipt.get("time"));
+    await()
+        .atMost(PATIENCE)
+        .until(() -> ok(two.get("/opinions/_takedown/1" + WAIT)).hasNonNull("erased"));
+    assertThat(cluster.names())
+        .noneMatch(node -> Files.exists(cluster.data(node).resolve("index/collection-" + first)));
+    cluster.kill("n3");
+    create("opinions", 5);
+
+    assertThat(put(two, "opinions", "1", "sealed", "tax").status()).isEqualTo(410);
+    assertThat(put(two, "opinions", "2", "public", "tax").status()).isEqualTo(201);
+    cluster.start("n3");
+    cluster.awaitGreen("n1");
+    Reply both =
+        cluster
+            .http("n3")
+            .post(
+                "/opinions,dock*/_search" + WAIT,
+                json("{'sort':['_id'],'aggs':{'courts':{'terms':{'field':'court'}}}}"));
+    assertThat(both.hits())
+        .extracting(hit -> hit.get("_index").asText() + hit.get("_id").asText())
+        .containsExactlyInAnyOrder("dockets1", "dockets2", "opinions2");
+    assertThat(both.json().at("/aggregations/courts/buckets/0/doc_count").asInt()).isEqualTo(3);
+    assertThat(both.json().at("/coverage/covered").asText()).isEqualTo("0-6");
+  }
+
+  @Test
+  void anAliasTakesItsTakedownsAlongAndLosesNoWrite() {
+    create("v1", 2);
+    create("v2", 1);
+    acknowledged(one, "PUT", "/v1/_alias/current", "");
+    for (String id : List.of("old", "new", "later")) {
+      ok(put(two, "current", id, "text", "tax"));
+      ok(put(two, "v2", id, "text", "tax"));
+    }
+    ok(one.post("/current/_takedown/old" + WAIT, ""));
+    ok(one.post("/v2/_takedown/new" + WAIT, ""));
+    var swapped = new AtomicBoolean();
+    var writer =
+        CompletableFuture.supplyAsync(
+            () -> {
+              var landed = new HashMap<String, String>();
+              for (int i = 0; !swapped.get(); i++) {
+                landed.put(
+                    "w" + i,
+                    ok(put(two, "current", "w" + i, "text", "tax")).get("_index").asText());
+              }
+              return landed;
+            });
+
+    acknowledged(
+        one,
+        "POST",
+        "/_aliases",
+        "{'actions':[{'remove':{'index':'v1','alias':'current'}},{'add':{'index':'v2','alias':'current'}}]}");
+    assertThat(ok(put(two, "current", "after", "text", "tax")).get("_index").asText())
+        .isEqualTo("v2");
+    swapped.set(true);
+    ok(two.post("/v1/_takedown/later" + WAIT, ""));
+
+    for (String index : List.of("v1", "v2")) {
+      assertThat(two.get("/" + index + "/_search" + WAIT + "&size=10000").ids())
+          .doesNotContain("old", "new", "later");
+    }
+    writer
+        .join()
+        .forEach(
+            (id, index) ->
+                assertThat(two.get("/v1,v2/_search" + WAIT + "&q=_id:" + id).hits())
+                    .singleElement()
+                    .matches(hit -> hit.get("_index").asText().equals(index)));
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                ok(two.get("/v1/_takedown/old" + WAIT)).hasNonNull("erased")
+                    && ok(two.get("/v2/_takedown/old" + WAIT)).hasNonNull("erased"));
+  }
+
+  @Test
+  void anAliasThatSpansIndicesJoinsNoneAndCannotSlipFromOneToTheOther() {
+    create("briefs", 1);
+    create("orders", 1);
+    ok(put(two, "orders", "7", "text", "tax"));
+    acknowledged(one, "PUT", "/briefs/_alias/papers", "");
+    acknowledged(one, "PUT", "/orders/_alias/papers", "");
+    ok(one.post("/briefs/_takedown/7" + WAIT, ""));
+
+    assertThat(two.post("/papers/_takedown/7", "").text()).contains("must name the index");
+    assertThat(put(two, "papers", "8", "text", "tax").text()).contains("no write index");
+    assertThat(one.send("DELETE", "/briefs/_alias/papers", "").text()).contains("another lineage");
+    ok(one.send("DELETE", "/briefs/_alias/papers" + WAIT + "&lineage=separate", ""));
+    assertThat(two.get("/papers/_search" + WAIT).ids()).containsExactly("7");
+  }
+
+  @Test
+  void aFilteredAliasHidesDocumentsFromSearchesAndReads() {
+    acknowledged(
+        one,
+        "PUT",
+        "/cases",
+        "{" + FIELDS + ",'aliases':{'open-cases':{'filter':{'term':{'court':'tax'}}}}}");
+    Reply bulk =
+        two.post(
+            "/cases/_bulk" + WAIT,
+            json(
+                """
+        {'index':{'_id':'shown'}}
+        {'body':'estate',  'court':'tax'}
+        {'index':{'_id':'hidden'}}
+        {'body':'estate','court':'family'}
+        {'index':{'_index':'archive','_id':'shown'}}
+        {'body':'elsewhere'}
+        {'index':{'_index':'absent','_id':'shown'}}
+        {}
+        """));
+
+    assertThat(bulk.json().findValuesAsText("status")).containsExactly("201", "201", "201", "404");
+    assertThat(two.get("/open-cases/_search" + WAIT + "&q=estate").ids()).containsExactly("shown");
+    assertThat(ok(two.get("/open-cases/_count" + WAIT)).get("count").asInt()).isEqualTo(1);
+    assertThat(
+            two.post("/open-cases/_mget" + WAIT, json("{'ids':['shown','hidden']}"))
+                .json()
+                .findValuesAsText("found"))
+        .containsExactly("true", "false");
+    assertThat(two.get("/absent").status()).isEqualTo(404);
+    assertThat(one.send("PUT", "/cases", "").text()).contains("resource_already_exists_exception");
+  }
+
+  @Test
+  void theCommandsWorkOnTheIndexThatIsNamedAndLeaveNoneOutInSilence() throws IOException {
+    create("motions", 2);
+    Path file =
+        Files.writeString(
+            folder.resolve("motions.ndjson"),
+            json("{'id':'1','body':'a'}\n{'id':'2','body':'b'}\n"));
+    ok(one.put("1", "stays"));
+
+    run("load", "--collection", "motions", file).expectSuccess();
+    run("takedown", "--collection", "motions", "1").expectSuccess();
+
+    assertThat(two.get("/motions/_search" + WAIT).ids()).containsExactly("2");
+    ok(two.get("/archive/_doc/1" + WAIT));
+    assertThat(run("backup", "--collection", "motions", folder.resolve("named")).expectSuccess())
+        .contains("1 documents, 0 deletions and 1 takedowns");
+    assertThat(List.of(run("backup", folder.resolve("unnamed")), run("receipts")))
+        .allMatch(result -> result.exitCode() == 1 && result.output().contains("motions"));
+  }
+
+  private static Program.Result run(String command, Object... arguments) {
+    return quillstone(
+        Stream.concat(Stream.of(command, "--dir", cluster.folder()), Arrays.stream(arguments))
+            .toArray());
+  }
+
+  private void create(String name, int shards) {
+    acknowledged(
+        one, "PUT", "/" + name, "{'settings':{'number_of_shards':" + shards + "}," + FIELDS + "}");
+  }
+
+  private static void acknowledged(Http api, String method, String path, String body) {
+    assertThat(ok(api.send(method, path + WAIT, json(body))).findValuesAsText("acknowledged"))
+        .containsExactly("true");
+  }
+
+  private static Reply put(Http api, String index, String id, String body, String court) {
+    return api.send(
+        "PUT",
+        "/" + index + "/_doc/" + id + WAIT,
+        json("{'body':'" + body + "','court':'" + court + "'}"));
+  }
+
+  private static JsonNode ok(Reply reply) {
+    assertThat(reply.status()).as(reply.text()).isBetween(200, 201);
+    return reply.json();
+  }
+
+  private static String json(String quoted) {
+    return quoted.replace('\'', '"');
+  }
+}
