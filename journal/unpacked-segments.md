@@ -71,3 +71,7 @@ The prototype's own design, whole: one appendable table, its flat scorer and swe
   Their keys are exact: a word of up to 15 bytes is its own key, and a pair's is its words' numbers.
 - An erasure must wait for a table that was built after it, and the old one must serve meanwhile.
 - Once one table covers all segments, `MergePayoff` should stop counting their searches.
+
+**The scorer has to be flat too.** 42% of the leaf's queries have survivors. Binding today's matchers for them on cold segments would cost about 4 µs a query, so a sieve that only
+nominates should reach about 0.45, and a table that today's matchers read as one segment about 0.6. Both are estimates from the tables above. For 0.3 there must be one flat program and
+one scorer over it, which asks each kind of segment for impacts and replaces `Matcher.score`. That comes first, and the table after it.
