@@ -57,6 +57,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Admit by a window, with a place to wait](admission-window.md)
 - [Shed by Little's law, once a queue stands](shedding.md)
 - [Refuse a flood of costly searches at the leaves](costly-searches.md)
+- [An overloaded leaf runs its stale searches last](the-survivor.md)
 - [Why refusals came late](late-refusals.md)
 - [Leads on lateness and health that were no bugs](leads-on-lateness-and-health.md)
 - [Which thread serves a request, and what bounds its memory](http-threads-and-memory.md)
