@@ -46,8 +46,8 @@ Two accepted losses from one copy share every stored fact, so no count can tell 
 | The data nodes' memory alone | The node that knows may be the one that is away. |
 | **Views from the clock of the first node to start, and from memory if that is later** | Chosen. It is one added number in `Boot`, so stored entries replay as before. If the clock went back *and* the node that knows is away, writes made meanwhile can yield to it. |
 
-The same first start begins an epoch after the upgrade, which covers every override of an earlier release. Two such losses still share an era of Raft. Nodes may then remember a later position than the controllers have,
-which at worst asks for another override at their next cold start.
+The same first start begins an epoch after the upgrade, which covers every override of an earlier release. Two such losses at first still shared an era of Raft, which we thought harmless.
+[It was not](bugs/an-override-that-is-repeated-goes-wrong.md), so the era has the time of day too.
 
 As a last defence no write is stored unless it ranks above what it read. That can also fail in a healthy cluster, when a later write overtakes a look-up, and the write then takes a new stamp.
 

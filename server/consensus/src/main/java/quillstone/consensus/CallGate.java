@@ -69,8 +69,9 @@ final class CallGate implements Calls.Handler {
    * Notes that this log was at hand, as far as it then went, when the operator accepted a loss. Any
    * thread may call it.
    */
-  void consentToNextEra(Readmission.Log log) {
-    consent = new Consent(Position.eraOf(Position.nextEra(log.term())), log.end().index());
+  void consentToNextEra(Readmission.Log log, long clockMillis) {
+    consent =
+        new Consent(Position.eraOf(Position.nextEra(log.term(), clockMillis)), log.end().index());
   }
 
   /** No answer is given from now on, not even to a call under way. Any thread may call it. */

@@ -152,11 +152,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
-  public boolean acceptLoss() {
+  public boolean acceptLoss(long clockMillis) {
     Readmission.Log log = opened == null ? null : opened.sample();
     if (opened != null && log != null) {
-      opened.callGate().consentToNextEra(log);
-      readmission.acceptLoss();
+      opened.callGate().consentToNextEra(log, clockMillis);
+      readmission.acceptLoss(clockMillis);
     }
     return readmission.hasAcceptedLoss();
   }

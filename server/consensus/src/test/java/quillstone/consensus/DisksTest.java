@@ -11,6 +11,7 @@ import static quillstone.consensus.LiveCluster.eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import org.apache.lucene.util.IOUtils;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.ControlClient;
 import quillstone.control.log.Standing;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Requester;
@@ -151,6 +153,43 @@ class DisksTest {
     cluster.awaitJoined(first);
     assertThat(cluster.revisionReadBy(first)).isGreaterThanOrEqualTo(revision);
     cluster.awaitAdmitted(first);
+  }
+
+  @Test
+  void aNodeThatIsCutOffDuringASecondLossFromOneCopyStopsOnceItHearsOfIt() throws IOException {
+    cluster.stopAll();
+    for (NodeId id : List.of(first, second)) {
+      LiveCluster.copy(cluster.folder(id), root.resolve("copy-of-" + id));
+    }
+    Instant noon = Instant.parse("2030-01-01T12:00:00Z");
+    goOnFromCopies(noon);
+    cluster.start(COORDINATOR);
+    cluster.awaitJoined(COORDINATOR);
+    for (int i = 0; i < 10; i++) {
+      cluster.change();
+    }
+    cluster.isolate(COORDINATOR);
+    List.of(first, second).forEach(cluster::stop);
+    goOnFromCopies(noon.plusSeconds(20));
+
+    cluster.heal();
+
+    eventually("it stops itself", () -> !cluster.node(COORDINATOR).failures.isEmpty());
+    assertThat(cluster.node(COORDINATOR).failures.peek())
+        .hasMessageContaining("start the node again");
+    cluster.stop(COORDINATOR);
+  }
+
+  private void goOnFromCopies(Instant now) throws IOException {
+    for (NodeId id : List.of(first, second)) {
+      LiveCluster.copy(root.resolve("copy-of-" + id), cluster.folder(id));
+      cluster.start(id);
+    }
+    ControlClient client = cluster.node(first).client;
+    eventually(
+        "the loss is accepted",
+        () -> client.acceptLoss(Requester.INSIDE, now.toEpochMilli(), PATIENCE_NANOS).join());
+    List.of(first, second).forEach(cluster::awaitJoined);
   }
 
   @Test

@@ -207,7 +207,13 @@ public final class ControlClient implements Controllers {
    * does.
    */
   public CompletableFuture<Boolean> acceptLoss(Requester requester, long timeoutNanos) {
-    return onLoop(result -> inspections.acceptLoss(requester, result, timeoutNanos));
+    return acceptLoss(requester, System.currentTimeMillis(), timeoutNanos);
+  }
+
+  /** The same, at a given time of day. */
+  public CompletableFuture<Boolean> acceptLoss(
+      Requester requester, long clockMillis, long timeoutNanos) {
+    return onLoop(result -> inspections.acceptLoss(requester, clockMillis, result, timeoutNanos));
   }
 
   /**

@@ -131,9 +131,9 @@ public final class Controller {
       }
       case Request.Inspect(long number, boolean mayReuse) ->
           answer(from, number, mayReuse, /* lossAccepted= */ false);
-      case Request.AcceptLoss(long number, long stampNanos) -> {
+      case Request.AcceptLoss(long number, long stampNanos, long clockMillis) -> {
         if (stampNanos == 0 || loop.nanos() - stampNanos < Operator.PATIENCE_NANOS) {
-          answer(from, number, /* mayReuse= */ false, consensus.acceptLoss());
+          answer(from, number, /* mayReuse= */ false, consensus.acceptLoss(clockMillis));
         }
       }
     }

@@ -59,7 +59,7 @@ final class SoloLog implements Consensus {
   }
 
   @Override
-  public boolean acceptLoss() {
+  public boolean acceptLoss(long clockMillis) {
     lossesAccepted++;
     return true;
   }

@@ -199,6 +199,27 @@ class EpochsTest {
   }
 
   @Test
+  void aLowerNumberYieldsThoughTheOverrideWasGivenAgainBeforeItLedToAMajority() {
+    loseBAndC();
+    trio.start(A);
+    for (int i = 0; i < 2; i++) {
+      trio.world.runFor(5 * SECONDS);
+      trio.controllers.apply(new ShardCommand.Lost(B, trio.groups().getFirst().view(), ALL));
+      trio.controllers.apply(new ShardCommand.Lost(C, trio.groups().getFirst().view(), ALL));
+      trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0, true));
+    }
+    trio.start(B);
+    trio.awaitServing(A, B);
+    trio.mustWrite(Trio.put("d0", "third", 3), Trio.put("d1", "plain"));
+
+    bringBackC(false);
+
+    assertThat(List.of("d0", "d1"))
+        .map(id -> shown(trio.get(id)))
+        .containsExactly("fifth 5", "plain 1");
+  }
+
+  @Test
   void aBackupsCopyWithoutANumberYieldsEvenToWhatWasLeftOut() {
     override();
     trio.mustWrite(Trio.put("new", "restored").asRestored());
@@ -285,7 +306,7 @@ class EpochsTest {
     override(/* remembered= */ true);
   }
 
-  private void override(boolean remembered) {
+  private void loseBAndC() {
     trio.mustWrite(puts("first", 1));
     trio.world.runFor(SECONDS);
     trio.machine(A).crash();
@@ -293,6 +314,10 @@ class EpochsTest {
     trio.mustWrite(Trio.put("new", "fifth", 5));
     List.of(B, C).forEach(node -> trio.machine(node).crash());
     trio.drive(B).wipe();
+  }
+
+  private void override(boolean remembered) {
+    loseBAndC();
     trio.start(A, B);
     trio.world.runFor(5 * SECONDS);
     trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0, remembered));

@@ -175,7 +175,7 @@ public final class Readmission {
   }
 
   /** Goes on from the best log among those that answer, in a new era. It needs one such log. */
-  public void acceptLoss() {
+  public void acceptLoss(long clockMillis) {
     Log own = log.get();
     if (own == null || admitted || lossAccepted || !isStranded(own) || doubtOfLoss() != null) {
       return;
@@ -183,7 +183,7 @@ public final class Readmission {
     lossAccepted = true;
     others.stream().filter(other -> !isAtHand(heard.get(other))).forEach(writtenOff::add);
     long term = Math.max(Math.max(othersTerm, own.term()), rememberedEnd(own).term());
-    floor = new Floor(Position.nextEra(term), bestEndAtHand(own));
+    floor = new Floor(Position.nextEra(term, clockMillis), bestEndAtHand(own));
     reconsider();
   }
 

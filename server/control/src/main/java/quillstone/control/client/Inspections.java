@@ -121,7 +121,7 @@ public final class Inspections {
    * whether any goes on without what it waited for.
    */
   public void acceptLoss(
-      Requester requester, CompletableFuture<Boolean> result, long timeoutNanos) {
+      Requester requester, long clockMillis, CompletableFuture<Boolean> result, long timeoutNanos) {
     var looked = new CompletableFuture<ClusterStatus>();
     Pending look = inspect(/* mayReuse= */ false, Awaited.ALL, looked, timeoutNanos);
     loop.when(
@@ -131,7 +131,8 @@ public final class Inspections {
           var orders = new LinkedHashMap<NodeId, Request>();
           look.answers.forEach(
               (node, answer) ->
-                  orders.put(node, new Request.AcceptLoss(number, answer.stampNanos())));
+                  orders.put(
+                      node, new Request.AcceptLoss(number, answer.stampNanos(), clockMillis)));
           var order =
               new Pending(number, orders, Awaited.ALL, new TreeMap<>(), new CompletableFuture<>());
           loop.when(

@@ -50,8 +50,10 @@ public interface Consensus {
   /**
    * Takes the operator's word that what this controller waits for is lost for good, unless it can
    * see that nothing is. Gives whether it goes on without that.
+   *
+   * @param clockMillis the time of day, which numbers the new era
    */
-  default boolean acceptLoss() {
+  default boolean acceptLoss(long clockMillis) {
     return false;
   }
 }

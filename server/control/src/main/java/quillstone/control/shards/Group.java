@@ -159,9 +159,13 @@ public record Group(
     return new Group(shards, newView, seats, move, leaving, overridden, leftOut, plain, versioned);
   }
 
-  /** This group in a view that begins an epoch. */
+  /**
+   * This group in a view that begins an epoch. Nothing was written in that of an override which has
+   * not led to a majority, so versioned writes need not catch up with it.
+   */
   Group inNewEpoch(long newView) {
-    return inEpochs(newView, newView, leftOut.isEmpty() ? newView : epoch);
+    long previous = overridden ? versionedEpoch : epoch;
+    return inEpochs(newView, newView, leftOut.isEmpty() ? newView : previous);
   }
 
   /** This group once the node has nothing left to hand over. It takes the view only if it must. */

@@ -301,9 +301,9 @@ final class Transition {
           Group after =
               g.withSeats(restart)
                   .with(g.move(), null)
-                  .withOverride(true)
                   .withLeftOut(remembered ? g.involved() : g.leftOut());
-          return beginsEpoch ? after.inNewEpoch(nextView) : after.inView(nextView);
+          after = beginsEpoch ? after.inNewEpoch(nextView) : after.inView(nextView);
+          return after.withOverride(true);
         });
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.log.Position;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardLedger;
 import quillstone.control.shards.ShardLifecycle;
@@ -247,7 +248,8 @@ final class CatalogTransition {
 
   /** Gives the collection its numbers. */
   private CollectionSpec seat(CollectionSpec unnumbered, List<Copyset> copysets) {
-    int first = Math.toIntExact(nextShard + (presentEra - era) * SKIPPED_PER_ERA);
+    int first =
+        Math.toIntExact(nextShard + Position.lossesBetween(era, presentEra) * SKIPPED_PER_ERA);
     CollectionSpec spec = unnumbered.startingAt(first);
     era = presentEra;
     nextShard = first + spec.shardCount();

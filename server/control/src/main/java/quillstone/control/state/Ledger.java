@@ -50,6 +50,9 @@ public record Ledger(
   /** An era has room for a trillion views. */
   private static final int VIEWS_PER_ERA_SHIFT = 40;
 
+  /** A later one is numbered by the time of day, as its views are from the first node's start. */
+  private static final int MAX_COUNTED_ERA = 64;
+
   /** A registered node. */
   public record Enrolment(Member member, boolean draining) {
     /** Whether replicas belong on it. */
@@ -127,7 +130,7 @@ public record Ledger(
 
   /** This ledger with every view above any that the lost entries of an earlier era gave out. */
   public Ledger inEra(long era) {
-    long view = era << VIEWS_PER_ERA_SHIFT;
+    long view = Math.min(era, MAX_COUNTED_ERA) << VIEWS_PER_ERA_SHIFT;
     List<Group> renewed = groups().list().stream().map(g -> g.inView(view)).toList();
     return with(shards.afterLostEntries(new Groups(view, renewed)));
   }

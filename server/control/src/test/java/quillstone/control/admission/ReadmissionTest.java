@@ -69,7 +69,7 @@ class ReadmissionTest {
     assertThat(wiped.floor()).isNull();
     assertThat(wiped.waits()).singleElement().asString().contains("empty disk", "[n3]");
 
-    wiped.acceptLoss();
+    wiped.acceptLoss(0);
 
     assertThat(Position.eraOf(wiped.floor().term())).isEqualTo(1);
     assertThat(wiped.floor().end()).isEqualTo(OLD.end());
@@ -107,7 +107,7 @@ class ReadmissionTest {
     assertThat(rolledBack.admitted()).isFalse();
     assertThat(rolledBack.floor().allowsVote(9, OLD.end())).isFalse();
     assertThat(rolledBack.waits()).singleElement().asString().contains("[n1]", "accept-loss");
-    rolledBack.acceptLoss();
+    rolledBack.acceptLoss(0);
     assertThat(rolledBack.floor()).isEqualTo(new Floor(Position.nextEra(4), OLD.end()));
     assertThat(rolledBack.admitted()).isTrue();
   }
@@ -144,7 +144,7 @@ class ReadmissionTest {
     Readmission overridden = start(1, CURRENT);
     start(2, CURRENT);
     settle();
-    overridden.acceptLoss();
+    overridden.acceptLoss(0);
 
     assertThat(restart(2).admitted()).isTrue();
 
@@ -202,7 +202,7 @@ class ReadmissionTest {
     List<Readmission> all = List.of(start(1, EMPTY), start(2, EMPTY), start(3, EMPTY));
     all.forEach(admission -> admission.witness(node(9), new Memory(CLUSTER, CURRENT.end())));
     settle();
-    all.forEach(Readmission::acceptLoss);
+    all.forEach(each -> each.acceptLoss(0));
 
     assertThat(all).noneMatch(Readmission::admitted);
     assertThat(all.getFirst().waits()).singleElement().asString().contains("restore");
@@ -294,7 +294,7 @@ class ReadmissionTest {
         .contains(why)
         .doesNotContain("accept-loss");
 
-    admission.acceptLoss();
+    admission.acceptLoss(0);
 
     assertThat(admission.hasAcceptedLoss()).isFalse();
     assertThat(admission.floor()).isEqualTo(before);

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quillstone.control.log.Position;
 import quillstone.control.placement.CollectionPlacer;
 import quillstone.control.placement.Layout;
 import quillstone.control.shards.ShardCommand;
@@ -121,6 +122,15 @@ class CatalogTransitionTest {
     ledger = ledger.apply(new Command.OnCollections(creation("dockets", 1)), 1).ledger();
 
     assertThat(named("dockets").id()).isGreaterThan(1_000_000);
+  }
+
+  @Test
+  void asManyAreSkippedInAnEraThatIsNumberedByTheClock() {
+    long era = Position.eraOf(Position.nextEra(1, 1_800_000_000_000L));
+    ledger = ledger.inEra(era);
+    ledger = ledger.apply(new Command.OnCollections(creation("dockets", 1)), era).ledger();
+
+    assertThat(named("dockets").id()).isBetween(1_000_000, 8_000_000);
   }
 
   @Test
