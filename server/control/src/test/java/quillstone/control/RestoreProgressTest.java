@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
-import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.schema.CollectionSpec;
 
 /** A restore's takedowns count as written only when those of its latest list are. */
@@ -65,19 +64,17 @@ class RestoreProgressTest extends SoloCluster {
   }
 
   @Test
-  void besideANodeOfTheLastReleaseTakedownsCountAsMissingUntilTheEnd() {
+  void aMemberThatIsListedWithAnOlderReleaseDoesNotHoldTheRecordBack() {
     startController(3, 1);
-    start(speaking(FRONT, FeatureVersion.TAKEDOWNS_OF_RESTORE - 1));
+    start(speaking(FRONT, 1));
     Fleet.dataNodes(3, 3).forEach(this::start);
     clients.values().forEach(client -> world.await(client.joined()));
     world.runFor(SECOND);
 
     begin(MONDAY, false);
-    begin(MONDAY, true);
-    settleAll();
     assertThat(read().mayLackTakedowns()).isTrue();
 
-    end();
+    begin(MONDAY, true);
     assertThat(read().mayLackTakedowns()).isFalse();
   }
 

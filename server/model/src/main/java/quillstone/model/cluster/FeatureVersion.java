@@ -10,12 +10,6 @@ public final class FeatureVersion {
   /** This build's. Members that the first release registered have 0. */
   public static final int LATEST = 4;
 
-  /** From here on operators' commands carry preconditions, and a node can report an old disk. */
-  public static final int GUARDED_COMMANDS = 2;
-
-  /** From here on the controllers record a restore's list, and whether its takedowns are in. */
-  public static final int TAKEDOWNS_OF_RESTORE = 2;
-
   /** From here on collections can be created and deleted. */
   public static final int COLLECTIONS = 4;
 

@@ -18,8 +18,7 @@ public sealed interface Reply {
    *
    * @param clock the highest of the keys' clocks before they were raised
    * @param nodeClock the highest of any key's, from which to make the next guess
-   * @param everywhere for each head, whether both peers are known to have it in this view. An
-   *     earlier build leaves it empty
+   * @param everywhere for each head, whether both peers are known to have it in this view
    */
   @Tag(1)
   record VersionsRead(
