@@ -61,7 +61,8 @@ final class BulkRun {
                 .map(places -> send(places, left))
                 .toArray(CompletableFuture<?>[]::new))
         .thenCompose(
-            _ -> tries < Indices.MAX_TRIES
+            _ ->
+                tries < Indices.MAX_TRIES
                         && leftNanos() > 0
                         && IntStream.range(0, outcomes.length).anyMatch(this::isOutdated)
                     ? completedFuture(tries + 1).thenComposeAsync(this::sendAgain, Indices.OFF_LOOP)

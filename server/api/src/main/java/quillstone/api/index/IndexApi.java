@@ -6,12 +6,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import quillstone.api.input.Options;
+import quillstone.api.mapping.AnalyzeRequest;
 import quillstone.api.mapping.MappingJson;
 import quillstone.http.Access;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
+import quillstone.model.schema.Mapping;
 
 /** What clients ask of indices before they use them. */
 public record IndexApi(Indices indices) {
@@ -38,7 +42,18 @@ public record IndexApi(Indices indices) {
         route(
             "GET",
             "/{index}",
-            (request, chosen) -> describe(request, chosen, EnumSet.allOf(Part.class))));
+            (request, chosen) -> describe(request, chosen, EnumSet.allOf(Part.class))),
+        Route.of("GET POST", "/_analyze /{index}/_analyze", Access.READ, this::analyze));
+  }
+
+  private CompletableFuture<Response> analyze(Request request) {
+    Options body = Options.parse("_analyze", request.body());
+    String name = request.parameters().text("index");
+    return name == null
+        ? AnalyzeRequest.answer(Mapping.DEFAULT, body)
+        : indices.withLatest(
+            names ->
+                AnalyzeRequest.answer(names.toRead(name, request.caller()).spec().mapping(), body));
   }
 
   private Route route(
