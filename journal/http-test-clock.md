@@ -17,7 +17,7 @@ Three things in Netty needed care. A timer that is due when another thread sets 
 
 ## What stays in real time
 
-What the kernel or the network times: when bytes arrived (`ArrivalClockTest`, and one test of `SearchApiTest`), keepalives (`LinkWatchTest`), a reader that is slow or has stopped (`LargeResponseTest`, and one test of `SlowClientTest`), and the wait for a reset. `LargeResponseTest` also times the writing of answers, and one test of large queries retries until they have been parsed in time. `EarlyAnswerOverTlsTest` has a real early answer.
+What the kernel or the network times: when bytes arrived (`ArrivalClockTest`, and one test of `SearchApiTest`), a reader that is slow or has stopped (`LargeResponseTest`, and one test of `SlowClientTest`), and the wait for a reset. `LargeResponseTest` also times the writing of answers, and one test of large queries retries until they have been parsed in time. `EarlyAnswerOverTlsTest` has a real early answer.
 
 `quickRefusal` allowed 200 ms of processor time. It now allows what a fixed chain of 300 million operations takes, which was 95 ms, in the best of three tries. The costliest refusal took 46 ms at its first.
 

@@ -15,9 +15,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.testkit.KnownBug;
 
 /** A write is not stored once its client has given up, even where a proxy hides that. */
@@ -126,17 +126,18 @@ class HangUpTest {
   }
 
   @Test
-  @EnabledIf("io.netty.channel.epoll.Epoll#isAvailable")
+  @KnownBug("a-clients-own-gaps-get-its-put-a-429")
   void aPutThatItsClientSendsInBurstsIsStored() throws Exception {
     try (var served = Served.ready()) {
       assertThat(putInBursts(served)).isEqualTo(201);
     }
   }
 
-  /** Without epoll nothing shows that the link was up, so each gap may be a cut. */
-  @Test
-  void gapsThatMayBeCutsAddUp() throws IOException {
-    try (var served = Served.ready(false)) {
+  /** Each may be a cut beyond a proxy, which looks just the same. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void gapsThatMayBeCutsAddUp(boolean epoll) throws IOException {
+    try (var served = Served.ready(epoll)) {
       assertThat(putInBursts(served)).isEqualTo(429);
     }
   }

@@ -269,8 +269,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         exchange.admitted().upload().add(content.content(), last);
         if (last) {
           long arrivalNanos = arrivalClock.nanos();
-          long silentSinceNanos = Math.min(arrivalNanos, holdups.sinceNanos());
-          exchange.arrive(new Waiting(arrivalNanos, silentSinceNanos, holdups.chosenNanos()));
+          exchange.arrive(new Waiting(arrivalNanos, Math.min(arrivalNanos, holdups.sinceNanos())));
           watchfulWrites += exchange.mustSeeHangUp() ? 1 : 0;
         }
       } catch (ApiException refusal) {
@@ -471,10 +470,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
    */
   private Waiting timed(Route route, Waiting arrival) {
     return isSingleWrite(route)
-        ? new Waiting(
-            Math.max(arrival.arrivalNanos(), turnNanos),
-            arrival.silentSinceNanos(),
-            arrival.chosenNanos())
+        ? new Waiting(Math.max(arrival.arrivalNanos(), turnNanos), arrival.silentSinceNanos())
         : arrival;
   }
 

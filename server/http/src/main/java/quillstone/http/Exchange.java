@@ -20,12 +20,7 @@ final class Exchange {
 
   record Receiving() implements Stage {}
 
-  /**
-   * It is whole, and waits for its turn.
-   *
-   * @param chosenNanos of its silence, {@linkplain Holdups#chosenNanos what its client chose}
-   */
-  record Waiting(long arrivalNanos, long silentSinceNanos, long chosenNanos) implements Stage {}
+  record Waiting(long arrivalNanos, long silentSinceNanos) implements Stage {}
 
   record Running() implements Stage {}
 

@@ -24,14 +24,6 @@ final class Holdups extends ChannelInboundHandlerAdapter {
   /** A client that is sending, however slowly, seldom leaves a gap as long as this. */
   private static final long GAP_NANOS = SECONDS.toNanos(2);
 
-  /** What is known of the network between two reads. */
-  interface Link {
-    void noteRead(long nowNanos, boolean midRequest);
-
-    /** The longest time since the last read in which the peer's machine gave no sign. */
-    long longestUnheardNanos(long nowNanos);
-  }
-
   private enum Phase {
     IDLE,
     /** The request that waited for the handshake follows soon, or else none did. */
@@ -42,12 +34,9 @@ final class Holdups extends ChannelInboundHandlerAdapter {
   private final PauseWatch pauses;
   private final LongSupplier clock;
   private final LongSupplier arrivalClock;
-  private final Link link;
   private Phase phase = Phase.IDLE;
   private long beganNanos;
   private long heldNanos;
-  private long longestOwnGapNanos;
-  private long shorterOwnGapsNanos;
   private long readNanos;
   private long pausedAtReadNanos;
   private boolean reads = true;
@@ -63,11 +52,10 @@ final class Holdups extends ChannelInboundHandlerAdapter {
   private boolean hasText;
 
   /** {@code arrivalClock} tells when the socket's latest bytes came. */
-  Holdups(PauseWatch pauses, LongSupplier clock, LongSupplier arrivalClock, Link link) {
+  Holdups(PauseWatch pauses, LongSupplier clock, LongSupplier arrivalClock) {
     this.pauses = pauses;
     this.clock = clock;
     this.arrivalClock = arrivalClock;
-    this.link = link;
   }
 
   @Override
@@ -83,15 +71,8 @@ final class Holdups extends ChannelInboundHandlerAdapter {
       pipelines |= owesAnswer;
       long idleNanos = gapNanos - unreadNanos;
       begin(nowNanos, heldNanos + unreadNanos - idleNanos);
-    } else if (handshaken || gapNanos >= GAP_NANOS) {
-      heldNanos += gapNanos;
-      if (!handshaken && link.longestUnheardNanos(nowNanos) < GAP_NANOS) {
-        long ownNanos = gapNanos - unreadNanos;
-        shorterOwnGapsNanos += Math.min(ownNanos, longestOwnGapNanos);
-        longestOwnGapNanos = Math.max(ownNanos, longestOwnGapNanos);
-      }
     } else {
-      heldNanos += unreadNanos;
+      heldNanos += handshaken || gapNanos >= GAP_NANOS ? gapNanos : unreadNanos;
     }
     phase = Phase.RECEIVING;
     readNanos = nowNanos;
@@ -99,7 +80,6 @@ final class Holdups extends ChannelInboundHandlerAdapter {
     stoppedSinceNanos = nowNanos;
     stoppedNanos = 0;
     context.fireChannelRead(bytes);
-    link.noteRead(nowNanos, phase == Phase.RECEIVING);
   }
 
   /** Notes whether the socket is read from now on. */
@@ -140,7 +120,6 @@ final class Holdups extends ChannelInboundHandlerAdapter {
   /** A proxy may have had the whole request all through it. */
   void noteHandshake() {
     heldNanos = readNanos - beganNanos;
-    shorterOwnGapsNanos = 0;
     phase = Phase.HANDSHAKEN;
   }
 
@@ -164,14 +143,6 @@ final class Holdups extends ChannelInboundHandlerAdapter {
     return readNanos - heldNanos;
   }
 
-  /**
-   * The part of the holdups that its sender is taken to have chosen: gaps in which the link was up.
-   * The longest is left out, since one cut beyond a proxy looks the same.
-   */
-  long chosenNanos() {
-    return shorterOwnGapsNanos;
-  }
-
   /** The longer the handshake was held up, the more others a proxy has to get through first. */
   private boolean wasIdleSinceHandshake(long pausedNanos) {
     return arrivalClock.getAsLong() - readNanos - pausedNanos >= Math.max(GAP_NANOS, heldNanos);
@@ -179,8 +150,6 @@ final class Holdups extends ChannelInboundHandlerAdapter {
 
   /** It may have waited in a socket or in a proxy, for a pause to end and then to be read. */
   private void begin(long nowNanos, long inheritedNanos) {
-    longestOwnGapNanos = 0;
-    shorterOwnGapsNanos = 0;
     beganNanos = pauses.heldUpSince(arrivalClock.getAsLong(), nowNanos);
     heldNanos = Math.max(nowNanos - beganNanos, pipelines ? inheritedNanos : 0);
   }

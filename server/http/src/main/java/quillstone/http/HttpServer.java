@@ -169,8 +169,7 @@ public final class HttpServer implements AutoCloseable {
           new Holdups(
               resources.paced(channel.eventLoop()).pauses,
               resources.clock::nanos,
-              new ArrivalClock(channel, resources.clock)::nanos,
-              new LinkWatch(channel, resources.clock::nanos));
+              new ArrivalClock(channel, resources.clock)::nanos);
       channel
           .pipeline()
           .addLast(

@@ -24,12 +24,11 @@ public final class Sender implements Requester {
   private final CompletableFuture<Void> hungUp = new CompletableFuture<>();
   private volatile boolean keptWaiting;
 
-  Sender(Channel channel, Exchange exchange, Exchange.Waiting arrival, ServerClock clock) {
+  Sender(Channel channel, Exchange exchange, long silentSinceNanos, ServerClock clock) {
     this.clock = clock;
     this.channel = channel;
-    this.silentSinceNanos = arrival.silentSinceNanos() + arrival.chosenNanos();
-    // An early answer can find out whether the client is there, so it need excuse no gap.
-    this.earlyAnswer = new EarlyAnswer(channel, exchange, clock, arrival.silentSinceNanos());
+    this.silentSinceNanos = silentSinceNanos;
+    this.earlyAnswer = new EarlyAnswer(channel, exchange, clock, silentSinceNanos);
     this.peer = new PeerState(channel, exchange, earlyAnswer);
   }
 

@@ -11,23 +11,7 @@ class HoldupsTest {
   private long nowNanos;
   private long unreadNanos;
   private final PauseWatch pauses = new PauseWatch(0);
-  private boolean linkIsUp;
-  private final Holdups.Link link =
-      new Holdups.Link() {
-        private long readNanos;
-
-        @Override
-        public void noteRead(long atNanos, boolean midRequest) {
-          readNanos = atNanos;
-        }
-
-        @Override
-        public long longestUnheardNanos(long atNanos) {
-          return linkIsUp ? 0 : atNanos - readNanos;
-        }
-      };
-  private final Holdups holdups =
-      new Holdups(pauses, () -> nowNanos, () -> nowNanos - unreadNanos, link);
+  private final Holdups holdups = new Holdups(pauses, () -> nowNanos, () -> nowNanos - unreadNanos);
   private final EmbeddedChannel channel = new EmbeddedChannel(holdups);
 
   @Test
@@ -44,27 +28,6 @@ class HoldupsTest {
     leaveUnread(SECONDS.toNanos(1));
 
     assertThat(silentSecondsAfterLastRead()).isEqualTo(6);
-  }
-
-  @Test
-  void ofTheGapsInWhichTheLinkWasUpAllButTheLongestAreTheClientsChoice() {
-    for (int seconds : new int[] {3, 5, 4}) {
-      read();
-      linkIsUp = true;
-      idle(seconds);
-      read();
-      linkIsUp = false;
-      idle(2);
-    }
-    read();
-    linkIsUp = true;
-    leaveUnread(SECONDS.toNanos(6));
-
-    assertThat(silentSecondsAfterLastRead()).isEqualTo(12 + 6 + 6);
-    assertThat(NANOSECONDS.toSeconds(holdups.chosenNanos())).isEqualTo(3 + 4);
-
-    read();
-    assertThat(holdups.chosenNanos()).isZero();
   }
 
   @Test
