@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import quillstone.api.RawClient.Reply;
@@ -249,6 +250,27 @@ class ServerTest {
       Reply bulk = client.call("POST /archive/_bulk", "{'takedown':{'_id':'1'}}\n", key);
       assertThat(bulk.at("/items/0/takedown/status").asInt()).isEqualTo(403);
       assertThat(served.collection.stored("1").action()).isEqualTo(Action.PUT);
+    }
+  }
+
+  @Test
+  void aKeyThatIsRevokedWhileItsRequestIsOnItsWayDoesNothing() throws IOException {
+    var feed = new AtomicReference<>(new Caller("feed", Set.of(Access.WRITE)));
+    try (var served = Served.ready(s -> s.secured(null, _ -> feed.get()))) {
+      RawClient client = served.client;
+      for (int status : new int[] {201, 401}) {
+        client.sendHead("PUT /archive/_doc/" + status, 2, "Expect: 100-continue");
+        assertThat(client.read().status()).isEqualTo(100);
+        if (status == 401) {
+          feed.set(null);
+        }
+        served.clock.advance(Duration.ofSeconds(2));
+
+        client.write("{}");
+
+        assertThat(client.read().status()).isEqualTo(status);
+      }
+      assertThat(served.collection.size()).isOne();
     }
   }
 

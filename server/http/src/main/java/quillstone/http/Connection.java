@@ -47,6 +47,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** A connection with nothing to do is closed after this many stalls: an hour. */
   private static final int IDLE_STALLS = 120;
 
+  /** A request that begins later than this after its head has its key checked again. */
+  private static final long KEY_HOLDS_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   /** The event that tells a connection that the server is about to close it. */
@@ -242,7 +245,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!unanswered.isEmpty()) {
       unanswered.getLast().behind = Exchange.Behind.REQUESTS;
     }
-    var exchange = new Exchange(head);
+    var exchange = new Exchange(head, resources.clock.nanos());
     holdups.noteHead();
     incoming = exchange;
     unanswered.add(exchange);
@@ -453,15 +456,27 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         if (place > 0 && !mayRunAhead(exchange.route())) {
           return;
         }
-        exchange.run(
-            new Call(
-                exchange, timed(exchange.route(), arrival), channel, resources, this::advance));
+        start(exchange, arrival);
       }
       if ((exchange.stage() instanceof Running && !exchange.route().isSafe())
           || ++place == Limits.PIPELINE_DEPTH) {
         return;
       }
     }
+  }
+
+  private void start(Exchange exchange, Waiting arrival) {
+    try {
+      if (resources.clock.nanos() - exchange.openedNanos > KEY_HOLDS_NANOS) {
+        headCheck.confirm(exchange.admitted().pass());
+      }
+    } catch (ApiException refusal) {
+      exchange.answer(refused(refusal));
+      advance();
+      return;
+    }
+    exchange.run(
+        new Call(exchange, timed(exchange.route(), arrival), channel, resources, this::advance));
   }
 
   /**

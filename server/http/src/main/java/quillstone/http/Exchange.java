@@ -46,6 +46,7 @@ final class Exchange {
     REQUESTS
   }
 
+  final long openedNanos;
   final HttpVersion version;
   final boolean headOnly;
   boolean keepAlive;
@@ -67,7 +68,8 @@ final class Exchange {
   /** A handler or a worker may still be using the memory, even if the request is over. */
   private boolean calling;
 
-  Exchange(HttpRequest head) {
+  Exchange(HttpRequest head, long openedNanos) {
+    this.openedNanos = openedNanos;
     this.version = head.protocolVersion();
     this.headOnly = head.method().equals(HttpMethod.HEAD);
     this.keepAlive = HttpUtil.isKeepAlive(head);

@@ -32,6 +32,7 @@ final class HeadCheck {
       RouteTable.Endpoint endpoint,
       Parameters parameters,
       Caller caller,
+      @Nullable String authorization,
       boolean pretty,
       @Nullable PathFilter filter,
       long elapsedMillis,
@@ -85,8 +86,8 @@ final class HeadCheck {
       throw new ApiException(
           403, "security_exception", "a web page of another origin may not change anything here");
     }
-    Caller caller =
-        route.access().contains(Access.PUBLIC) ? Caller.ANONYMOUS : identify(head.headers());
+    String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+    Caller caller = identify(route, authorization);
     if (Collections.disjoint(caller.granted(), route.access())) {
       caller.require(route.access().getFirst());
     }
@@ -95,10 +96,16 @@ final class HeadCheck {
         endpoint,
         parameters,
         caller,
+        authorization,
         parameters.flag("pretty", false),
         PathFilter.of(parameters),
         elapsedMillis(head.headers()),
         cluster);
+  }
+
+  /** Throws unless the key still holds. It may have been revoked since the head came. */
+  void confirm(Pass pass) {
+    var _ = identify(pass.route(), pass.authorization());
   }
 
   private void requireThisCluster(@Nullable String meant) {
@@ -132,8 +139,11 @@ final class HeadCheck {
     return new ApiException(503, "node_not_ready_exception", "this node is " + state);
   }
 
-  private Caller identify(HttpHeaders headers) {
-    Caller caller = authenticator.identify(headers.get(HttpHeaderNames.AUTHORIZATION));
+  private Caller identify(Route route, @Nullable String authorization) {
+    Caller caller =
+        route.access().contains(Access.PUBLIC)
+            ? Caller.ANONYMOUS
+            : authenticator.identify(authorization);
     if (caller == null) {
       throw new ApiException(401, "security_exception", "this request needs a valid API key");
     }

@@ -150,7 +150,7 @@ record ApiKeys(int format, List<Entry> keys, List<String> revoked) {
     }
   }
 
-  private static String hash(String secret) {
+  static String hash(String secret) {
     try {
       return HexFormat.of()
           .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8)));

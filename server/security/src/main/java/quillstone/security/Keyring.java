@@ -113,7 +113,6 @@ public final class Keyring {
     ApiKeys keys = apiKeys();
     unknown.removeIf(keys::has);
     var hashes = new ArrayList<>(keys.hashesOf(names));
-    unknown.removeIf(name -> Files.exists(keyFile(name)));
     for (Path list : listsOfNodes()) {
       try {
         ApiKeys ofNode = ApiKeys.read(list);
@@ -123,9 +122,20 @@ public final class Keyring {
         // It is replaced all the same, or named below.
       }
     }
+    // A key that was only taken off these lists may still be in a node's own copy.
+    for (String name : List.copyOf(unknown)) {
+      try {
+        hashes.add(ApiKeys.hash(Files.readString(keyFile(name)).strip()));
+        unknown.remove(name);
+      } catch (IOException _) {
+        // It is named below, and must not keep the others from being revoked.
+      }
+    }
     publish(keys.revoking(hashes));
     for (String name : names) {
-      Files.deleteIfExists(keyFile(name));
+      if (!unknown.contains(name)) {
+        Files.deleteIfExists(keyFile(name));
+      }
     }
     if (!unknown.isEmpty()) {
       throw new IllegalArgumentException(

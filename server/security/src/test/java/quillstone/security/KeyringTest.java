@@ -27,6 +27,19 @@ class KeyringTest {
   }
 
   @Test
+  void aKeyThatNoListHasAnyMoreIsRevokedByItsSecret(@TempDir Path folder) throws IOException {
+    var keyring = new Keyring(folder);
+    keyring.createIfAbsent();
+    Path list = folder.resolve(NodeCredentials.API_KEYS);
+    List<String> hashes = ApiKeys.read(list).hashesOf(List.of("write"));
+    Files.write(list, ApiKeys.NONE.toJson());
+
+    keyring.revokeKeys(List.of("write"));
+
+    assertThat(ApiKeys.read(list).revoked()).isEqualTo(hashes).hasSize(1);
+  }
+
+  @Test
   void revocationsOnlyAccumulateAndANameCanBeUsedAgain(@TempDir Path folder) throws IOException {
     var keyring = new Keyring(folder);
     keyring.createIfAbsent();
