@@ -28,3 +28,8 @@ We reasoned about these and built only the one.
 **Limits.** A running node that is cut off from all others cannot learn, and does not refuse. After a full stop, a revocation that no controller among those started has stored is unknown until a node that has it starts.
 
 **Tests.** `RevocationGossipTest`, and `SecurityTest.aKeyStaysRevokedOnANodeThatWasAwayAndHasTheOldList`.
+
+## What a tester found
+
+A tester, a model, sent the head of a bulk, revoked its key, and sent the body 7 s later. It got 200. So a request that begins over a second after its head has its key checked again, and a quick one pays only a reading of the clock.
+And `--revoke` of a key that had been taken off the lists by hand deleted its file and recorded nothing, so it went on working on 2 of 4 nodes. The hash now comes from that file.
