@@ -117,6 +117,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Analyzers that a mapping defines](custom-analyzers.md)
 - [Paging by score while the statistics move](paging-by-score.md)
 - [Keeping a part from passing for the whole](parts-and-wholes.md)
+- [Fuzzy terms, and other clauses that depend on the whole collection](fuzzy-terms.md)
 - [Scrolls and points in time without snapshots](walks-without-snapshots.md)
 - [Years, wildcards, colons and ids in the search box](reading-the-search-box.md)
 

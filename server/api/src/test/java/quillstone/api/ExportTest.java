@@ -44,6 +44,7 @@ class ExportTest {
         "'sort':[{'_doc':'desc'}]",
         "'sort':['pages']",
         "'sort':[{'pages':'desc'},'_score'],'query':{'match':{'body':'order'}}",
+        "'query':{'match':{'body':{'query':'odrer','fuzziness':2}}}",
         "'query':{'match':{'body':'order'}}"
       })
   void aScrollShowsEveryHitOnceInTheSearchsOrderThoughManyTie(String options) throws IOException {
@@ -55,7 +56,7 @@ class ExportTest {
       assertThat(page.at("/hits/hits/0/sort").isArray()).isEqualTo(options.contains("sort"));
       // It moves every score.
       put("a" + walked.size(), "{'body':'unrelated'}");
-      if (!options.contains("order")) {
+      if (!options.contains("body")) {
         client.call("DELETE /archive/_doc/a" + walked.size());
       }
     }

@@ -89,6 +89,7 @@ final class ManualClock {
   }
 
   /** The loop has then read its sockets, and done what that gave it to do. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Both futures are awaited.
   void awaitRound() {
     for (int i = 0; i < 2; i++) {
       // From another thread it would run as a mere task, with neither sockets nor timers served.

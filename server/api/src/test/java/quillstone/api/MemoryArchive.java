@@ -24,6 +24,7 @@ import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
+import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
@@ -141,9 +142,12 @@ final class MemoryArchive implements Documents, Searches {
     Statistics statistics =
         Objects.requireNonNullElseGet(
             lastSearch.statistics(), () -> bruteForce.statistics(search.query(), visible));
+    DraftResolver resolver = bruteForce.resolver(search.query(), statistics, visible);
+    Search plain = lastSearch.matching(resolver.resolve(lastSearch.query()));
+    statistics = resolver.statistics();
     return completedFuture(
         new Answer.Found(
-            bruteForce.rank(new Task.Rank(lastSearch, statistics, 0), visible),
+            bruteForce.rank(new Task.Rank(plain, statistics, 0), visible),
             new Coverage(collection.shardCount(), covered),
             statistics));
   }

@@ -2,6 +2,7 @@ package quillstone.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -75,7 +77,18 @@ class SearchApiTest {
     String simple = "{'simple_query_string':{'fields':['kind'],'query':'%s'}}";
     assertThat(refusal(simple.formatted("a|b+".repeat(128)))).contains("nest at most");
     assertThat(refusal(simple.formatted("(".repeat(9000)))).contains("256 of the signs");
-    assertThat(refusal(simple.formatted("a* ".repeat(65)))).contains("64 prefixes");
+    assertThat(refusal(simple.formatted("a* ".repeat(257)))).contains("256 prefixes");
+  }
+
+  @Test
+  void takesALawyersTruncatedWordsAndAListOfNumbers() throws IOException {
+    String words = IntStream.range(0, 39).mapToObj(i -> "w" + i + "*").collect(joining(" OR "));
+    String truncated =
+        "{'query_string':{'fields':['title','body'],'query':'" + words + " OR pro*'}}";
+    List<Integer> numbers = IntStream.range(0, 2000).map(i -> 4000 - 2 * i).boxed().toList();
+
+    assertThat(ids(search("{'query':" + truncated + "}"))).containsExactly("c");
+    assertThat(ids(search("{'query':{'terms':{'pages':" + numbers + "}}}"))).containsExactly("b");
   }
 
   @Test
@@ -306,7 +319,7 @@ class SearchApiTest {
     Reply reply =
         client.call(
             "POST /_msearch?timeout=1m",
-            "\n{'size':1}\n{'index':'other'}\n{}\n{'index':['archive']}\n{'query':{'fuzzy':{}}}\n");
+            "\n{'size':1}\n{'index':'other'}\n{}\n{'index':['archive']}\n{'query':{'percolate':{}}}\n");
     assertThat(reply.at("/responses").findValuesAsText("status"))
         .containsExactly("200", "404", "400");
     assertThat(reply.at("/responses/0/hits/hits/0/_id").asText()).isEqualTo("a");

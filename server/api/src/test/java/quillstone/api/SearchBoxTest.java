@@ -142,6 +142,11 @@ class SearchBoxTest {
           """
           body:pat?nt => p
           body:p*t => p
+          body:patnet~ => p
+          body:pa-tent~1 => p
+          Habaes~ => h
+          NOT~ => ''
+          body:OR~ => ''
           body:pat*, warden => p
           body:(warden-pat*.) => p
           body:pat*~ => p
@@ -389,10 +394,7 @@ class SearchBoxTest {
       delimiterString = "=>",
       textBlock =
           """
-          body:patent~ => fuzzy terms
-          body:anti-trust~2 => fuzzy terms
-          NOT~ => fuzzy terms
-          body:OR~ => fuzzy terms
+          published:2019~1 => fuzzy terms need
           OR:patent => the mapping has no field
           kind:[a to z] => write a range as
           kind:[a TO] => write a range as

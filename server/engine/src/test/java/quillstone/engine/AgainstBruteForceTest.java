@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -109,6 +110,7 @@ class AgainstBruteForceTest {
           Search search = queries.search(random.nextBoolean() ? queries.plain() : queries.any());
           checkSearch(index, corpus.documents(), some, search, random);
         }
+        checkListsOfTerms(index, corpus, new SplittableRandom(100L * seed + round));
       }
     }
   }
@@ -242,6 +244,14 @@ class AgainstBruteForceTest {
       assertThat(found.get(i)).isIn(withText.get(i), i == 0 ? "" : stamped.get(i));
     }
     assertThat(found.stream().filter(withText::contains)).hasSizeLessThanOrEqualTo(shards.size());
+  }
+
+  private void checkListsOfTerms(TestIndex index, RandomCorpus corpus, SplittableRandom random) {
+    var queries = new RandomQueries(random, corpus);
+    ShardSet some = index.all.filter(shard -> shard == 0 || random.nextInt(4) > 0);
+    var patterns = Stream.generate(queries::pattern).limit(6).toList();
+    check(index, new Task.Expand(patterns), some, in(some, corpus.documents()));
+    checkSearch(index, corpus.documents(), some, queries.search(queries.ranges()), random);
   }
 
   /** The twenty rounds go through all the slices. */

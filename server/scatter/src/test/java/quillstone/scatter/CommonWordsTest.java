@@ -200,7 +200,7 @@ class CommonWordsTest {
   private Finding find(Task task, int shards) {
     var totals = new Statistics.Field(shards * shardDocuments, 100L * shards * shardDocuments);
     return switch (task) {
-      case Task.Rank _, Task.Read _ -> Finding.empty(task);
+      case Task.Rank _, Task.Read _, Task.Expand _ -> Finding.empty(task);
       case Task.Measure(List<Query.Term> terms) -> {
         var counts = new LinkedHashMap<Query.Term, Long>();
         terms.forEach(term -> counts.put(term, holders(term.text(), shards)));

@@ -79,18 +79,34 @@ class ExactAnswersTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
+  void aDraftStandsForTheSameTermsHoweverTheShardsAreSpread(long seed) {
+    var cluster = clusterOfAnyShape(seed);
+    for (int i = 0; i < 8; i++) {
+      List<Query> optional =
+          List.of(cluster.queries.draft(), cluster.queries.draft(), cluster.queries.any());
+      List<Query> excluded = i % 4 == 0 ? List.of(cluster.queries.draft()) : List.of();
+      Search search =
+          cluster.queries.search(new Query.Bool(List.of(), optional, List.of(), excluded, i % 3));
+      cluster.assertExact(search, cluster.search(search));
+      cluster.write(cluster.corpus.churn(10));
+      cluster.world.runFor(MILLIS);
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
   void slicesShareOutEveryDocumentAndEachIsWhole(long seed) {
     var cluster = clusterOfAnyShape(seed);
     Search all = Search.top(new Query.MatchAll(), 1000, Fetch.SOURCE);
     int count = 2 + (int) (seed % 9);
     var ids = new ArrayList<String>();
     for (int id = 0; id < count; id++) {
-      var found = (Answer.Found) cluster.search(all.within(new Slice(id, count)));
+      var found = cluster.search(all.within(new Slice(id, count)));
       assertThat(found.coverage().partial()).isFalse();
       found.ranked().hits().forEach(hit -> ids.add(hit.id()));
     }
 
-    List<Hit> whole = ((Answer.Found) cluster.search(all)).ranked().hits();
+    List<Hit> whole = cluster.search(all).ranked().hits();
     assertThat(ids).hasSize(250).hasSameElementsAs(whole.stream().map(Hit::id).toList());
   }
 

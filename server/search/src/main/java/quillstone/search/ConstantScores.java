@@ -21,7 +21,7 @@ final class ConstantScores {
         Mapping.Field field = mapping.field(term.field());
         yield field != null && field.type() == Mapping.Type.KEYWORD;
       }
-      case Query.Phrase _, Query.DisMax _ -> false;
+      case Query.Phrase _, Query.DisMax _, Query.Draft _ -> false;
       case Query.Boost boost -> isConstant(boost.query(), mapping);
       case Query.Bool bool ->
           bool.should().isEmpty()
@@ -32,6 +32,7 @@ final class ConstantScores {
           Query.Wildcard _,
           Query.Range _,
           Query.Ids _,
+          Query.Ranges _,
           Query.Exists _,
           Query.MatchAll _,
           Query.MatchNone _ ->

@@ -34,6 +34,7 @@ record SearchKind(int features, int terms, int shards, int patience) {
       case Task.Measure(List<Query.Term> terms) -> census.add(terms.size(), MEASURES);
       case Task.Rank rank -> census.count(rank.search());
       case Task.Read read -> census.add(read.keys().size(), READS_BODIES);
+      case Task.Expand expand -> census.add(expand.patterns().size(), MEASURES | EXPANDS);
       case Task.ListWords _ -> census.add(0, TALLIES | EXPANDS);
       case Task.CountWords _ -> census.add(0, TALLIES);
     }
@@ -91,7 +92,7 @@ record SearchKind(int features, int terms, int shards, int patience) {
             add(phrase.terms().size(), phrase.slop() > 0 ? SLOP : POSITIONS);
         case Query.Terms any -> add(any.texts().size(), 0);
         case Query.Ids ids -> add(ids.ids().size(), 0);
-        case Query.Wildcard _, Query.TermRange _ -> add(1, EXPANDS);
+        case Query.Wildcard _, Query.TermRange _, Query.Ranges _, Query.Draft _ -> add(1, EXPANDS);
       }
     }
 

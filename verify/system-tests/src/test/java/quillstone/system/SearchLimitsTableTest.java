@@ -116,7 +116,19 @@ class SearchLimitsTableTest {
         query(
             "the most patterns",
             Alone.ENDLESS,
-            any(64, i -> "{'wildcard':{'k0':'" + i + "*x???????'}}")),
+            any(256, i -> "{'wildcard':{'k0':'" + i + "*x???????'}}")),
+        query(
+            "the most fuzzy terms",
+            Alone.ANSWERED,
+            any(256, i -> "{'fuzzy':{'k1':{'value':'v" + i + "','fuzziness':2}}}")),
+        query(
+            "the longest fuzzy terms",
+            Alone.ANSWERED,
+            any(256, i -> "{'fuzzy':{'k0':'" + "\u6cd5".repeat(253) + i + "'}}")),
+        query(
+            "the most numbers",
+            Alone.ANSWERED,
+            "{'terms':{'n':[" + each(65_000, i -> "" + 2 * i) + "]}}"),
         query(
             "the longest text in every field",
             Alone.REJECTED,

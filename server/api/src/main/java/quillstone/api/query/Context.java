@@ -13,7 +13,7 @@ import quillstone.model.schema.Mapping;
 record Context(Mapping mapping, FieldExpansion expansion, TextQueries text, DateMath dates) {
   static final int MAX_SLOP = 1_000_000;
 
-  /** Options of fuzzy matching. Some clients always send them; they change nothing. */
+  /** Some clients send these with any clause of words, where they may change nothing. */
   private static final List<String> IDLE_OPTIONS =
       List.of(
           "fuzzy_max_expansions",
@@ -47,6 +47,11 @@ record Context(Mapping mapping, FieldExpansion expansion, TextQueries text, Date
     var boostedLast = new ArrayList<>(specs);
     boostedLast.sort((a, b) -> Boolean.compare(a.contains("^"), b.contains("^")));
     return fields(boostedLast, options);
+  }
+
+  /** The same, where a name that the mapping lacks is a field that no document has. */
+  Context allowingUnmapped() {
+    return new Context(mapping.allowingUnmapped(), expansion, text, dates);
   }
 
   static String quoteSuffix(Values options) {

@@ -10,6 +10,7 @@ import quillstone.http.ApiException;
 import quillstone.http.Values;
 import quillstone.model.search.LuceneRewrite;
 import quillstone.model.search.Query;
+import quillstone.model.search.QueryDraft;
 
 /** Bounds a query, which every shard will have to run. */
 final class QueryLimits {
@@ -20,12 +21,16 @@ final class QueryLimits {
   private static final int MAX_NESTING_SIGNS = 256;
 
   /** Each is looked up in the dictionary of every segment of every shard. */
-  private static final int MAX_WILDCARDS = 64;
+  private static final int MAX_WILDCARDS = 256;
+
+  /** What fuzzy terms and the ends of phrases may come to: 50 terms for each of those. */
+  private static final int MAX_DRAFT_TERMS = 50 * MAX_WILDCARDS;
 
   /** Far from the overflow of a float, however many clauses add up. */
   private static final double MAX_TOTAL_BOOST = 1e18;
 
   private int wildcards;
+  private int draftTerms;
 
   private QueryLimits() {}
 
@@ -97,12 +102,13 @@ final class QueryLimits {
     if (boost > MAX_TOTAL_BOOST) {
       throw ApiException.badRequest("boosts may multiply to at most " + MAX_TOTAL_BOOST);
     }
-    if ((query instanceof Query.Wildcard || query instanceof Query.TermRange)
-        && ++wildcards > MAX_WILDCARDS) {
-      throw ApiException.badRequest(
-          "a query may have at most " + MAX_WILDCARDS + " prefixes, wildcards and ranges of terms");
+    if (query instanceof Query.Wildcard
+        || query instanceof Query.TermRange
+        || query instanceof Query.Ranges) {
+      countWildcard();
     }
     switch (query) {
+      case Query.Draft(QueryDraft draft) -> checkDraft(draft);
       case Query.Bool bool -> {
         checkAll(bool.must(), depth, boost);
         checkAll(bool.should(), depth, boost);
@@ -114,6 +120,26 @@ final class QueryLimits {
           check(inner, depth + 1, boost * Math.max(1, factor));
       case Query.ConstantScore(Query inner) -> check(inner, depth + 1, boost);
       default -> {}
+    }
+  }
+
+  private void countWildcard() {
+    if (++wildcards > MAX_WILDCARDS) {
+      throw ApiException.badRequest(
+          "a query may have at most %d prefixes, wildcards, fuzzy terms and ranges of terms"
+              .formatted(MAX_WILDCARDS));
+    }
+  }
+
+  private void checkDraft(QueryDraft draft) {
+    if (QueryDraft.patternOf(draft) != null) {
+      countWildcard();
+    }
+    draftTerms += QueryDraft.sizeOf(draft);
+    if (draftTerms > MAX_DRAFT_TERMS) {
+      throw ApiException.badRequest(
+          "a query may stand for at most %d terms: lower [max_expansions], or name fewer fields"
+              .formatted(MAX_DRAFT_TERMS));
     }
   }
 

@@ -83,6 +83,9 @@ public final class QueryParser {
     return switch (type) {
       case "match" -> ofField(body, "query", matches::match);
       case "match_phrase" -> ofField(body, "query", matches::phrase);
+      case "match_phrase_prefix" -> ofField(body, "query", matches::phrasePrefix);
+      case "match_bool_prefix" -> ofField(body, "query", matches::boolPrefix);
+      case "fuzzy" -> ofField(body, "value", values::fuzzy);
       case "term" -> ofField(body, "value", values::term);
       case "prefix" -> ofField(body, "value", values::prefix);
       case "wildcard" -> ofField(body, "value", values::wildcard);

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.queryparser.classic.ParseException;
+import org.apache.lucene.queryparser.classic.Token;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
@@ -53,6 +54,11 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   private final float tieBreaker;
   private final String quoteSuffix;
   private final DateMath dates;
+  private final Fuzziness fuzziness;
+  private final MatchMode unquoted;
+
+  /** For the fields that the text itself names, as {@code Re: habeas} does by chance. */
+  private final Context ofNames;
 
   /** The query of the clause being read, if that is several words with no operator between. */
   private @Nullable Query run;
@@ -74,8 +80,11 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
         context.queryStringFields(defaultField == null ? specs : List.of(defaultField), options);
     this.all = Context.isAnd(options, "default_operator");
     this.analyzeWildcard = options.flag("analyze_wildcard", false);
-    boolean most = options.choice("type", "best_fields", "most_fields").equals("most_fields");
-    this.tieBreaker = options.real("tie_breaker", most ? 1 : 0, 1);
+    MatchMode.Type type = MatchMode.Type.of(options);
+    this.tieBreaker = type.tieBreaker(options);
+    this.fuzziness = Fuzziness.ofQueryString(options);
+    // It is on unasked wherever all fields are searched, and must then hide no misspelt name.
+    this.ofNames = options.flag("lenient", false) ? context.allowingUnmapped() : context;
     this.quoteSuffix = Context.quoteSuffix(options);
     var plain =
         DateMath.of(DateFormat.DEFAULT, options.text("time_zone"), context.dates().nowMillis());
@@ -83,6 +92,18 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     setDefaultOperator(all ? Operator.AND : Operator.OR);
     setSplitOnWhitespace(mode != WordMode.STANDARD);
     setPhraseSlop(options.count("phrase_slop", 0, Context.MAX_SLOP));
+    this.unquoted =
+        new MatchMode(
+            context.text(),
+            dates,
+            type,
+            tieBreaker,
+            all,
+            null,
+            getPhraseSlop(),
+            null,
+            fuzziness.limit(),
+            null);
   }
 
   static quillstone.model.search.Query fromClause(Context context, Options options) {
@@ -163,7 +184,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     if (typed && name == null) {
       return typedWord(text);
     }
-    Query words = best(fields, text.length(), each -> context.text().words(each, text, all, dates));
+    Query words = embed(unquoted.search(fields, text));
     run = text.contains(" ") ? words : null;
     return words;
   }
@@ -254,8 +275,16 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   @Override
-  protected Query getFuzzyQuery(@Nullable String name, String text, float similarity) {
-    throw ApiException.badRequest("fuzzy terms, as in [" + text + "~], are not supported");
+  protected float getFuzzyDistance(Token tilde, String word) {
+    return tilde.image.length() == 1
+        ? fuzziness.editsOf(word)
+        : super.getFuzzyDistance(tilde, word);
+  }
+
+  @Override
+  protected @Nullable Query getFuzzyQuery(@Nullable String name, String text, float edits) {
+    Fuzziness given = fuzziness.withEdits((int) edits);
+    return best(fieldsOf(name), text.length(), each -> TextQueries.fuzzy(each, text, given));
   }
 
   @Override
@@ -292,13 +321,13 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   private @Nullable Query exists(String name) {
-    return embed(ValueQueries.exists(context, name));
+    return embed(ValueQueries.exists(ofNames, name));
   }
 
   private Fields fieldsOf(@Nullable String name) {
     return name == null || name.equals(getField())
         ? defaultFields
-        : Fields.matching(context, List.of(name), defaultFields.lenient() && !typed);
+        : Fields.matching(ofNames, List.of(name), defaultFields.lenient() && !typed);
   }
 
   private @Nullable Query best(

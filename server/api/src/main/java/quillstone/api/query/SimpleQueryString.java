@@ -9,7 +9,6 @@ import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
-import quillstone.http.ApiException;
 
 /** {@code simple_query_string}: Lucene's grammar, with leaves built as OpenSearch builds them. */
 final class SimpleQueryString extends SimpleQueryParser {
@@ -19,6 +18,7 @@ final class SimpleQueryString extends SimpleQueryParser {
   private final Fields quotedFields;
   private final boolean all;
   private final boolean analyzeWildcard;
+  private final Fuzziness fuzziness;
 
   private SimpleQueryString(Context context, Options options, WordMode mode) {
     super(null, Map.of(), flags(options));
@@ -28,6 +28,7 @@ final class SimpleQueryString extends SimpleQueryParser {
     this.quotedFields = fields.withSuffix(context.mapping(), Context.quoteSuffix(options));
     this.all = Context.isAnd(options, "default_operator");
     this.analyzeWildcard = options.flag("analyze_wildcard", false);
+    this.fuzziness = Fuzziness.ofQueryString(options);
     setDefaultOperator(all ? Occur.MUST : Occur.SHOULD);
   }
 
@@ -72,8 +73,9 @@ final class SimpleQueryString extends SimpleQueryParser {
   }
 
   @Override
-  protected Query newFuzzyQuery(String text, int fuzziness) {
-    throw ApiException.badRequest("fuzzy terms, as in [" + text + "~], are not supported");
+  protected @Nullable Query newFuzzyQuery(String text, int edits) {
+    Fuzziness given = fuzziness.withEdits(edits);
+    return embed(fields.best(1, text.length(), field -> TextQueries.fuzzy(field, text, given)));
   }
 
   private static int flags(Options options) {

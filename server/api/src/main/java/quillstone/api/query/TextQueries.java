@@ -121,6 +121,12 @@ final class TextQueries {
     return clauses.isEmpty() ? null : Queries.joined(clauses, true);
   }
 
+  /** The terms near a word of a query string, which is neither cut nor stemmed. */
+  static Query fuzzy(Field field, String word, Fuzziness fuzziness) {
+    Fuzziness.requireTerms(field);
+    return fuzziness.near(field, Analyzers.exactForm(field, normalize(field, word)));
+  }
+
   /** The text in the field's letter case, neither cut nor stemmed. */
   static String normalize(Field field, String text) {
     return field.type() == Mapping.Type.TEXT ? Analyzers.normalize(field, text) : text;

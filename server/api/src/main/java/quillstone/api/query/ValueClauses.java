@@ -5,6 +5,7 @@ import java.util.List;
 import quillstone.api.input.Options;
 import quillstone.api.query.ValueQueries.Bound;
 import quillstone.http.ApiException;
+import quillstone.model.schema.Analyzers;
 import quillstone.model.search.Query;
 
 /** The options of {@code term}, {@code terms}, {@code prefix}, {@code wildcard}, {@code range}. */
@@ -22,6 +23,12 @@ record ValueClauses(Context context) {
   Query wildcard(String name, Options options) {
     String value = exactValue(options);
     return field(name).each(field -> ValueQueries.wildcard(field, value));
+  }
+
+  Query fuzzy(String name, Options options) {
+    String value = options.required("value");
+    var fuzziness = Fuzziness.of(options, "prefix_length", "transpositions", "max_expansions");
+    return field(name).each(field -> fuzziness.near(field, Analyzers.exactForm(field, value)));
   }
 
   Query terms(Options body) {

@@ -6,6 +6,7 @@ import static quillstone.model.schema.Analyzers.exactForm;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -24,6 +25,10 @@ import quillstone.model.search.Query;
 /** Queries for values as they are indexed, with no analysis but folding. */
 final class ValueQueries {
   private static final int MAX_VALUES = 65_536;
+
+  /** So many numbers are looked up one by one. For more, every candidate's own are read. */
+  private static final int MAX_NUMBER_CLAUSES = 128;
+
   private static final int MAX_PATTERN_CHARS = 256;
 
   /** A pattern's automaton can double in size with each wildcard. */
@@ -70,8 +75,28 @@ final class ValueQueries {
               bounded(values).stream().map(value -> exactForm(field, value)).toList());
     }
     context.expansion().count(values.size(), 0);
-    return Queries.anyOf(
-        values.stream().map(value -> term(field, value, context.dates())).toList());
+    List<Query> each = values.stream().map(value -> term(field, value, context.dates())).toList();
+    return each.size() <= MAX_NUMBER_CLAUSES ? Queries.anyOf(each) : joined(field, each);
+  }
+
+  /** One clause for the ranges among these. */
+  private static Query joined(Field field, List<Query> each) {
+    var mins = new ArrayList<Long>();
+    var maxes = new ArrayList<Long>();
+    each.stream()
+        .filter(Query.Range.class::isInstance)
+        .map(Query.Range.class::cast)
+        .sorted(Comparator.comparingLong(Query.Range::min))
+        .forEachOrdered(
+            range -> {
+              if (!maxes.isEmpty() && range.min() <= maxes.getLast()) {
+                maxes.add(Math.max(maxes.removeLast(), range.max()));
+              } else {
+                mins.add(range.min());
+                maxes.add(range.max());
+              }
+            });
+    return mins.isEmpty() ? NONE : new Query.Ranges(field.name(), mins, maxes);
   }
 
   static Query ids(List<String> ids) {

@@ -1,11 +1,13 @@
 package quillstone.api.search;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import quillstone.http.ApiException;
+import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Query;
 import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Search;
@@ -90,7 +92,12 @@ final class ScoreCursor {
 
   /** Sorted, because the order of a rewritten query's clauses differs between processes. */
   private static List<Query.Term> terms(Search search) {
-    return ScoredTerms.of(search).stream()
+    var terms = new ArrayList<>(ScoredTerms.of(search));
+    if (ScoredTerms.hasScores(search)) {
+      DraftResolver.patternsOf(DraftResolver.draftsOf(search.query()))
+          .forEach(pattern -> terms.add(pattern.blended()));
+    }
+    return terms.stream()
         .sorted(Comparator.comparing(Query.Term::field).thenComparing(Query.Term::text))
         .toList();
   }

@@ -187,7 +187,7 @@ public sealed interface Finding {
               true,
               Collections.nCopies(rank.search().facets().size(), FacetCounts.EMPTY));
       case Task.Read _ -> Ranked.of(List.of());
-      case Task.Measure _ -> new Measured(Statistics.NONE);
+      case Task.Measure _, Task.Expand _ -> new Measured(Statistics.NONE);
       case Task.ListWords _ -> new Listed(Vocabulary.EMPTY);
       case Task.CountWords _ -> new Counted(Map.of());
     };
@@ -205,7 +205,7 @@ public sealed interface Finding {
         hits.addAll(((Ranked) b).hits);
         yield Ranked.of(hits);
       }
-      case Task.Measure _ ->
+      case Task.Measure _, Task.Expand _ ->
           new Measured(((Measured) a).statistics.plus(((Measured) b).statistics));
       case Task.ListWords _ -> new Listed(((Listed) a).vocabulary.plus(((Listed) b).vocabulary));
       case Task.CountWords _ -> ((Counted) a).plus((Counted) b);

@@ -56,6 +56,8 @@ final class PlainRewrite {
           Query.Terms _,
           Query.TermRange _,
           Query.Ids _,
+          Query.Draft _,
+          Query.Ranges _,
           Query.Exists _ ->
           leaves.size() < MAX_LEAVES && leaves.add(query) ? query : null;
       case Query.Bool _,

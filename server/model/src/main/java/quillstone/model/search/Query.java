@@ -72,4 +72,12 @@ public sealed interface Query {
 
   @Tag(14)
   record MatchNone() implements Query {}
+
+  /** No shard is given one. */
+  @Tag(15)
+  record Draft(QueryDraft draft) implements Query {}
+
+  /** A date or number in any of these ranges, which ascend and do not overlap. */
+  @Tag(16)
+  record Ranges(String field, List<Long> mins, List<Long> maxes) implements Query {}
 }

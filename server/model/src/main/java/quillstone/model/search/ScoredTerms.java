@@ -10,12 +10,16 @@ public final class ScoredTerms {
 
   public static Set<Query.Term> of(Search search) {
     var terms = new LinkedHashSet<Query.Term>();
-    List<SortKey> sort = search.sort();
-    if (search.limit() > 0
-        && (sort.isEmpty() || sort.stream().anyMatch(key -> key.field().equals(SortKey.SCORE)))) {
+    if (hasScores(search)) {
       collect(search.query(), terms);
     }
     return terms;
+  }
+
+  public static boolean hasScores(Search search) {
+    List<SortKey> sort = search.sort();
+    return search.limit() > 0
+        && (sort.isEmpty() || sort.stream().anyMatch(key -> key.field().equals(SortKey.SCORE)));
   }
 
   private static void collect(List<Query> clauses, Set<Query.Term> terms) {
@@ -38,7 +42,9 @@ public final class ScoredTerms {
       }
       case Query.DisMax best -> collect(best.clauses(), terms);
       case Query.Boost boosted -> collect(boosted.query(), terms);
+      case Query.Draft(QueryDraft draft) -> terms.addAll(QueryDraft.termsOf(draft));
       case Query.ConstantScore _,
+          Query.Ranges _,
           Query.Terms _,
           Query.Range _,
           Query.TermRange _,

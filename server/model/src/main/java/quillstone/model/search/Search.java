@@ -49,6 +49,10 @@ public record Search(
         query, limit, sort, after, countUpTo, facets, fetch, statistics, first, slice);
   }
 
+  public Search matching(Query other) {
+    return new Search(other, limit, sort, after, countUpTo, facets, fetch, statistics, from, slice);
+  }
+
   public Search within(@Nullable Slice part) {
     return new Search(query, limit, sort, after, countUpTo, facets, fetch, statistics, from, part);
   }

@@ -36,6 +36,8 @@ public final class SearchWeight {
       case Query.Phrase phrase -> CLAUSE_BYTES * phrase.terms().size();
       case Query.Terms terms -> CLAUSE_BYTES + VALUE_BYTES * terms.texts().size();
       case Query.Ids ids -> CLAUSE_BYTES + VALUE_BYTES * ids.ids().size();
+      case Query.Ranges ranges -> CLAUSE_BYTES + VALUE_BYTES * ranges.mins().size();
+      case Query.Draft(QueryDraft draft) -> CLAUSE_BYTES * QueryDraft.sizeOf(draft);
       case Query.Term _,
           Query.Range _,
           Query.TermRange _,

@@ -37,8 +37,13 @@ public record Statistics(Map<String, Field> fields, Map<Query.Term, Long> docume
 
   /** Lucene's inverse document frequency. Old statistics may lack a term that now has matches. */
   public float idf(Query.Term term) {
-    long holders = Math.max(1, documentFrequencies.getOrDefault(term, 0L));
-    Field field = fields.get(term.field());
+    return idf(term.field(), documentFrequencies.getOrDefault(term, 0L));
+  }
+
+  /** That of a term of this field which so many documents hold. */
+  public float idf(String fieldName, long count) {
+    long holders = Math.max(1, count);
+    Field field = fields.get(fieldName);
     long documents = Math.max(holders, field == null ? 0 : field.documents);
     return (float) Math.log(1 + (documents - holders + 0.5) / (holders + 0.5));
   }

@@ -39,4 +39,8 @@ public sealed interface Task {
    */
   @Tag(5)
   record Read(List<Key> keys, Fetch fetch, Query query) implements Task {}
+
+  /** Finds and counts these patterns' terms, and answers with {@link Finding.Measured}. */
+  @Tag(6)
+  record Expand(List<WordPattern> patterns) implements Task {}
 }

@@ -50,6 +50,8 @@ final class MatchBound {
           Query.Range _,
           Query.TermRange _,
           Query.Wildcard _,
+          Query.Ranges _,
+          Query.Draft _,
           Query.Exists _,
           Query.MatchAll _ ->
           UNKNOWN;

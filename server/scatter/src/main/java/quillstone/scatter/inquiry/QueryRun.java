@@ -15,11 +15,14 @@ import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
+import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Finding;
+import quillstone.model.search.QueryDraft;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
+import quillstone.model.search.WordPattern;
 import quillstone.scatter.dispatch.Dispatcher;
 import quillstone.scatter.dispatch.QueryEvidence;
 import quillstone.scatter.inquiry.FloorGuesser.Guess;
@@ -56,15 +59,21 @@ final class QueryRun {
    */
   private static final int MAX_PAGE_BACKUPS = 8;
 
+  /** Finding a query's terms may take this share of the time that it has left. */
+  private static final double EXPANSION_SHARE = 0.65;
+
   private final Context context;
   private final ShardSet collection;
-  private final Search search;
   private final int hash;
   private final boolean freshStatistics;
   private final Admission.Ticket ticket;
   private final CompletableFuture<Answer> answer;
   private final List<Round> rounds = new ArrayList<>(2);
   private final Loop.Timer waiting;
+
+  /** Its drafts are resolved before it is ranked. */
+  private Search search;
+
   private QueryEvidence evidence = Evidence.ByPeer::new;
   private Statistics statistics = Statistics.NONE;
   private ShardSet shards = ShardSet.EMPTY;
@@ -131,8 +140,64 @@ final class QueryRun {
   void rank(Statistics statistics, ShardSet measured, QueryEvidence evidence) {
     waiting.cancel();
     this.statistics = statistics;
-    this.shards = measured.minus(search.skipped(collection));
+    this.shards = searchable(measured);
     this.evidence = evidence;
+    List<QueryDraft> drafts = DraftResolver.draftsOf(search.query());
+    if (drafts.isEmpty()) {
+      rankWithBestGuess();
+    } else {
+      expand(DraftResolver.patternsOf(drafts), measured);
+    }
+  }
+
+  /** A slice would pass for whole, though its counts or terms came from only some shards. */
+  private ShardSet searchable(ShardSet measured) {
+    if (search.slice() == null) {
+      return measured;
+    }
+    return measured.equals(collection) ? search.slice().of(collection) : ShardSet.EMPTY;
+  }
+
+  /**
+   * Invariant: a shard is ranked only if its terms were looked at. No expansion is cached, since a
+   * new document may be the first to hold a term.
+   */
+  private void expand(List<WordPattern> patterns, ShardSet over) {
+    if (patterns.isEmpty()) {
+      resolve(Statistics.NONE, shards);
+      return;
+    }
+    long nowNanos = context.loop.nanos();
+    var round =
+        new Round(
+            new Task.Expand(patterns),
+            over,
+            evidence,
+            nowNanos + (long) (EXPANSION_SHARE * (deadlineNanos() - nowNanos)),
+            /* urgent= */ false,
+            context.memory,
+            ended -> {
+              Part part = ended.exact();
+              if (part.finding() instanceof Finding.Measured(Statistics found)) {
+                resolve(found, searchable(part.shards()));
+              } else {
+                offer(part);
+              }
+            });
+    round.onStall(this::stall);
+    rounds.add(round);
+    context.dispatcher.submit(round.gather());
+  }
+
+  private void resolve(Statistics found, ShardSet over) {
+    var resolver = new DraftResolver(statistics, found);
+    search = search.matching(resolver.resolve(search.query()));
+    statistics = resolver.statistics();
+    shards = over;
+    rankWithBestGuess();
+  }
+
+  private void rankWithBestGuess() {
     if (MatchBound.isRare(search, statistics)) {
       rankWith(new Guess(ScoreFloor.NONE, MatchBound.of(search.query(), statistics)), shards);
     } else {

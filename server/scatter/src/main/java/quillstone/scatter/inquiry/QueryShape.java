@@ -22,6 +22,8 @@ final class QueryShape {
       case Query.TermRange range -> "range(" + range.field() + ")";
       case Query.Wildcard wildcard -> "wildcard(" + wildcard.field() + ")";
       case Query.Ids ids -> "ids(" + ids.ids().size() + ")";
+      case Query.Ranges ranges -> "ranges(" + ranges.field() + ", " + ranges.mins().size() + ")";
+      case Query.Draft _ -> "draft";
       case Query.Exists _ -> "exists";
       case Query.MatchAll _ -> "match_all";
       case Query.MatchNone _ -> "match_none";

@@ -76,6 +76,8 @@ final class ScoredQueryFormat {
             Query.TermRange _,
             Query.Wildcard _,
             Query.Ids _,
+            Query.Ranges _,
+            Query.Draft _,
             Query.Exists _,
             Query.MatchAll _,
             Query.MatchNone _ -> {

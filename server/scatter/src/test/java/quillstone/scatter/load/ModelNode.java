@@ -194,7 +194,8 @@ final class ModelNode implements ShardSearcher, Prover {
           case Task.Rank _ -> new Finding.Ranked(List.of(), count + extraMatches, true, List.of());
           case Task.Measure _ ->
               new Finding.Measured(new Statistics(Map.of("body", totals), Map.of()));
-          case Task.Read _, Task.ListWords _, Task.CountWords _ -> Finding.empty(job.task());
+          case Task.Read _, Task.Expand _, Task.ListWords _, Task.CountWords _ ->
+              Finding.empty(job.task());
         });
   }
 }

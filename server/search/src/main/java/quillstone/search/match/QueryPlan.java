@@ -122,6 +122,8 @@ public final class QueryPlan {
       case Query.TermRange range -> termSet(range.field(), TermSetClause.expand(range), boost);
       case Query.Wildcard like -> termSet(like.field(), TermSetClause.expand(like, account), boost);
       case Query.Range range -> range(range, boost);
+      case Query.Ranges ranges -> ranges(ranges, boost);
+      case Query.Draft _ -> throw new IllegalArgumentException("a draft was not resolved");
       case Query.Ids(List<String> ids) -> ids(ids, boost);
       case Query.Exists(String name) -> exists(name, boost);
       case Query.MatchAll _ -> all(boost);
@@ -243,6 +245,21 @@ public final class QueryPlan {
       @Override
       boolean isDeferred() {
         return true;
+      }
+    };
+  }
+
+  private Clause ranges(Query.Ranges query, float score) {
+    sets++;
+    return new LeafClause.OnField(field(query.field()).number, score) {
+      @Override
+      @Nullable Matcher bindIn(FieldIndex field, Scope scope) {
+        space.chargeMatchers(field.column().valueCount() / Byte.SIZE);
+        int docs = scope.segment().size();
+        var listed = new ListedNumbers(field.column(), docs, query, account);
+        return listed.estimate() == 0
+            ? null
+            : new DocSetMatcher.OfRange(account, listed, docs, score);
       }
     };
   }

@@ -16,11 +16,13 @@ import quillstone.model.document.Change;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceFilter;
 import quillstone.model.schema.SourceParser;
+import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 import quillstone.model.search.HitOrder;
 import quillstone.model.search.Query;
+import quillstone.model.search.QueryDraft;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Statistics;
@@ -29,6 +31,7 @@ import quillstone.model.search.Value;
 import quillstone.model.search.Vocabulary;
 import quillstone.model.search.WordCounts;
 import quillstone.model.search.WordList;
+import quillstone.model.search.WordPattern;
 
 /**
  * Answers tasks by reading every document. Each call takes the greatest change of every id, and
@@ -49,9 +52,34 @@ public final class BruteForce {
       case Task.Rank rank -> rank(rank, documents);
       case Task.Read read -> read(read, documents);
       case Task.Measure measure -> new Finding.Measured(measure(measure.terms(), documents));
+      case Task.Expand expand -> new Finding.Measured(expand(expand.patterns(), documents));
       case Task.ListWords list -> new Finding.Listed(list(list.slice(), documents));
       case Task.CountWords count -> new Finding.Counted(count(count.words(), documents));
     };
+  }
+
+  /** The patterns' terms with their counts, and the totals of their fields. */
+  public Statistics expand(List<WordPattern> patterns, Collection<Change> documents) {
+    var chosen = new ArrayList<Query.Term>();
+    var fields = new ArrayList<Query.Term>();
+    for (WordPattern pattern : patterns) {
+      List<Query.Term> all =
+          live(documents).stream()
+              .flatMap(document -> document.field(pattern.field()).terms().stream())
+              .distinct()
+              .map(text -> new Query.Term(pattern.field(), text))
+              .toList();
+      pattern.choose(all).forEach(each -> chosen.add(new Query.Term(pattern.field(), each.text())));
+      fields.add(pattern.blended());
+    }
+    return new Statistics(
+        measure(fields, documents).fields(), measure(chosen, documents).documentFrequencies());
+  }
+
+  /** What resolves the query's drafts among these documents, on these statistics. */
+  public DraftResolver resolver(Query query, Statistics given, Collection<Change> documents) {
+    return new DraftResolver(
+        given, expand(DraftResolver.patternsOf(DraftResolver.draftsOf(query)), documents));
   }
 
   private Vocabulary list(int slice, Collection<Change> documents) {
@@ -90,7 +118,9 @@ public final class BruteForce {
 
   /** Ranks on the statistics of these very documents. */
   public Finding.Ranked search(Search search, Collection<Change> documents) {
-    return rank(new Task.Rank(search, statistics(search.query(), documents), 0), documents);
+    var resolver = resolver(search.query(), statistics(search.query(), documents), documents);
+    Search plain = search.matching(resolver.resolve(search.query()));
+    return rank(new Task.Rank(plain, resolver.statistics(), 0), documents);
   }
 
   /** The statistics that the query needs. */
@@ -228,6 +258,7 @@ public final class BruteForce {
       }
       case Query.DisMax disMax -> disMax.clauses().forEach(clause -> collectTerms(clause, terms));
       case Query.Boost boost -> collectTerms(boost.query(), terms);
+      case Query.Draft(QueryDraft draft) -> terms.addAll(QueryDraft.termsOf(draft));
       default -> {} // The rest score 1, whatever they hold.
     }
   }

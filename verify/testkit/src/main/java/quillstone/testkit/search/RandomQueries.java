@@ -18,8 +18,10 @@ import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Query;
+import quillstone.model.search.QueryDraft;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
+import quillstone.model.search.WordPattern;
 
 /** Seeded searches of a {@link RandomCorpus} whose mapping has a text, a keyword and a date. */
 public final class RandomQueries {
@@ -119,6 +121,58 @@ public final class RandomQueries {
       case 10, 11 -> term(field);
       default -> term(field(TEXT));
     };
+  }
+
+  /** A prefix, or a word with a few edits allowed. Often more terms fit than its limit. */
+  public WordPattern pattern() {
+    Mapping.Field field = field(TEXT, KEYWORD);
+    String text = text(field);
+    int limit = corpus.pick(List.of(1, 2, 5, 50));
+    int chars = Math.min(text.codePointCount(0, text.length()), random.nextInt(1, 3));
+    return random.nextInt(3) == 0
+        ? WordPattern.prefix(
+            field.name(), text.substring(0, text.offsetByCodePoints(0, chars)), limit)
+        : new WordPattern(
+            field.name(),
+            text,
+            random.nextInt(1, 3),
+            random.nextInt(2),
+            random.nextBoolean(),
+            limit);
+  }
+
+  /** A clause that only a coordinator can rank. */
+  public Query draft() {
+    var phrase = (Query.Phrase) phrase();
+    String last = phrase.terms().getLast();
+    return new Query.Draft(
+        switch (random.nextInt(4)) {
+          case 0 ->
+              new QueryDraft.OpenPhrase(
+                  phrase,
+                  WordPattern.prefix(
+                      phrase.field(), last.substring(0, last.offsetByCodePoints(0, 1)), 5));
+          case 1 ->
+              new QueryDraft.AcrossFields(
+                  List.of(new Query.Term("title", last), new Query.Term("body", last)),
+                  List.of(2f, 1f),
+                  0.3f);
+          default -> new QueryDraft.Variants(pattern());
+        });
+  }
+
+  /** A few numbers of one field, and short runs of them. */
+  public Query ranges() {
+    Mapping.Field field = field(DATE, LONG, DOUBLE);
+    List<Long> ends = some(1, 40, () -> number(field)).stream().distinct().sorted().toList();
+    var mins = new ArrayList<Long>();
+    var maxes = new ArrayList<Long>();
+    for (int i = 0; i < ends.size(); i++) {
+      mins.add(ends.get(i));
+      i += i + 1 < ends.size() ? random.nextInt(2) : 0;
+      maxes.add(ends.get(i));
+    }
+    return new Query.Ranges(field.name(), mins, maxes);
   }
 
   public Query term(Mapping.Field field) {

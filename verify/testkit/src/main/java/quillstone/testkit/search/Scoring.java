@@ -3,6 +3,7 @@ package quillstone.testkit.search;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.util.SmallFloat;
@@ -42,6 +43,12 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
       case Query.Terms(String field, List<String> texts) ->
           constant(texts.stream().anyMatch(document.field(field).terms()::contains), boost);
       case Query.Range range -> constant(inRange(range), boost);
+      case Query.Ranges(String field, List<Long> mins, List<Long> maxes) ->
+          constant(
+              IntStream.range(0, mins.size())
+                  .anyMatch(i -> inRange(new Query.Range(field, mins.get(i), maxes.get(i)))),
+              boost);
+      case Query.Draft _ -> throw new IllegalArgumentException("a draft was not resolved");
       case Query.TermRange range -> constant(inRange(range), boost);
       case Query.Wildcard wildcard -> constant(fits(wildcard), boost);
       case Query.Ids(List<String> ids) -> constant(ids.contains(document.id()), boost);

@@ -1,0 +1,195 @@
+package quillstone.api.query;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.Values;
+import quillstone.model.schema.Analyzers;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Field;
+import quillstone.model.search.Query;
+import quillstone.model.search.QueryDraft;
+import quillstone.model.search.WordPattern;
+
+/**
+ * How a text is looked for in some fields, by {@code multi_match} and the clauses that are cases of
+ * it.
+ *
+ * @param all whether a hit needs every word
+ * @param fuzziness null for exact terms
+ * @param endings the most terms that the last word of a phrase may stand for
+ * @param ifNoTerms what a field gives in which the text has none; null to leave that field out
+ */
+record MatchMode(
+    TextQueries texts,
+    DateMath dates,
+    Type type,
+    float tieBreaker,
+    boolean all,
+    @Nullable String minimum,
+    int slop,
+    @Nullable Fuzziness fuzziness,
+    int endings,
+    @Nullable Query ifNoTerms) {
+
+  enum Type {
+    BEST_FIELDS,
+    MOST_FIELDS,
+    CROSS_FIELDS,
+    PHRASE,
+    PHRASE_PREFIX,
+    BOOL_PREFIX;
+
+    private static final String[] NAMES =
+        List.of(values()).stream().map(Type::spelled).toArray(String[]::new);
+
+    static Type of(Values options) {
+      return values()[List.of(NAMES).indexOf(options.choice("type", NAMES))];
+    }
+
+    String spelled() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    float tieBreaker(Values options) {
+      return options.real("tie_breaker", this == MOST_FIELDS || this == BOOL_PREFIX ? 1 : 0, 1);
+    }
+
+    boolean takesFuzziness() {
+      return this == BEST_FIELDS || this == MOST_FIELDS || this == BOOL_PREFIX;
+    }
+  }
+
+  /** Null if every field was left out. */
+  @Nullable Query search(Fields fields, String text) {
+    return type == Type.CROSS_FIELDS && fields.boosts().size() > 1
+        ? acrossFields(fields, text)
+        : fields.best(tieBreaker, text.length(), field -> inField(field, text));
+  }
+
+  private @Nullable Query inField(Field field, String text) {
+    Query query =
+        switch (type) {
+          case BEST_FIELDS, MOST_FIELDS, CROSS_FIELDS ->
+              loosened(field, texts.words(field, text, all, dates));
+          case BOOL_PREFIX ->
+              loosened(
+                  field,
+                  field.type().isTextual()
+                      ? texts.prefix(field, text, true, all)
+                      : texts.words(field, text, all, dates));
+          case PHRASE -> texts.phrase(field, text, slop, dates);
+          case PHRASE_PREFIX -> openPhrase(field, text);
+        };
+    return query == null ? ifNoTerms : query;
+  }
+
+  /** The minimum counts words, so it is set before any of them stands for several terms. */
+  private @Nullable Query loosened(Field field, @Nullable Query words) {
+    if (fuzziness != null) {
+      Fuzziness.requireTerms(field);
+    }
+    if (words == null) {
+      return null;
+    }
+    Query enough = Queries.withMinimum(words, minimum);
+    Fuzziness given = fuzziness;
+    return given == null
+        ? enough
+        : mapLeaves(
+            enough,
+            leaf -> leaf instanceof Query.Term term ? given.near(field, term.text()) : leaf);
+  }
+
+  private @Nullable Query openPhrase(Field field, String text) {
+    if (field.type() != Mapping.Type.TEXT) {
+      throw new InvalidValueException("a phrase with a prefix needs a text field");
+    }
+    Query closed = texts.phrase(field, text, slop, dates);
+    return closed == null ? null : mapLeaves(closed, this::opened);
+  }
+
+  private Query opened(Query leaf) {
+    return switch (leaf) {
+      case Query.Term(String field, String start) ->
+          new Query.Draft(new QueryDraft.Variants(WordPattern.prefix(field, start, endings)));
+      case Query.Phrase phrase ->
+          new Query.Draft(
+              new QueryDraft.OpenPhrase(
+                  phrase, WordPattern.prefix(phrase.field(), phrase.terms().getLast(), endings)));
+      default -> leaf;
+    };
+  }
+
+  /** Text fields that cut the text alike count as one, in which each word may be in any. */
+  private @Nullable Query acrossFields(Fields fields, String text) {
+    var groups = new LinkedHashMap<Object, Map<Field, Float>>();
+    fields
+        .boosts()
+        .forEach(
+            (field, boost) -> {
+              Object key = field.type() == Mapping.Type.TEXT ? Analyzers.ofQueries(field) : field;
+              groups.computeIfAbsent(key, _ -> new LinkedHashMap<>()).put(field, boost);
+            });
+    var clauses = new ArrayList<@Nullable Query>();
+    for (Map<Field, Float> group : groups.values()) {
+      clauses.add(
+          group.size() == 1
+              ? search(new Fields(fields.expansion(), group, fields.lenient()), text)
+              : blended(fields.expansion(), group, text));
+    }
+    List<Query> made = clauses.stream().filter(Objects::nonNull).toList();
+    return made.isEmpty() ? null : Queries.bestOf(made, tieBreaker);
+  }
+
+  private @Nullable Query blended(FieldExpansion expansion, Map<Field, Float> group, String text) {
+    expansion.count(group.size(), text.length());
+    Query inOne = inField(group.keySet().iterator().next(), text);
+    return inOne == null ? null : mapLeaves(inOne, leaf -> inEach(expansion, group, leaf));
+  }
+
+  private Query inEach(FieldExpansion expansion, Map<Field, Float> group, Query leaf) {
+    expansion.count(group.size(), 0);
+    if (leaf instanceof Query.Term(_, String word)) {
+      List<Query.Term> terms =
+          group.keySet().stream().map(field -> new Query.Term(field.name(), word)).toList();
+      return new Query.Draft(
+          new QueryDraft.AcrossFields(terms, List.copyOf(group.values()), tieBreaker));
+    }
+    if (!(leaf instanceof Query.Phrase(_, List<String> terms, List<Integer> positions, _))) {
+      return leaf;
+    }
+    var phrases = new ArrayList<Query>();
+    group.forEach(
+        (field, boost) ->
+            phrases.add(
+                Queries.boosted(new Query.Phrase(field.name(), terms, positions, 0), boost)));
+    return Queries.bestOf(phrases, tieBreaker);
+  }
+
+  /** For what {@link TextQueries} makes of one field. A keyword's term loses its constant score. */
+  private static Query mapLeaves(Query query, UnaryOperator<Query> change) {
+    return switch (query) {
+      case Query.Bool bool ->
+          new Query.Bool(
+              mapAll(bool.must(), change),
+              mapAll(bool.should(), change),
+              bool.filter(),
+              bool.mustNot(),
+              bool.minimumShouldMatch());
+      case Query.DisMax best -> new Query.DisMax(mapAll(best.clauses(), change), best.tieBreaker());
+      case Query.ConstantScore(Query.Term term) -> change.apply(term);
+      default -> change.apply(query);
+    };
+  }
+
+  private static List<Query> mapAll(List<Query> clauses, UnaryOperator<Query> change) {
+    return clauses.stream().map(clause -> mapLeaves(clause, change)).toList();
+  }
+}

@@ -1,0 +1,173 @@
+package quillstone.model.search;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import quillstone.model.search.WordPattern.Variant;
+
+/**
+ * Makes plain clauses of one query's {@linkplain QueryDraft drafts}. A term that is to be scored by
+ * another count than the statistics have for it gets a boost that makes up the difference.
+ *
+ * <p>Invariant: counts that it is given stay as they are. A later page brings those of the first,
+ * and so has the same scores.
+ */
+public final class DraftResolver {
+  private final Statistics found;
+  private final Statistics statistics;
+
+  /**
+   * Prepares to resolve.
+   *
+   * @param given those of the query's {@link ScoredTerms}
+   * @param found the answer to a {@link Task.Expand} of all its patterns
+   */
+  public DraftResolver(Statistics given, Statistics found) {
+    this.found = found;
+    statistics =
+        new Statistics(
+            new LinkedHashMap<>(found.fields()), new LinkedHashMap<>(given.documentFrequencies()));
+    statistics.fields().putAll(given.fields());
+  }
+
+  /** The query's drafts, scored or not. */
+  public static List<QueryDraft> draftsOf(Query query) {
+    var drafts = new ArrayList<QueryDraft>(0);
+    collect(query, drafts);
+    return drafts;
+  }
+
+  public static List<WordPattern> patternsOf(List<QueryDraft> drafts) {
+    return drafts.stream().map(QueryDraft::patternOf).filter(Objects::nonNull).distinct().toList();
+  }
+
+  private static void collect(List<Query> clauses, List<QueryDraft> drafts) {
+    for (int i = 0; i < clauses.size(); i++) {
+      collect(clauses.get(i), drafts);
+    }
+  }
+
+  private static void collect(Query query, List<QueryDraft> drafts) {
+    switch (query) {
+      case Query.Bool bool -> {
+        collect(bool.must(), drafts);
+        collect(bool.should(), drafts);
+        collect(bool.filter(), drafts);
+        collect(bool.mustNot(), drafts);
+      }
+      case Query.DisMax best -> collect(best.clauses(), drafts);
+      case Query.Boost boost -> collect(boost.query(), drafts);
+      case Query.ConstantScore constant -> collect(constant.query(), drafts);
+      case Query.Draft(QueryDraft draft) -> drafts.add(draft);
+      default -> {}
+    }
+  }
+
+  /** What to score the query on, once it is resolved. */
+  public Statistics statistics() {
+    return statistics;
+  }
+
+  public Query resolve(Query query) {
+    return switch (query) {
+      case Query.Bool bool ->
+          new Query.Bool(
+              resolve(bool.must()),
+              bool.minimumShouldMatch() > 1 ? resolve(bool.should()) : flattened(bool.should()),
+              resolve(bool.filter()),
+              resolve(bool.mustNot()),
+              bool.minimumShouldMatch());
+      case Query.DisMax best -> new Query.DisMax(resolve(best.clauses()), best.tieBreaker());
+      case Query.Boost boost -> new Query.Boost(resolve(boost.query()), boost.boost());
+      case Query.ConstantScore constant -> new Query.ConstantScore(resolve(constant.query()));
+      case Query.Draft(QueryDraft.Variants(WordPattern pattern)) -> anyVariant(pattern);
+      case Query.Draft(QueryDraft.OpenPhrase open) -> anyEnding(open);
+      case Query.Draft(QueryDraft.AcrossFields across) -> bestField(across);
+      default -> query;
+    };
+  }
+
+  private List<Query> resolve(List<Query> clauses) {
+    return clauses.stream().map(this::resolve).toList();
+  }
+
+  /** One flat disjunction is pruned far better than several within another. */
+  private List<Query> flattened(List<Query> optional) {
+    var flat = new ArrayList<Query>();
+    for (Query clause : optional) {
+      Query plain = resolve(clause);
+      boolean isList = clause instanceof Query.Draft && plain instanceof Query.Bool;
+      flat.addAll(isList ? ((Query.Bool) plain).should() : List.of(plain));
+    }
+    return flat;
+  }
+
+  private Query anyVariant(WordPattern pattern) {
+    var clauses = new ArrayList<Query>();
+    for (Variant variant : variants(pattern)) {
+      var term = new Query.Term(pattern.field(), variant.text());
+      float ratio = statistics.idf(pattern.blended()) / statistics.idf(term);
+      clauses.add(boosted(term, Math.max(0, variant.closeness()) * ratio));
+    }
+    return clauses.size() <= 1
+        ? onlyOrNone(clauses)
+        : new Query.Bool(List.of(), clauses, List.of(), List.of(), 0);
+  }
+
+  private Query anyEnding(QueryDraft.OpenPhrase open) {
+    Query.Phrase phrase = open.phrase();
+    double before = QueryDraft.termsOf(open).stream().mapToDouble(statistics::idf).sum();
+    var clauses = new ArrayList<Query>();
+    for (Variant variant : variants(open.pattern())) {
+      var terms = new ArrayList<>(phrase.terms());
+      terms.set(terms.size() - 1, variant.text());
+      double ratio =
+          (before + statistics.idf(open.pattern().blended()))
+              / (before + statistics.idf(new Query.Term(phrase.field(), variant.text())));
+      var whole = new Query.Phrase(phrase.field(), terms, phrase.positions(), phrase.slop());
+      clauses.add(boosted(whole, (float) ratio));
+    }
+    return clauses.size() <= 1 ? onlyOrNone(clauses) : new Query.DisMax(clauses, 0);
+  }
+
+  /** The pattern's terms, all of which the statistics then have. */
+  private List<Variant> variants(WordPattern pattern) {
+    List<Variant> variants = pattern.choose(found.documentFrequencies().keySet());
+    List<Query.Term> terms =
+        variants.stream().map(each -> new Query.Term(pattern.field(), each.text())).toList();
+    long most = terms.stream().mapToLong(term -> count(found, term)).max().orElse(0);
+    long blended = statistics.documentFrequencies().computeIfAbsent(pattern.blended(), _ -> most);
+    terms.forEach(term -> statistics.documentFrequencies().putIfAbsent(term, blended));
+    return variants;
+  }
+
+  /** As in OpenSearch, each field where it is rarer counts one document more, and so loses ties. */
+  private Query bestField(QueryDraft.AcrossFields across) {
+    List<Long> counts = across.terms().stream().map(term -> count(statistics, term)).toList();
+    long most = counts.stream().mapToLong(count -> count).max().orElse(0);
+    var clauses = new ArrayList<Query>();
+    for (int i = 0; i < counts.size(); i++) {
+      long own = counts.get(i);
+      long blended = most + counts.stream().filter(other -> other > own).distinct().count();
+      Query.Term term = across.terms().get(i);
+      Statistics.Field totals = statistics.fields().get(term.field());
+      long holders = totals == null ? blended : Math.min(blended, totals.documents());
+      float ratio = statistics.idf(term.field(), holders) / statistics.idf(term);
+      clauses.add(boosted(term, across.boosts().get(i) * ratio));
+    }
+    return new Query.DisMax(clauses, across.tieBreaker());
+  }
+
+  private static long count(Statistics counts, Query.Term term) {
+    return counts.documentFrequencies().getOrDefault(term, 0L);
+  }
+
+  private static Query boosted(Query query, float boost) {
+    return boost == 1 ? query : new Query.Boost(query, boost);
+  }
+
+  private static Query onlyOrNone(List<Query> clauses) {
+    return clauses.isEmpty() ? new Query.MatchNone() : clauses.getFirst();
+  }
+}

@@ -1,0 +1,51 @@
+package quillstone.model.search;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.wire.Tag;
+
+/**
+ * A clause whose terms or weights depend on the whole collection. The coordinator makes plain
+ * clauses of it, by {@link DraftResolver}, so that every shard ranks the same ones.
+ */
+public sealed interface QueryDraft {
+  /** Any of a pattern's terms. All are scored as the commonest, or a rare misspelling would win. */
+  @Tag(1)
+  record Variants(WordPattern pattern) implements QueryDraft {}
+
+  /** A phrase whose last term is any of a pattern's, scored as the commonest of those. */
+  @Tag(2)
+  record OpenPhrase(Query.Phrase phrase, WordPattern pattern) implements QueryDraft {}
+
+  /** One word in the best of several fields, scored as in the field where it is commonest. */
+  @Tag(3)
+  record AcrossFields(List<Query.Term> terms, List<Float> boosts, float tieBreaker)
+      implements QueryDraft {}
+
+  /** The terms that it names outright. */
+  static List<Query.Term> termsOf(QueryDraft draft) {
+    return switch (draft) {
+      case Variants _ -> List.of();
+      case OpenPhrase(Query.Phrase phrase, _) ->
+          phrase.terms().subList(0, phrase.terms().size() - 1).stream()
+              .map(text -> new Query.Term(phrase.field(), text))
+              .toList();
+      case AcrossFields across -> across.terms;
+    };
+  }
+
+  static @Nullable WordPattern patternOf(QueryDraft draft) {
+    return switch (draft) {
+      case Variants variants -> variants.pattern;
+      case OpenPhrase open -> open.pattern;
+      case AcrossFields _ -> null;
+    };
+  }
+
+  /** The most terms that it comes to. */
+  static int sizeOf(QueryDraft draft) {
+    WordPattern pattern = patternOf(draft);
+    int named = termsOf(draft).size();
+    return pattern == null ? named : pattern.limit() * (named + 1);
+  }
+}
