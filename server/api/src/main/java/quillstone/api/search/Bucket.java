@@ -2,6 +2,7 @@ package quillstone.api.search;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.LongFunction;
 import quillstone.http.ApiException;
@@ -30,7 +31,7 @@ record Bucket(long rank, long count) {
       Value key = keyOfRank.apply(bucket.rank);
       if (key instanceof Value.Numeric(long number)) {
         if (type.isDate()) {
-          json.writeStringField("key_as_string", printed(dates, number));
+          json.writeStringField("key_as_string", printed(dates, Instant.ofEpochMilli(number)));
         } else if (type == Mapping.Type.BOOLEAN) {
           json.writeStringField("key_as_string", Boolean.toString(number != 0));
         }
@@ -45,9 +46,9 @@ record Bucket(long rank, long count) {
     json.writeEndArray();
   }
 
-  static String printed(DateFormat dates, long millis) {
+  static String printed(DateFormat dates, Instant moment) {
     try {
-      return dates.print(millis);
+      return dates.print(moment);
     } catch (InvalidValueException e) {
       throw ApiException.badRequest(e.getMessage());
     }

@@ -34,6 +34,10 @@ final class HitFields {
   private static final int MAX_FETCHED_PATHS = 64;
 
   private final Map<Field, DateFormat> formats;
+
+  /** Where their values stand in a source, with those that are copied to them. */
+  private final List<String> valuePaths;
+
   private final SourceChoice shown;
   private final SourceFilter filter;
   private final SourceParser parser;
@@ -42,8 +46,12 @@ final class HitFields {
     this.formats = formats;
     this.shown = shown;
     filter = new SourceFilter(shown.includes(), shown.excludes());
-    parser =
-        new SourceParser(new Mapping(List.copyOf(formats.keySet()), mapping.k1(), mapping.b()));
+    parser = new SourceParser(mapping, formats::containsKey);
+    valuePaths =
+        mapping.fieldsByPath().entrySet().stream()
+            .filter(path -> path.getValue().stream().anyMatch(formats::containsKey))
+            .map(Map.Entry::getKey)
+            .toList();
   }
 
   /** Null if the search asks for none. */
@@ -77,9 +85,7 @@ final class HitFields {
   /** What the shards are to send of each source. */
   SourceChoice fetched() {
     List<String> paths =
-        Stream.concat(shown.includes().stream(), formats.keySet().stream().map(Field::path))
-            .distinct()
-            .toList();
+        Stream.concat(shown.includes().stream(), valuePaths.stream()).distinct().toList();
     return (shown.wanted() && shown.includes().isEmpty()) || paths.size() > MAX_FETCHED_PATHS
         ? SourceChoice.ALL
         : new SourceChoice(true, paths, List.of());
@@ -115,12 +121,8 @@ final class HitFields {
       json.writeString(text);
     } else if (value instanceof Value.Numeric(long number)) {
       switch (type) {
-        case DATE -> json.writeString(Bucket.printed(dates, number));
-        case DATE_NANOS ->
-            json.writeString(
-                dates.equals(DateFormat.DEFAULT)
-                    ? Instant.EPOCH.plusNanos(number).toString()
-                    : Bucket.printed(dates, Math.floorDiv(number, 1_000_000)));
+        case DATE -> json.writeString(Bucket.printed(dates, Instant.ofEpochMilli(number)));
+        case DATE_NANOS -> json.writeString(Bucket.printed(dates, Instant.EPOCH.plusNanos(number)));
         case BOOLEAN -> json.writeBoolean(number != 0);
         case TEXT, KEYWORD, LONG, DOUBLE -> Sorting.writeNumber(json, type, number);
       }

@@ -18,7 +18,7 @@ public interface DateFormat {
   Instant parse(String text, ZoneId zone, boolean roundUp);
 
   /** The time in UTC. */
-  String print(long millis);
+  String print(Instant moment);
 
   /** Throws {@link InvalidValueException} for what is no format. */
   static DateFormat of(String format) {
@@ -30,12 +30,9 @@ public interface DateFormat {
           format, Arrays.stream(format.split("\\|\\|", -1)).map(DateFormat::of).toList());
     }
     return switch (format) {
-      case "strict_date_optional_time",
-          "strict_date_optional_time_nanos",
-          "iso8601",
-          "rfc3339_lenient" ->
-          new Iso(true);
-      case "date_optional_time" -> new Iso(false);
+      case "strict_date_optional_time", "iso8601", "rfc3339_lenient" -> new Iso(true, false);
+      case "strict_date_optional_time_nanos" -> new Iso(true, true);
+      case "date_optional_time" -> new Iso(false, false);
       case "epoch_second" -> new Epoch(3);
       case "epoch_millis" -> new Epoch(0);
       case "epoch_micros" -> new Epoch(-3);
@@ -51,8 +48,8 @@ public interface DateFormat {
     }
 
     @Override
-    public String print(long millis) {
-      return new Iso(true).print(millis);
+    public String print(Instant moment) {
+      return new Iso(true, true).print(moment);
     }
   }
 
@@ -60,8 +57,9 @@ public interface DateFormat {
    * A year, and as much more of a date and time as is given.
    *
    * @param strict whether each later part needs both its digits
+   * @param nanos whether it prints what is finer than a millisecond
    */
-  record Iso(boolean strict) implements DateFormat {
+  record Iso(boolean strict, boolean nanos) implements DateFormat {
     private static final DateFormat PRINTER = DatePattern.of("uuuu-MM-dd'T'HH:mm:ss.SSSX");
     private static final Pattern LONE_DIGIT = Pattern.compile("(?<=\\d[-T:])\\d(?!\\d)");
 
@@ -72,12 +70,15 @@ public interface DateFormat {
     }
 
     @Override
-    public String print(long millis) {
+    public String print(Instant moment) {
+      if (nanos && moment.getNano() % 1_000_000 != 0) {
+        return moment.toString();
+      }
       // Most buckets of a histogram start at midnight, and need no formatter.
-      long day = TimeUnit.DAYS.toMillis(1);
-      return millis % day == 0
-          ? LocalDate.ofEpochDay(millis / day) + "T00:00:00.000Z"
-          : PRINTER.print(millis);
+      long day = TimeUnit.DAYS.toSeconds(1);
+      return moment.getEpochSecond() % day == 0 && moment.getNano() == 0
+          ? LocalDate.ofEpochDay(moment.getEpochSecond() / day) + "T00:00:00.000Z"
+          : PRINTER.print(moment);
     }
   }
 
@@ -89,8 +90,10 @@ public interface DateFormat {
     }
 
     @Override
-    public String print(long millis) {
-      return BigDecimal.valueOf(millis, power).stripTrailingZeros().toPlainString();
+    public String print(Instant moment) {
+      BigDecimal seconds =
+          BigDecimal.valueOf(moment.getEpochSecond()).add(BigDecimal.valueOf(moment.getNano(), 9));
+      return seconds.movePointLeft(power - 3).stripTrailingZeros().toPlainString();
     }
   }
 
@@ -110,8 +113,8 @@ public interface DateFormat {
     }
 
     @Override
-    public String print(long millis) {
-      return formats.getFirst().print(millis);
+    public String print(Instant moment) {
+      return formats.getFirst().print(moment);
     }
   }
 }

@@ -94,11 +94,11 @@ record DatePattern(String name, DateTimeFormatter parser, DateTimeFormatter prin
   }
 
   @Override
-  public String print(long millis) {
+  public String print(Instant moment) {
     try {
-      return printer.format(Instant.ofEpochMilli(millis).atZone(ZoneOffset.UTC));
+      return printer.format(moment.atZone(ZoneOffset.UTC));
     } catch (DateTimeException e) {
-      throw new InvalidValueException("format [" + name + "] cannot show " + millis);
+      throw new InvalidValueException("format [" + name + "] cannot show " + moment.toEpochMilli());
     }
   }
 

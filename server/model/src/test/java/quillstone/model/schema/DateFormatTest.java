@@ -2,6 +2,7 @@ package quillstone.model.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -15,8 +16,7 @@ class DateFormatTest {
     LongStream.concat(
             LongStream.range(-5_000, 5_000).map(i -> 997 * i), LongStream.of(-farthest, farthest))
         .map(TimeUnit.DAYS::toMillis)
-        .forEach(
-            millis ->
-                assertThat(DateFormat.DEFAULT.print(millis)).isEqualTo(pattern.print(millis)));
+        .mapToObj(Instant::ofEpochMilli)
+        .forEach(day -> assertThat(DateFormat.DEFAULT.print(day)).isEqualTo(pattern.print(day)));
   }
 }
