@@ -30,8 +30,13 @@ final class MappingFit {
   /** And 19200105093000 and a count of microseconds are above this. */
   private static final long YEAR_2286_MILLIS = 10_000_000_000_000L;
 
-  /** A day of early 1970 starts at such a time in any zone. */
+  /** A day starts at such a time in any zone. */
   private static final long HALF_HOUR_MILLIS = Duration.ofMinutes(30).toMillis();
+
+  /** Such as 201906151230, which as milliseconds is in 1975 or 1976. */
+  private static final Pattern COMPACT_MINUTE =
+      Pattern.compile(
+          "(1[6-9]|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])([01]\\d|2[0-3])[0-5]\\d");
 
   /** Databases date what has no end in this year. */
   private static final int LAST_YEAR = 9999;
@@ -148,7 +153,7 @@ final class MappingFit {
     }
     long millis = Long.parseLong(number.group(1));
     boolean doubtful =
-        Math.abs(millis) < FOUR_MONTHS_MILLIS
+        Math.abs(millis) < FOUR_MONTHS_MILLIS || COMPACT_MINUTE.matcher(text).matches()
             ? millis % HALF_HOUR_MILLIS != 0
             : Math.abs(millis) >= YEAR_2286_MILLIS
                 && read.atZone(ZoneOffset.UTC).getYear() != LAST_YEAR;

@@ -42,6 +42,8 @@ class MappingFitTest {
         "19201305",
         "19200105.0",
         "1920.0",
+        "201906151230",
+        "192001050000",
         "1500000000",
         "-1577491200",
         "1700000000000000"
@@ -60,7 +62,16 @@ class MappingFitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1920", "1970", "0", "2592000000", "1700000000123", "253402214400000"})
+  @ValueSource(
+      strings = {
+        "1920",
+        "1970",
+        "0",
+        "2592000000",
+        "201916800000",
+        "1700000000123",
+        "253402214400000"
+      })
   void takesYearsAndTrueMilliseconds(String date) throws IOException {
     assertThat(plainDate.check(dated(date)).unindexed()).isEmpty();
   }
