@@ -448,14 +448,14 @@ class CommandLineTest {
 
   @Test
   void aFilingOfFiveMegabytesIsOrdinary() throws IOException {
-    String body = "the court finds as follows ".repeat(200_000) + "narwhal";
+    String body = "the court finds as follows ".repeat(200_000) + "beluga";
     Path file =
         Files.writeString(
             scratch.resolve("long.ndjson"), "{\"id\": \"long\", \"body\": \"" + body + "\"}");
 
     quillstone("load", "--dir", cluster.folder(), file).expectSuccess();
 
-    assertThat(api.match("narwhal", "10s").hits())
+    assertThat(api.match("beluga", "10s").hits())
         .singleElement()
         .matches(hit -> hit.at("/_source/body").asText().equals(body));
   }

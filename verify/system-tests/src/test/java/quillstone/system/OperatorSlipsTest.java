@@ -157,6 +157,7 @@ class OperatorSlipsTest {
           "200{\"receipts\":[%s],\"next\":%s}"
               .formatted(receipt.formatted(page), page < 100 ? "\"0:\"" : "null"));
     }
+    answers.add("200{\"archive\":{}}"); // The cluster has no other index.
     Path list = folder.resolve("list.ndjson");
 
     for (int export = 0; export < 2; export++) {
