@@ -1,7 +1,7 @@
 # Collections, lineages and aliases
 
 A cluster served one collection, so no archive's own code could start: it begins with `PUT /index`.
-This entry is the whole design. [What is built](#what-is-built) says how far it has got.
+This entry is the whole design, and [the manual](../docs/indices.md) has what users see. The last section says [what is not built](#what-is-not-built).
 
 Two promises come with it:
 
@@ -41,7 +41,8 @@ node that knows a view knows the catalog as of that view.** Everything below res
 | `revision` | The view that its shards were moved to at its last change. |
 
 The catalog also has the lineages that are *unsettled*, the lineage of each name that is no longer in use, and the numbers that
-have been dropped.
+have been dropped. `CatalogTransition` applies the four `CollectionCommand`s (`Create`, `Rename`, `Join`, `Settle`), and checks
+after each that the groups hold every live shard once. They are refused until every listed node runs this release.
 
 ## Lineages
 
@@ -54,18 +55,18 @@ at its own copy of the catalog, and goes on until it has missed no member. It re
 **A change of members** (create, delete, join) moves the shards of every member to a new view, and makes the lineage unsettled.
 Some coordinator's `LineageSteward` then:
 
-1. *Fences* each member, by a read of each shard in the new view. A majority then knows that view, so none can answer in the old one.
+1. *Fences* each member (`ViewFence`), by a read of each shard in the new view. A majority then knows that view, so none can answer in the old one.
 2. Lists each member's takedowns, and writes them to every other member that is not closing.
-3. Gives `SettleLineage`, which counts only if the lineage has not changed again. Opening members open, and closing ones are dropped.
+3. Gives `Settle`, which counts only if the lineage has not changed again. Opening members open, and closing ones are dropped.
 
 A takedown that settled in the old view is in the listing. One that settled in the new view had a coordinator that knew of the
 change, and so wrote it to the newcomer itself. Any number of stewards may work at once, and any may die.
 
-**The last member** is dropped at once if it has no takedown, and the lineage is forgotten. Otherwise `SettleLineage` adds a *keeper*: a
+**The last member** is dropped at once if it has no takedown, and the lineage is forgotten. Otherwise `Settle` adds a *keeper*: a
 hidden member of one shard, on the same three nodes. It is filled like any newcomer, and closes when the name is used again.
 
 **Receipts.** A receipt says erased only when the text is gone from every member, and from every deleted collection.
-`Registrar` also writes a takedown to the members that an interrupted one did not reach.
+`ReceiptAmender` also writes a takedown to the members that an interrupted one did not reach.
 
 ### The design that was not taken
 
@@ -86,8 +87,10 @@ A coordinator resolves a name in its own copy of the catalog. That may be old, a
 
 ## Data nodes
 
-`NodeIndex` routes by shard number to one `SegmentStore` for each collection. The first keeps `index/`, and the others have
-`index/collection-FIRSTSHARD/`. They share one log, one set of thread pools, one search scheduler and the heap for write buffers.
+`IndexRouter` routes by shard number to one `SegmentStore` for each collection. The first keeps `index/`, and the others have
+`index/collection-FIRSTSHARD/`. They share one log, one set of thread pools, one search scheduler and the heap for write buffers
+(`StoreCommons`, `SearchThreads`). A folder is deleted only when the catalog lists its numbers as dropped. One that the catalog
+does not know is kept, with a warning, since an accepted loss may have given up its creation.
 
 ## Aliases
 
@@ -97,16 +100,44 @@ An alias is stored in the entries that it points to, and a change raises their r
 | --- | --- |
 | It is added beside others | Nothing is joined. |
 | It is taken from all its collections, and given to others, in one request or later | They are joined and settled first. |
-| It is added to a second lineage and later taken from the first | That may be a move or not, and a join cannot be undone. It is refused unless the request says which. |
+| It is added to a second lineage and later taken from the first | That may be a move or not, and a join cannot be undone. If the lineage that it leaves has takedowns, it is refused unless the request says which. |
+| Its index is deleted | Nothing is joined, but the alias's name remembers the lineage. |
 
-## Order of steps
+`AliasChange` holds these rules, for the coordinator and the controllers alike.
 
-1. The controllers hold several collections.
-2. Data nodes hold a store for each.
-3. Coordinators name the collection of each write, read and search.
-4. The API, lineages, receipts, backups and the commands.
-5. Searches over several collections, aliases, and keys that are limited to indices.
+## Where things are
 
-## What is built
+| layer | classes |
+| --- | --- |
+| model | `CollectionSpec`, `CollectionEntry`, `CollectionCatalog`, `Alias`, `ShardSet`, `ShardIndex` |
+| control | `CollectionCommand`, `CatalogTransition`, `AliasChange`, `ShardLifecycle` |
+| engine | `IndexRouter`, `OpenCollections`, `CollectionIndex` |
+| coordinators | `Coordinator.documentsOf`, `SearchCoordinator.searchesOf` |
+| records | the package `lineage`, and `ReceiptAmender` |
+| api | the package `index`. A route gets its index from `Indices.attempt`, which checks the key and resolves the name again when it must. |
+| simulation | `LineageDriver` and `LineageOracle`, at the scale `COLLECTIONS` |
 
-Nothing yet.
+## Evidence
+
+- The simulation creates, deletes, recreates and moves aliases under its usual faults. 1,000 seeds passed.
+- `CollectionsTest` does the same on real processes, with receipts and erasure.
+- `IndexRouterTest` opens 100 collections on fewer than 30 threads, and their write buffers stay under 1.5 times the budget of one.
+
+## Wrong guesses
+
+- The first `ShardSet` of runs did a binary search for each run of the other set. That took `SlowReplicaGridTest` from 96 to 280
+  core-seconds, since a group's shards are many short runs. Both sets are now walked once.
+- Code that held a shard's number took it that the shard had a group. The first 150 seeds found `Responder` failing on one that had
+  been dropped meanwhile, and `Lister` had the same fault.
+
+## What is not built
+
+- The checker on real clusters does not test the two promises. Only the simulation and `CollectionsTest` do.
+- The answers of the index and alias calls have not been compared with a running OpenSearch's.
+- No field is added by a document, and no index by a write. An index without mappings gets the default fields.
+- A scroll, a point in time and `search_after` by score need one index. A field of the sort must have one type in all.
+- A backup is restored only as a new cluster's first index, and one command backs up one index.
+- The planner counts shards and not their sizes, so a large collection may end up uneven beside many empty ones.
+- A coordinator that is cut off from the controllers searches by the aliases that it last heard of, filters included.
+- Receipts of every collection wait for a node that may still have the files of any deleted one.
+- The whole catalog is sent at each change, and it keeps the former names of every lineage that has a takedown.
