@@ -17,6 +17,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.store.CollectionAdmin;
 
 /**
  * Has the controllers change the collections. Any thread may call it. A call fails with an {@link
@@ -26,11 +27,19 @@ import quillstone.model.schema.CollectionSpec;
  */
 public record CollectionOrders(ControlClient client, Requester requester) {
   /** Adds a collection, which opens once its lineage is settled, and gives its entry. */
-  public CompletableFuture<CollectionEntry> create(CollectionSpec spec, long nowMillis) {
+  public CompletableFuture<CollectionEntry> create(
+      CollectionSpec spec, CollectionAdmin.Purpose purpose, long nowMillis) {
     return client
         .status(PATIENCE_NANOS)
         .thenCompose(
-            status -> order(new CollectionCommand.Create(spec, place(spec, status), nowMillis)))
+            status ->
+                order(
+                    new CollectionCommand.Create(
+                        spec,
+                        place(spec, status),
+                        nowMillis,
+                        purpose.restoring(),
+                        purpose.predecessor())))
         .thenApply(
             receipt -> {
               int id = ((ShardOutcome.Changed) receipt.outcome()).shards().next(0);

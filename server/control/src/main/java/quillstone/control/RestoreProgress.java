@@ -4,25 +4,39 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static quillstone.control.Operator.PATIENCE_NANOS;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
+import quillstone.control.state.Restoration;
 import quillstone.control.state.Restore;
 
 /**
- * Keeps the controllers' account of a restore, so that it cannot end before every bundle is
- * settled. Until then a restored write may be on one replica only, unseen by a client's write of
- * the same id, and would outrank that write on its return.
+ * Keeps the controllers' account of one collection's restore, so that it cannot end before every
+ * bundle is settled. Until then a restored write may be on one replica only, unseen by a client's
+ * write of the same id, and would outrank that write on its return.
  *
  * <p>Any thread may call it, and each call is safe to repeat. One that cannot be met fails with an
  * {@link IllegalArgumentException}.
  */
-public record RestoreProgress(ControlClient client) {
-  /** Binds the cluster to one backup for good, and gives what is settled of it. */
-  public CompletableFuture<Restore> begin(Command.BeginRestore begin) {
+public record RestoreProgress(ControlClient client, int collection) {
+  /** As this node last heard of it. */
+  public Restoration known() {
+    return client.state().restorationOf(collection);
+  }
+
+  /** Binds the collection to one backup for good, and gives what is settled of it. */
+  public CompletableFuture<Restore> begin(
+      String backup, int parts, List<String> ancestors, long listMillis, boolean takedownsInPlace) {
     return client
-        .order(begin, PATIENCE_NANOS)
-        .thenApply(receipt -> requireNonNull(Operator.accepted(receipt).state().restore()));
+        .order(
+            new Command.BeginRestore(
+                backup, parts, ancestors, listMillis, takedownsInPlace, collection),
+            PATIENCE_NANOS)
+        .thenApply(
+            receipt ->
+                requireNonNull(
+                    Operator.accepted(receipt).state().restorationOf(collection).restore()));
   }
 
   /** Completes if this bundle may be written. */
@@ -44,30 +58,31 @@ public record RestoreProgress(ControlClient client) {
   /** Notes that every write of an admitted bundle is settled. */
   public CompletableFuture<Void> settle(int part, int bundle, boolean last) {
     return client
-        .order(new Command.SettleBundle(part, bundle, last), PATIENCE_NANOS)
+        .order(new Command.SettleBundle(part, bundle, last, collection), PATIENCE_NANOS)
         .thenAccept(Operator::accepted);
   }
 
-  /** Lets the cluster take every kind of write, and no more of a backup. */
+  /** Lets the collection take every kind of write, and no more of a backup. */
   public CompletableFuture<Void> end() {
     // A restore that is complete stays so, which makes it safe to look first and order afterwards.
     return client
         .read(PATIENCE_NANOS)
         .thenCompose(
             state -> {
-              Restore restore = state.restore();
-              if (state.restoring() && (restore == null || !restore.isComplete())) {
+              Restore restore = state.restorationOf(collection).restore();
+              if (state.restorationOf(collection).running()
+                  && (restore == null || !restore.isComplete())) {
                 throw new IllegalArgumentException(
                     "the restore is not finished, and ending it could lose later writes: run `quillstone restore` with --resume, or export its takedowns with `quillstone receipts` and discard this cluster");
               }
-              return client.order(new Command.EndRestore(), PATIENCE_NANOS);
+              return client.order(new Command.EndRestore(collection), PATIENCE_NANOS);
             })
         .thenAccept(Operator::accepted);
   }
 
-  private static boolean isReady(ClusterState state, String backup, int part, int bundle) {
-    Restore restore = state.restore();
-    return state.restoring()
+  private boolean isReady(ClusterState state, String backup, int part, int bundle) {
+    Restore restore = state.restorationOf(collection).restore();
+    return state.restorationOf(collection).running()
         && restore != null
         && restore.backup().equals(backup)
         && restore.isReadyFor(part, bundle);

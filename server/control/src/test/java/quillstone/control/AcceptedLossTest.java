@@ -86,6 +86,7 @@ class AcceptedLossTest {
             false,
             null,
             null,
+            null,
             true,
             true,
             List.of(member),

@@ -5,8 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import quillstone.control.state.ClusterState;
-import quillstone.control.state.Command;
+import quillstone.control.state.Restoration;
 import quillstone.model.schema.CollectionSpec;
 
 /** A restore's takedowns count as written only when those of its latest list are. */
@@ -30,7 +29,7 @@ class RestoreProgressTest extends SoloCluster {
 
     begin(MONDAY, true);
     end();
-    assertThat(read().restoring()).isFalse();
+    assertThat(read().running()).isFalse();
   }
 
   @Test
@@ -79,8 +78,7 @@ class RestoreProgressTest extends SoloCluster {
   }
 
   private void begin(long listMillis, boolean inPlace) {
-    world.await(
-        progress().begin(new Command.BeginRestore("backup", 1, List.of(), listMillis, inPlace)));
+    world.await(progress().begin("backup", 1, List.of(), listMillis, inPlace));
   }
 
   private void settleAll() {
@@ -91,11 +89,11 @@ class RestoreProgressTest extends SoloCluster {
     world.await(progress().end());
   }
 
-  private ClusterState read() {
-    return world.await(client(1).read(SECOND));
+  private Restoration read() {
+    return world.await(client(1).read(SECOND)).restorationOf(0);
   }
 
   private RestoreProgress progress() {
-    return new RestoreProgress(client(1));
+    return new RestoreProgress(client(1), 0);
   }
 }

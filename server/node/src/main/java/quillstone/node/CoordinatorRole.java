@@ -16,7 +16,6 @@ import quillstone.api.status.IndexCatApi;
 import quillstone.api.status.StatusApi;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
-import quillstone.control.RestoreProgress;
 import quillstone.control.shards.Group;
 import quillstone.control.state.ClusterState;
 import quillstone.http.Authenticator;
@@ -141,7 +140,7 @@ final class CoordinatorRole {
             new IndexCatApi(indices, new StatusView(controllers, collection)).routes(),
             new ReceiptApi(indices, listings, controllers).routes(),
             new BackupApi(indices, listings, controllers).routes(),
-            new RestoreApi(indices, listings, new RestoreProgress(controllers)).routes())
+            new RestoreApi(indices, listings, controllers).routes())
         .flatMap(List::stream)
         .toList();
   }

@@ -215,6 +215,50 @@ class CollectionsTest {
         .allMatch(result -> result.exitCode() == 1 && result.output().contains("motions"));
   }
 
+  @Test
+  void aBackupIsRestoredBesideItsIndexAndInItsPlaceWithoutWhatWasTakenDownSince() {
+    create("appeals", 2);
+    for (String id : List.of("kept", "sealed", "later")) {
+      ok(put(two, "appeals", id, "text", "tax"));
+    }
+    Path backup = folder.resolve("appeals");
+    run("backup", "--collection", "appeals", backup).expectSuccess();
+    ok(one.post("/appeals/_takedown/sealed" + WAIT, ""));
+
+    run("restore", "--collection", "appeals-copy", "--no-takedowns-since-backup", backup)
+        .expectSuccess();
+    assertThat(two.get("/appeals-copy/_search" + WAIT).ids())
+        .containsExactlyInAnyOrder("kept", "later");
+    ok(one.post("/appeals-copy/_takedown/later" + WAIT, ""));
+    assertThat(two.get("/appeals/_search" + WAIT).ids()).containsExactly("kept");
+
+    acknowledged(one, "DELETE", "/appeals*", "");
+    run("restore", "--collection", "appeals", "--no-takedowns-since-backup", backup)
+        .expectSuccess();
+    assertThat(two.get("/appeals/_search" + WAIT).ids()).containsExactly("kept");
+    ok(put(two, "appeals", "new", "text", "tax"));
+    assertThat(
+            run(
+                    "restore",
+                    "--collection",
+                    "appeals",
+                    "--no-takedowns-since-backup",
+                    "--resume",
+                    backup)
+                .output())
+        .contains("takes no backup");
+  }
+
+  @Test
+  void anIndexThatAwaitsItsRestoreHoldsUpNoOther() {
+    ok(one.send("PUT", "/awaited" + WAIT + "&restoring=true", ""));
+
+    assertThat(put(two, "awaited", "1", "text", "tax").status()).isEqualTo(503);
+    ok(two.put("elsewhere", "text"));
+    assertThat(two.send("DELETE", "/awaited/_restore", "").text()).contains("not finished");
+    acknowledged(one, "DELETE", "/awaited", "");
+  }
+
   private static Program.Result run(String command, Object... arguments) {
     return quillstone(
         Stream.concat(Stream.of(command, "--dir", cluster.folder()), Arrays.stream(arguments))

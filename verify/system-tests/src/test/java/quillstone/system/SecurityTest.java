@@ -10,6 +10,7 @@ import static quillstone.system.harness.RunningCluster.PATIENCE;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quillstone.client.Client;
 import quillstone.client.ClientOptions;
 import quillstone.client.Request;
+import quillstone.client.Response;
 import quillstone.http.Authenticator;
 import quillstone.http.HttpServer;
 import quillstone.model.cluster.NodeId;
@@ -71,6 +74,47 @@ class SecurityTest {
     quillstone("credentials", "--out", credentials, "--revoke", "clerk").expectSuccess();
 
     await().atMost(PATIENCE).until(() -> statuses(clerk).getFirst() == 401);
+  }
+
+  @Test
+  void aKeyThatIsLimitedToAFilteredAliasSeesNothingElse() throws IOException {
+    quillstone("credentials", "--out", credentials, "--key", "guest=read:public").expectSuccess();
+    try (var admin = client(key("admin"));
+        var guest = client(key("guest"))) {
+      put(admin, "/papers", "{'aliases': {'public': {'filter': {'match': {'title': 'open'}}}}}");
+      put(admin, "/papers/_doc/shown", "{'title': 'open'}");
+      put(admin, "/papers/_doc/embargoed", "{'title': 'closed'}");
+      Function<String, Response> get = target -> guest.send(Request.read(target)).join();
+      await().atMost(PATIENCE).until(() -> get.apply("/public/_doc/shown").ok());
+
+      assertThat(List.of("/_search", "/p*/_search", "/public/_search"))
+          .allSatisfy(
+              target ->
+                  assertThat(get.apply(target).text())
+                      .contains("shown")
+                      .doesNotContain("embargoed"));
+      assertThat(get.apply("/public/_doc/embargoed").status()).isEqualTo(404);
+      assertThat(
+              List.of(
+                  "/papers/_search",
+                  "/public,papers/_count",
+                  "/papers/_doc/embargoed",
+                  "/absent/_search",
+                  "/archive"))
+          .allSatisfy(target -> assertThat(get.apply(target).status()).isEqualTo(403));
+      assertThat(get.apply("/_cat/indices").text()).doesNotContain("archive");
+      assertThat(admin.send(Request.write("DELETE", "/papers", new byte[0])).join().ok()).isTrue();
+    }
+  }
+
+  private static void put(Client client, String target, String json) {
+    Response response =
+        client
+            .send(
+                Request.write(
+                    "PUT", target, json.replace('\'', '"').getBytes(StandardCharsets.UTF_8)))
+            .join();
+    assertThat(response.ok()).as(response.text()).isTrue();
   }
 
   @Test

@@ -31,12 +31,12 @@ import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleWriter.Place;
 import quillstone.records.backup.Manifest;
 
-/** Fills a new cluster from a backup, takedowns first. */
+/** Fills a new cluster, or a new index, from a backup, takedowns first. */
 @Command(
     name = "restore",
     sortOptions = false,
     description =
-        "Fills a cluster that was created with --restoring from a backup. The takedowns made since the backup go in first.")
+        "Fills a cluster that was created with --restoring from a backup, or creates and fills the index that --collection names. The takedowns made since the backup go in first.")
 public final class RestoreCommand implements Callable<Integer> {
   private static final int RECEIPTS_PER_BUNDLE = 1000;
 
@@ -79,6 +79,7 @@ public final class RestoreCommand implements Callable<Integer> {
     ReceiptList list =
         takedowns == null ? null : ReceiptList.readFor(manifest, takedowns, ofSuccessor);
     var tally = new Tally("restored");
+    Session.createFor(manifest, connection);
     try (var session = new Session(connection)) {
       requireFit(session, folder, manifest);
       var ofBackup = new ConcurrentLinkedQueue<Write>();
@@ -88,12 +89,14 @@ public final class RestoreCommand implements Callable<Integer> {
           shard -> ofBackup.addAll(verify(folder, shard, manifest.parts().get(shard), list)));
       requireAllFromBackup(session.unboundWrites(), folder, manifest);
       Instant listAsOf = list == null ? null : list.asOf();
-      var _ = session.beginRestore(manifest, listAsOf, false);
-      restoreSettings(session, manifest.settings());
+      Session.Progress begun = session.beginRestore(manifest, listAsOf, false);
+      if (begun.ofWholeCluster()) {
+        restoreSettings(session, manifest.settings());
+      }
       // Once these are acknowledged the cluster refuses their documents, and never stores the text.
       restoreTakedowns(session, list == null ? List.of() : list.takedowns(), "list");
       restoreTakedowns(session, List.copyOf(ofBackup), "backup");
-      Set<Integer> finished = session.beginRestore(manifest, listAsOf, true);
+      Set<Integer> finished = session.beginRestore(manifest, listAsOf, true).finished();
       if (!finished.isEmpty()) {
         System.out.printf(
             Locale.ROOT, "%,d of the backup's shards were restored earlier.%n", finished.size());
@@ -113,7 +116,7 @@ public final class RestoreCommand implements Callable<Integer> {
                   });
             }
           });
-      session.endRestore();
+      session.endRestore(begun);
     }
     System.out.println(tally.summary());
     return 0;

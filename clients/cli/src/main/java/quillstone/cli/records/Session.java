@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,14 @@ final class Session implements AutoCloseable {
 
   private static final String SETTINGS = "/_cluster/settings";
   private static final ObjectMapper JSON = new ObjectMapper();
+
+  /**
+   * How a restore stands.
+   *
+   * @param finished the backup's shards that are restored already
+   * @param ofWholeCluster whether the cluster was created for it
+   */
+  record Progress(Set<Integer> finished, boolean ofWholeCluster) {}
 
   /** The work on one of many items. */
   interface Job {
@@ -87,6 +97,41 @@ final class Session implements AutoCloseable {
 
   Response get(String target) throws IOException, InterruptedException {
     return insist(Request.read(client.collectionPath() + target));
+  }
+
+  /**
+   * Creates the index that the user has named, for a restore of this backup, unless it exists. It
+   * joins the lineage of the index that the backup was taken of, if this cluster has that one or a
+   * restored copy.
+   */
+  static void createFor(Manifest backup, Connection connection)
+      throws IOException, InterruptedException {
+    try (var session = new Session(connection, /* mayBeDeleted= */ true)) {
+      if (session.named && session.described == null) {
+        session.create(backup);
+      }
+    }
+  }
+
+  private void create(Manifest backup) throws IOException, InterruptedException {
+    String earlier = Request.escape(backup.collection());
+    Response known = outlast(Request.read("/" + earlier + "/_takedowns/origin?incomplete=true"));
+    boolean related =
+        known.status() != 404
+            && !Collections.disjoint(
+                originIn(Connection.expectOk(known)).lineage(), backup.lineage());
+    ObjectNode definition = backup.mapping().deepCopy();
+    definition.withObject("/settings/index").put("number_of_shards", backup.shards());
+    String target =
+        client.collectionPath() + "?restoring=true" + (related ? "&succeeds=" + earlier : "");
+    insist(Request.write("PUT", target, JSON.writeValueAsBytes(definition)));
+    System.out.println("Created the index " + collection + ".");
+  }
+
+  private static Origin originIn(JsonNode answer) throws IOException {
+    return JSON.readerFor(Origin.class)
+        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .readValue(answer);
   }
 
   /** The collection's fields, as a cluster is created with them. */
@@ -147,9 +192,7 @@ final class Session implements AutoCloseable {
     if (described != null && !described.at("/settings/index/uuid").asText().equals(indexUuid)) {
       throw new IOException(client.collection() + " has just been replaced: run this again");
     }
-    return JSON.readerFor(Origin.class)
-        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-        .readValue(origin);
+    return originIn(origin);
   }
 
   /** A page of an export, from that cluster and index and no other. */
@@ -179,12 +222,12 @@ final class Session implements AutoCloseable {
   }
 
   /**
-   * Binds the cluster to the backup, and gives the backup's shards that are restored already.
+   * Binds the index to the backup.
    *
    * @param listAsOf null if there is no list
    * @param takedownsInPlace whether those of the list and of the backup are written
    */
-  Set<Integer> beginRestore(Manifest backup, @Nullable Instant listAsOf, boolean takedownsInPlace)
+  Progress beginRestore(Manifest backup, @Nullable Instant listAsOf, boolean takedownsInPlace)
       throws IOException, InterruptedException {
     String target =
         client.collectionPath()
@@ -199,11 +242,9 @@ final class Session implements AutoCloseable {
             + "&restored_from="
             + Request.escape(String.join(",", backup.lineage()));
     var finished = new HashSet<Integer>();
-    insist(Request.write("PUT", target, new byte[0]))
-        .json()
-        .required("finished")
-        .forEach(part -> finished.add(part.asInt()));
-    return finished;
+    JsonNode answer = insist(Request.write("PUT", target, new byte[0])).json();
+    answer.required("finished").forEach(part -> finished.add(part.asInt()));
+    return new Progress(finished, answer.path("of_whole_cluster").asBoolean(true));
   }
 
   void restoreTakedowns(List<Write> takedowns) throws IOException, InterruptedException {
@@ -243,8 +284,12 @@ final class Session implements AutoCloseable {
     return Request.write("POST", target, bundle.encode());
   }
 
-  void endRestore() throws IOException, InterruptedException {
-    insist(Request.write("DELETE", "/_cluster/restoring", new byte[0]));
+  void endRestore(Progress progress) throws IOException, InterruptedException {
+    insist(
+        Request.write(
+            "DELETE",
+            progress.ofWholeCluster ? "/_cluster/restoring" : client.collectionPath() + "/_restore",
+            new byte[0]));
   }
 
   /** Runs the job on each item, so many at a time, and stops at the first failure. */

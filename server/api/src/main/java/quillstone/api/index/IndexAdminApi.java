@@ -24,7 +24,7 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
         // A loader that makes sure of its index must be able to learn that it exists.
         route("PUT", "/{index}", this::create)
             .orWith(Access.WRITE)
-            .taking("wait_for_active_shards"),
+            .taking("wait_for_active_shards restoring succeeds"),
         route("DELETE", "/{index}", this::delete).taking(IndexSelection.PARAMETERS),
         route("POST", "/{index}/_lineage", this::join));
   }
@@ -58,8 +58,12 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
       aliases.add(AliasJson.parse(alias, options, List.of(definition.spec())));
       options.finish();
     }
+    var purpose =
+        new CollectionAdmin.Purpose(
+            request.parameters().flag("restoring", false),
+            request.parameters().text("succeeds", ""));
     return admin
-        .create(definition.spec(), IndexChanges.termsOf(request))
+        .create(definition.spec(), purpose, IndexChanges.termsOf(request))
         .thenCompose(
             opened ->
                 addAliases(request, name, aliases)

@@ -27,6 +27,7 @@ import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.CollectionEntry;
 
 /** Puts the ledger and the heartbeats together for an operator. */
 public final class StatusReport {
@@ -178,18 +179,27 @@ public final class StatusReport {
   }
 
   private static Stream<HealthProblem> problemsOfRestore(@Nullable Ledger ledger) {
-    if (ledger == null || !ledger.restoring()) {
-      return Stream.empty();
-    }
-    Restore restore = ledger.restore();
+    return ledger == null
+        ? Stream.empty()
+        : ledger.catalog().entries().stream()
+            .filter(entry -> entry.isListed() && ledger.restorationOf(entry.id()).running())
+            .limit(MAX_OF_A_KIND)
+            .map(entry -> describeRestore(entry, ledger.restorationOf(entry.id()).restore()));
+  }
+
+  private static HealthProblem describeRestore(
+      CollectionEntry collection, @Nullable Restore restore) {
+    String subject = collection.id() == 0 ? "the cluster" : "[" + collection.name() + "]";
     String progress =
         restore == null
-            ? "the cluster waits for `quillstone restore`"
-            : "a restore has finished %d of the backup's %d shards"
-                .formatted(restore.finished().size(), restore.parts());
-    return Stream.of(
-        HealthProblem.yellow(
-            progress + ", and refuses writes without a version until the restore ends"));
+            ? subject + " waits for `quillstone restore`"
+            : "a restore%s has finished %d of the backup's %d shards"
+                .formatted(
+                    collection.id() == 0 ? "" : " of " + subject,
+                    restore.finished().size(),
+                    restore.parts());
+    return HealthProblem.yellow(
+        progress + ", and refuses writes without a version until the restore ends");
   }
 
   /** Once all the nodes that are up have been upgraded, nothing else would show what is left. */

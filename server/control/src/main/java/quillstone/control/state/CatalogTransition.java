@@ -50,6 +50,7 @@ final class CatalogTransition {
   private final TreeMap<Integer, CollectionEntry> entries = new TreeMap<>();
   private final TreeSet<Integer> unsettled;
   private final TreeMap<String, Integer> formerNames;
+  private final TreeMap<Integer, Restoration> restores;
   private ShardLedger shards;
   private ShardSet dropped;
   private int nextShard;
@@ -62,6 +63,7 @@ final class CatalogTransition {
     catalog.entries().forEach(this::put);
     unsettled = new TreeSet<>(catalog.unsettled());
     formerNames = new TreeMap<>(catalog.formerNames());
+    restores = new TreeMap<>(before.laterRestores());
     shards = before.shards();
     dropped = catalog.dropped();
     nextShard = catalog.nextShard();
@@ -80,7 +82,10 @@ final class CatalogTransition {
           case Join(List<Integer> ids) -> join(ids);
           case Settle settle -> settle(settle);
         };
-    Ledger after = changed.isEmpty() ? before : before.with(shards, catalog());
+    Ledger after =
+        changed.isEmpty()
+            ? before
+            : before.with(shards, catalog(), Collections.unmodifiableMap(restores));
     requireEachShardSeatedOnce(after);
     return new Ledger.Applied(after, new ShardOutcome.Changed(changed));
   }
@@ -149,6 +154,12 @@ final class CatalogTransition {
       return "a cluster's indices may have at most %d shards together"
           .formatted(CollectionCatalog.MAX_LIVE_SHARDS);
     }
+    Integer own = formerNames.get(spec.name());
+    Integer inherited = lineageOf(create.predecessor());
+    if (own != null && inherited != null && !own.equals(inherited)) {
+      return "[%s] was the name of an index of another lineage than [%s]: choose another"
+          .formatted(spec.name(), create.predecessor());
+    }
     boolean listed =
         create.copysets().stream()
             .allMatch(set -> before.roster().keySet().containsAll(set.nodes()));
@@ -157,12 +168,27 @@ final class CatalogTransition {
 
   private ShardSet create(Create create) {
     CollectionSpec spec = seat(create.spec(), create.copysets());
-    int lineage = requireNonNullElse(formerNames.remove(spec.name()), spec.firstShard());
+    Integer own = formerNames.remove(spec.name());
+    int lineage =
+        own != null ? own : requireNonNullElse(lineageOf(create.predecessor()), spec.firstShard());
+    if (create.restoring()) {
+      restores.put(spec.firstShard(), new Restoration(true, null));
+    }
 
     put(CollectionEntry.opening(spec, lineage, create.createdMillis()));
     closeKeepers(lineage);
     unsettle(lineage);
     return spec.shards();
+  }
+
+  private @Nullable Integer lineageOf(String name) {
+    CollectionEntry present = before.catalog().named(name);
+    if (present != null) {
+      return present.lineage();
+    }
+    List<Integer> ofAlias =
+        before.catalog().withAlias(name).stream().map(CollectionEntry::lineage).distinct().toList();
+    return ofAlias.size() == 1 ? ofAlias.getFirst() : before.catalog().formerNames().get(name);
   }
 
   private AliasChange changeOf(Rename rename) {
@@ -210,6 +236,7 @@ final class CatalogTransition {
     for (CollectionEntry member : members) {
       if (member.isClosing()) {
         entries.remove(member.id());
+        restores.remove(member.id());
         dropped = dropped.union(member.shards());
         shards = ShardLifecycle.drop(shards, member.shards());
       } else {

@@ -32,6 +32,7 @@ public final class ClusterState {
   private final CollectionCatalog catalog;
   private final boolean restoring;
   private final @Nullable Restore restore;
+  private final Map<Integer, Restoration> laterRestores;
   private final FormerHolders formerHolders;
   private final List<Member> members;
   private final Groups groups;
@@ -53,6 +54,7 @@ public final class ClusterState {
     this.catalog = CollectionCatalog.of(founding);
     this.restoring = restoring;
     this.restore = null;
+    this.laterRestores = Map.of();
     this.formerHolders = FormerHolders.UNKNOWN;
     this.members = List.copyOf(members);
     this.groups = groups;
@@ -69,6 +71,7 @@ public final class ClusterState {
     this.catalog = requireNonNullElse(delta.catalog(), before.catalog);
     this.restoring = delta.restoring();
     this.restore = delta.restore() == null ? before.restore : delta.restore();
+    this.laterRestores = requireNonNullElse(delta.laterRestores(), before.laterRestores);
     this.formerHolders = requireNonNullElse(delta.formerHolders(), before.formerHolders);
     this.members = sameMembers ? before.members : before.membersAfter(delta);
     this.groups =
@@ -106,19 +109,10 @@ public final class ClusterState {
     return catalog;
   }
 
-  /** As in {@link Ledger}. An old copy can be wrong only by saying yes. */
-  public boolean restoring() {
-    return restoring;
-  }
-
-  /** As in {@link Ledger}. */
-  public @Nullable Restore restore() {
-    return restore;
-  }
-
-  /** Whether a restore has yet to write takedowns that were made before the cluster existed. */
-  public boolean mayLackTakedowns() {
-    return restoring && (restore == null || !restore.takedownsInPlace());
+  public Restoration restorationOf(int collection) {
+    return collection == founding.firstShard()
+        ? new Restoration(restoring, restore)
+        : laterRestores.getOrDefault(collection, Restoration.NONE);
   }
 
   /** A node that is no coordinator knows only its own part. */

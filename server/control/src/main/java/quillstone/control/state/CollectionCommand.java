@@ -12,10 +12,22 @@ public sealed interface CollectionCommand {
    * Adds a collection, which opens once its lineage is settled.
    *
    * @param spec counts its shards from 0, as the copysets do
+   * @param restoring whether it is to be filled from a backup
+   * @param predecessor the present or former name of the collection whose lineage it is to join, or
+   *     empty
    */
   @Tag(1)
-  record Create(CollectionSpec spec, List<Copyset> copysets, long createdMillis)
-      implements CollectionCommand {}
+  record Create(
+      CollectionSpec spec,
+      List<Copyset> copysets,
+      long createdMillis,
+      boolean restoring,
+      String predecessor)
+      implements CollectionCommand {
+    public Create(CollectionSpec spec, List<Copyset> copysets, long createdMillis) {
+      this(spec, copysets, createdMillis, false, "");
+    }
+  }
 
   /**
    * Changes aliases and deletes collections, all at once. A deleted one is dropped once its lineage

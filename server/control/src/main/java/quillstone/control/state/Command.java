@@ -23,7 +23,7 @@ public sealed interface Command {
       implements Command {}
 
   /**
-   * Names the backup and the list that the cluster is filled from, and is given again once their
+   * Names the backup and the list that a collection is filled from, and is given again once their
    * takedowns are written. See {@link Restore}.
    */
   @Tag(11)
@@ -32,16 +32,18 @@ public sealed interface Command {
       int parts,
       List<String> ancestors,
       @Added(1) long listMillis,
-      @Added(2) boolean takedownsInPlace)
+      @Added(2) boolean takedownsInPlace,
+      @Added(3) int collection)
       implements Command {}
 
   /** Every write of a bundle is on a majority, or has yielded to a version that is. */
   @Tag(12)
-  record SettleBundle(int part, int bundle, boolean last) implements Command {}
+  record SettleBundle(int part, int bundle, boolean last, @Added(1) int collection)
+      implements Command {}
 
-  /** Ends the restore that the cluster was created for. Nothing starts another. */
+  /** Ends the restore that a collection was created for. Nothing starts another. */
   @Tag(1732)
-  record EndRestore() implements Command {}
+  record EndRestore(@Added(1) int collection) implements Command {}
 
   /** Sets some of the cluster's settings, and returns others to their defaults. */
   @Tag(40)

@@ -18,6 +18,7 @@ import quillstone.model.wire.Added;
  * @param founding present only in a delta from the start, which holds everything
  * @param catalog null if it has not changed
  * @param restore null if there is none, or it has not changed
+ * @param laterRestores null if they have not changed
  * @param formerHolders null if they have not changed. Only the node's own part, unless complete
  * @param complete whether it has every changed group, as a coordinator needs
  * @param allMembers whether {@code members} replaces the list, rather than amends it
@@ -31,6 +32,7 @@ public record Delta(
     @Nullable CollectionCatalog catalog,
     boolean restoring,
     @Nullable Restore restore,
+    @Nullable Map<Integer, Restoration> laterRestores,
     @Nullable FormerHolders formerHolders,
     boolean complete,
     boolean allMembers,

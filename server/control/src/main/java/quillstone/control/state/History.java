@@ -80,7 +80,8 @@ public final class History {
     noteRoster(before.roster(), affected);
     noteCatalog(before, affected);
     after.groups().list().forEach(group -> noteGroup(group, affected));
-    if (!Objects.equals(before.restore(), after.restore())) {
+    if (!Objects.equals(before.restore(), after.restore())
+        || !before.laterRestores().equals(after.laterRestores())) {
       restoreChangedAt = position.index();
     }
     if (!Objects.equals(before.shards().former(), after.shards().former())) {
@@ -103,6 +104,7 @@ public final class History {
         catalogChangedAt > seen ? ledger.catalog() : null,
         ledger.restoring(),
         restoreChangedAt > seen ? ledger.restore() : null,
+        restoreChangedAt > seen ? ledger.laterRestores() : null,
         formerHoldersChangedAt > seen ? (complete ? former : former.about(node.id())) : null,
         complete,
         rosterCutAt > seen,

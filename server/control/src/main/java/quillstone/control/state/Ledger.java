@@ -30,6 +30,7 @@ import quillstone.model.wire.Added;
  * @param roster in order of name
  * @param settings those that an operator has set, in order of name
  * @param changedCatalog null while it is that of the founding collection alone
+ * @param laterRestores by their ids, those of the other collections that were created for one
  */
 public record Ledger(
     long cluster,
@@ -39,13 +40,14 @@ public record Ledger(
     Map<NodeId, Enrolment> roster,
     ShardLedger shards,
     @Added(40) Map<String, String> settings,
-    @Added(41) @Nullable CollectionCatalog changedCatalog) {
+    @Added(41) @Nullable CollectionCatalog changedCatalog,
+    @Added(42) Map<Integer, Restoration> laterRestores) {
   /** The outcome of a command that succeeds and touches no shard. */
   public static final ShardOutcome DONE = new ShardOutcome.Changed(ShardSet.EMPTY);
 
   /** Why a cluster refuses a backup. */
   public static final String NOT_RESTORING =
-      "this cluster takes no backup: it was not created with --restoring, or its restore has ended";
+      "this index takes no backup: it was not created with --restoring or by `quillstone restore`, or its restore has ended";
 
   /** An era has room for a trillion views. */
   private static final int VIEWS_PER_ERA_SHIFT = 40;
@@ -74,13 +76,20 @@ public record Ledger(
             Map.of(),
             ShardLedger.initial(found.copysets()),
             Map.of(),
-            null);
+            null,
+            Map.of());
     return empty.withRoster(
         roster -> found.members().forEach(m -> roster.put(m.id(), new Enrolment(m, false))));
   }
 
   public CollectionCatalog catalog() {
     return changedCatalog == null ? CollectionCatalog.of(founding) : changedCatalog;
+  }
+
+  public Restoration restorationOf(int collection) {
+    return collection == founding.firstShard()
+        ? new Restoration(restoring, restore)
+        : laterRestores.getOrDefault(collection, Restoration.NONE);
   }
 
   public Groups groups() {
@@ -111,13 +120,8 @@ public record Ledger(
     return switch (command) {
       case Command.Found _ -> rejected("the cluster exists already");
       case Command.BeginRestore begin -> beginRestore(begin);
-      case Command.SettleBundle settled ->
-          restore == null ? rejected("no restore has begun") : progress(restore.after(settled));
-      case Command.EndRestore _ ->
-          new Applied(
-              new Ledger(
-                  cluster, founding, false, restore, roster, shards, settings, changedCatalog),
-              DONE);
+      case Command.SettleBundle settled -> settleBundle(settled);
+      case Command.EndRestore(int collection) -> endRestore(collection);
       case Command.Configure change -> configure(change);
       case Command.Register(Member member) -> register(member);
       case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
@@ -139,17 +143,20 @@ public record Ledger(
     return FeatureVersion.of(roster.values().stream().map(Enrolment::member));
   }
 
-  Ledger with(ShardLedger changedShards, CollectionCatalog catalog) {
+  Ledger with(
+      ShardLedger changedShards, CollectionCatalog catalog, Map<Integer, Restoration> restores) {
     return new Ledger(
-        cluster, founding, restoring, restore, roster, changedShards, settings, catalog);
+        cluster, founding, restoring, restore, roster, changedShards, settings, catalog, restores);
   }
 
   private Applied beginRestore(Command.BeginRestore begin) {
-    if (!restoring) {
+    Restoration known = restorationOf(begin.collection());
+    Restore restore = known.restore();
+    if (!known.running()) {
       return rejected(NOT_RESTORING);
     }
     if (restore == null) {
-      return progress(Restore.of(begin));
+      return progress(begin.collection(), new Restoration(true, Restore.of(begin)));
     }
     if (!restore.backup().equals(begin.backup())) {
       return rejected(
@@ -159,12 +166,52 @@ public record Ledger(
         ? rejected(
             "this restore was cut short before it had written the takedowns of a list exported at %s: give --takedowns with that list, or a later one"
                 .formatted(Instant.ofEpochMilli(restore.listMillis())))
-        : progress(restore.after(begin));
+        : progress(begin.collection(), new Restoration(true, restore.after(begin)));
   }
 
-  private Applied progress(Restore latest) {
+  private Applied settleBundle(Command.SettleBundle settled) {
+    Restoration known = restorationOf(settled.collection());
+    return known.restore() == null
+        ? rejected("no restore has begun")
+        : progress(
+            settled.collection(), new Restoration(known.running(), known.restore().after(settled)));
+  }
+
+  private Applied endRestore(int collection) {
+    Restoration known = restorationOf(collection);
+    return known.running()
+        ? progress(collection, new Restoration(false, known.restore()))
+        : new Applied(this, DONE);
+  }
+
+  private Applied progress(int collection, Restoration latest) {
+    if (collection == founding.firstShard()) {
+      return new Applied(
+          new Ledger(
+              cluster,
+              founding,
+              latest.running(),
+              latest.restore(),
+              roster,
+              shards,
+              settings,
+              changedCatalog,
+              laterRestores),
+          DONE);
+    }
+    var edited = new TreeMap<>(laterRestores);
+    edited.put(collection, latest);
     return new Applied(
-        new Ledger(cluster, founding, restoring, latest, roster, shards, settings, changedCatalog),
+        new Ledger(
+            cluster,
+            founding,
+            restoring,
+            restore,
+            roster,
+            shards,
+            settings,
+            changedCatalog,
+            Collections.unmodifiableMap(edited)),
         DONE);
   }
 
@@ -181,7 +228,8 @@ public record Ledger(
             roster,
             shards,
             Collections.unmodifiableMap(edited),
-            changedCatalog),
+            changedCatalog,
+            laterRestores),
         DONE);
   }
 
@@ -236,7 +284,15 @@ public record Ledger(
 
   private Ledger with(ShardLedger changed) {
     return new Ledger(
-        cluster, founding, restoring, restore, roster, changed, settings, changedCatalog);
+        cluster,
+        founding,
+        restoring,
+        restore,
+        roster,
+        changed,
+        settings,
+        changedCatalog,
+        laterRestores);
   }
 
   private Ledger withRoster(Consumer<Map<NodeId, Enrolment>> edit) {
@@ -250,6 +306,7 @@ public record Ledger(
         Collections.unmodifiableMap(edited),
         shards,
         settings,
-        changedCatalog);
+        changedCatalog,
+        laterRestores);
   }
 }

@@ -18,8 +18,19 @@ public interface CollectionAdmin {
   /** For how long a call waits, and for whom. */
   record Terms(long timeoutNanos, Requester requester) {}
 
+  /**
+   * What a new collection is for.
+   *
+   * @param restoring whether it is to be filled from a backup
+   * @param predecessor the present or former name of the collection whose lineage it is to join, or
+   *     empty
+   */
+  record Purpose(boolean restoring, String predecessor) {
+    public static final Purpose PLAIN = new Purpose(false, "");
+  }
+
   /** A name that was in use before joins the lineage that it had. */
-  CompletableFuture<Boolean> create(CollectionSpec spec, Terms terms);
+  CompletableFuture<Boolean> create(CollectionSpec spec, Purpose purpose, Terms terms);
 
   CompletableFuture<Boolean> delete(List<Integer> ids, Terms terms);
 

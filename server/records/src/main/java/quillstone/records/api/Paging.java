@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import quillstone.api.index.IndexJson;
 import quillstone.control.Controllers;
-import quillstone.control.state.ClusterState;
+import quillstone.control.state.Restoration;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.http.Request;
@@ -41,20 +41,20 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
    * @param lacking whether it would pass for whole in that state, though a restore has more to
    *     write
    */
-  record Export(Selection selection, Predicate<ClusterState> lacking, String refusal) {
+  record Export(Selection selection, Predicate<Restoration> lacking, String refusal) {
     static final Export BACKUP =
         new Export(
             Selection.EVERYTHING,
-            ClusterState::restoring,
+            Restoration::running,
             "this cluster is being restored, so it gives no backup until that has ended");
     static final Export LIST =
         new Export(
             Selection.TAKEDOWNS,
-            ClusterState::mayLackTakedowns,
+            Restoration::mayLackTakedowns,
             "this cluster is being restored, and has no whole list until `quillstone restore` has written the earlier takedowns. `quillstone receipts --incomplete` exports those that it has");
     static final Export INCOMPLETE_LIST = new Export(Selection.TAKEDOWNS, _ -> false, "");
 
-    private void requireWhole(ClusterState state) {
+    private void requireWhole(Restoration state) {
       if (lacking.test(state)) {
         throw new ApiException(409, "restore_in_progress_exception", refusal);
       }
@@ -73,7 +73,7 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
       throw ApiException.badRequest(
           "the index was deleted or replaced while it was being read: start again");
     }
-    String cluster = Origin.of(controllers.state()).cluster();
+    String cluster = Origin.of(controllers.state(), collection.id()).cluster();
     if (!url.text("cluster_uuid", cluster).equals(cluster)) {
       throw url.invalid("cluster_uuid", "that of this cluster, " + cluster);
     }
@@ -85,13 +85,13 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
   }
 
   CompletableFuture<Response> describeOrigin(Export export) {
-    return stateUnless(ClusterState::restoring)
+    return stateUnless(Restoration::running)
         .thenApply(
             state -> {
               export.requireWhole(state);
-              ObjectNode origin = JSON.valueToTree(Origin.of(state));
+              ObjectNode origin = JSON.valueToTree(Origin.of(controllers.state(), collection.id()));
               origin.put("index_uuid", IndexJson.uuidOf(collection));
-              if (state.restoring()) {
+              if (state.running()) {
                 origin.put("restoring", true);
               }
               return Response.jsonValue(200, json -> JSON.writeValue(json, origin));
@@ -108,10 +108,13 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
   }
 
   /** The restore may just have got further, through another coordinator. */
-  private CompletableFuture<ClusterState> stateUnless(Predicate<ClusterState> worthAsking) {
-    ClusterState known = controllers.state();
+  private CompletableFuture<Restoration> stateUnless(Predicate<Restoration> worthAsking) {
+    Restoration known = controllers.state().restorationOf(collection.id());
     return worthAsking.test(known)
-        ? controllers.read(READ_NANOS).exceptionally(_ -> known)
+        ? controllers
+            .read(READ_NANOS)
+            .thenApply(state -> state.restorationOf(collection.id()))
+            .exceptionally(_ -> known)
         : CompletableFuture.completedFuture(known);
   }
 

@@ -2,6 +2,7 @@ package quillstone.records.api;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import quillstone.api.document.Receipt;
 import quillstone.api.document.Timeouts;
 import quillstone.api.document.WriteResult;
@@ -9,8 +10,8 @@ import quillstone.api.index.ControlFailures;
 import quillstone.api.index.Index;
 import quillstone.api.index.Indices;
 import quillstone.api.input.Names;
+import quillstone.control.ControlClient;
 import quillstone.control.RestoreProgress;
-import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
@@ -43,49 +44,63 @@ public final class RestoreApi {
 
   private final Indices indices;
   private final Listings listings;
-  private final RestoreProgress progress;
+  private final ControlClient controllers;
 
-  public RestoreApi(Indices indices, Listings listings, RestoreProgress progress) {
+  public RestoreApi(Indices indices, Listings listings, ControlClient controllers) {
     this.indices = indices;
     this.listings = listings;
-    this.progress = progress;
+    this.controllers = controllers;
   }
 
   public List<Route> routes() {
     return List.of(
-        Route.of("PUT", "/{index}/_restore", Access.ADMIN, this::begin)
+        Route.of("PUT", "/{index}/_restore", Access.ADMIN, on(this::begin))
             .taking("backup parts restored_from list_as_of takedowns_in_place"),
-        Route.of("GET", "/{index}/_restore", Access.ADMIN, this::listUnbound)
+        Route.of("GET", "/{index}/_restore", Access.ADMIN, on(this::listUnbound))
             .taking(Paging.PARAMETERS),
-        Route.of("POST", "/{index}/_restore", Access.ADMIN, this::restore)
+        Route.of("POST", "/{index}/_restore", Access.ADMIN, on(this::restore))
             .taking("timeout backup part bundle more")
             .in(Lane.BULKS)
             .withBodyUpTo(BUNDLE_BYTES),
-        Route.of("DELETE", "/_cluster/restoring", Access.ADMIN, _ -> end()));
+        Route.of(
+            "DELETE", "/{index}/_restore", Access.ADMIN, on((_, index) -> end(index.entry().id()))),
+        Route.of(
+            "DELETE",
+            "/_cluster/restoring",
+            Access.ADMIN,
+            _ -> end(controllers.state().founding().firstShard())));
   }
 
-  /** While a cluster takes a backup, it has only the collection that it was created with. */
-  private Index indexOf(Request request) {
-    return indices.known().toExport(request.parameters().text("index"), request.caller());
+  private Route.Handler on(BiFunction<Request, Index, CompletableFuture<Response>> handler) {
+    return request ->
+        indices.attempt(
+            names ->
+                handler.apply(
+                    request, names.toExport(request.parameters().text("index"), request.caller())));
   }
 
-  private CompletableFuture<Response> begin(Request request) {
+  private RestoreProgress progressOf(Index index) {
+    return new RestoreProgress(controllers, index.entry().id());
+  }
+
+  private CompletableFuture<Response> begin(Request request, Index index) {
     Parameters url = request.parameters();
-    var _ = indexOf(request);
-    return progress
+    return progressOf(index)
         .begin(
-            new Command.BeginRestore(
-                url.required("backup"),
-                number(url, "parts", 1, ShardSet.MAX_SHARDS),
-                url.list("restored_from"),
-                url.number("list_as_of", 0, 0, Long.MAX_VALUE),
-                url.flag("takedowns_in_place", false)))
+            url.required("backup"),
+            number(url, "parts", 1, ShardSet.MAX_SHARDS),
+            url.list("restored_from"),
+            url.number("list_as_of", 0, 0, Long.MAX_VALUE),
+            url.flag("takedowns_in_place", false))
         .thenApply(restore -> restore.finished().stream().toArray())
         .thenApply(
             finished ->
                 Response.json(
                     200,
                     json -> {
+                      json.writeBooleanField(
+                          "of_whole_cluster",
+                          index.entry().id() == controllers.state().founding().firstShard());
                       json.writeFieldName("finished");
                       json.writeArray(finished, 0, finished.length);
                     }))
@@ -93,11 +108,11 @@ public final class RestoreApi {
   }
 
   /** The digests of what b975c48 has restored, which did not bind the cluster to its backup. */
-  private CompletableFuture<Response> listUnbound(Request request) {
-    var paging = new Paging(indexOf(request).entry(), listings, progress.client());
+  private CompletableFuture<Response> listUnbound(Request request, Index index) {
+    var paging = new Paging(index.entry(), listings, controllers);
     Key after = paging.after(request);
     CompletableFuture<Page> read =
-        progress.client().state().restore() == null
+        progressOf(index).known().restore() == null
             ? paging.read(Selection.EVERYTHING, after, paging.shardCount())
             : CompletableFuture.completedFuture(new Page(List.of(), null));
     return read.thenApply(
@@ -117,19 +132,19 @@ public final class RestoreApi {
                 }));
   }
 
-  private CompletableFuture<Response> end() {
-    return progress
+  private CompletableFuture<Response> end(int collection) {
+    return new RestoreProgress(controllers, collection)
         .end()
         .thenApply(_ -> Response.acknowledged())
         .exceptionally(ControlFailures::explain);
   }
 
   /** It answers 200 only once every write is settled. */
-  private CompletableFuture<Response> restore(Request request) {
+  private CompletableFuture<Response> restore(Request request, Index index) {
     Parameters url = request.parameters();
-    Index index = indexOf(request);
+    RestoreProgress progress = progressOf(index);
     Documents documents = index.documents();
-    if (!progress.client().state().restoring()) {
+    if (!progress.known().running()) {
       throw ApiException.badRequest(Ledger.NOT_RESTORING);
     }
     Bundle bundle = decode(request.body(), index.sources().get());

@@ -15,8 +15,14 @@ import quillstone.control.state.Restore;
 public record Origin(
     @JsonProperty(value = "cluster_uuid", required = true) String cluster,
     @JsonProperty(value = "restored_from", required = true) List<String> restoredFrom) {
-  public static Origin of(ClusterState state) {
-    Restore restore = state.restore();
+  /**
+   * A collection that was not itself restored may still succeed the one that its cluster was
+   * restored with.
+   */
+  public static Origin of(ClusterState state, int collection) {
+    Restore own = state.restorationOf(collection).restore();
+    Restore restore =
+        own != null ? own : state.restorationOf(state.founding().firstShard()).restore();
     return new Origin(uuidOf(state.cluster()), restore == null ? List.of() : restore.ancestors());
   }
 

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import quillstone.control.Controllers;
-import quillstone.control.state.ClusterState;
+import quillstone.control.state.Restoration;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
@@ -18,25 +18,26 @@ import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 
 /**
- * Refuses plain writes until the cluster's restore has ended. One that found its id absent would
+ * Refuses plain writes until the collection's restore has ended. One that found its id absent would
  * rank below the backup's copy, if that has an external version and is stored a moment later.
  *
  * <p>It refuses puts with a version too, until the restore has written its takedowns. The cluster
  * would otherwise serve an id that it does not yet know to be taken down.
  *
- * <p>A cluster is restoring from its creation and never again, so no such write is under way when a
- * restore starts, and a coordinator's old news can only keep the gate shut.
+ * <p>A collection is restoring from its creation and never again, so no such write is under way
+ * when a restore starts, and a coordinator's old news can only keep the gate shut.
  */
-public record RestoreGate(Documents documents, Controllers controllers) implements Documents {
+public record RestoreGate(Documents documents, Controllers controllers, int collection)
+    implements Documents {
   private static final Outcome REFUSED =
       new Outcome.Refused(
           Outcome.Reason.RESTORING,
-          "the cluster was created with --restoring. It takes a put with a version once `quillstone restore` has written the takedowns, and a put or delete without one once that has ended");
+          "the index was created for a restore. It takes a put with a version once `quillstone restore` has written the takedowns, and a put or delete without one once that has ended");
 
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
-    ClusterState known = controllers.state();
-    if (!known.restoring() || writes.stream().allMatch(write -> admits(known, write))) {
+    Restoration known = controllers.state().restorationOf(collection);
+    if (!known.running() || writes.stream().allMatch(write -> admits(known, write))) {
       return documents.write(writes, terms);
     }
     // The restore may just have got further, through another coordinator.
@@ -44,6 +45,7 @@ public record RestoreGate(Documents documents, Controllers controllers) implemen
     WriteTerms rest = terms.patient() ? terms : terms.withTimeout(halfNanos);
     return controllers
         .read(halfNanos)
+        .thenApply(state -> state.restorationOf(collection))
         .exceptionally(_ -> known)
         .thenCompose(state -> writeAdmitted(state, writes, rest));
   }
@@ -58,14 +60,14 @@ public record RestoreGate(Documents documents, Controllers controllers) implemen
     return documents.getWithoutSources(ids, timeoutNanos);
   }
 
-  private static boolean admits(ClusterState state, Write write) {
-    return !state.restoring()
+  private static boolean admits(Restoration state, Write write) {
+    return !state.running()
         || write.restored()
         || (!write.isPlain() && (write.action() != Action.PUT || !state.mayLackTakedowns()));
   }
 
   private CompletableFuture<List<Outcome>> writeAdmitted(
-      ClusterState state, List<Write> writes, WriteTerms terms) {
+      Restoration state, List<Write> writes, WriteTerms terms) {
     var admitted = new ArrayList<Write>();
     var refused = new BitSet();
     var refusedIds = new HashSet<String>();

@@ -84,7 +84,8 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   public Documents documentsOf(CollectionEntry collection) {
     return new RestoreGate(
         new LineageDocuments(collection, means.documents, this::catalog, loop::nanos),
-        means.controllers);
+        means.controllers,
+        collection.id());
   }
 
   @Override
@@ -98,10 +99,10 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   }
 
   @Override
-  public CompletableFuture<Boolean> create(CollectionSpec spec, Terms terms) {
+  public CompletableFuture<Boolean> create(CollectionSpec spec, Purpose purpose, Terms terms) {
     var call = new Call(terms);
     return call.orders
-        .create(spec, means.clock.millis())
+        .create(spec, purpose, means.clock.millis())
         .thenCompose(
             created -> call.await(List.of(created.id()), entry -> entry.phase() == Phase.OPENING));
   }

@@ -63,7 +63,7 @@ class RestoreGateTest {
 
   @Test
   void onlyATakedownPassesARefusedWriteOfItsId() {
-    var gate = new RestoreGate(new Echo(), new Told(state(true), SILENCE));
+    var gate = new RestoreGate(new Echo(), new Told(state(true), SILENCE), 0);
     List<Write> writes =
         List.of(
             new Write(Action.PUT, "d", 1, new byte[0]),
@@ -80,7 +80,7 @@ class RestoreGateTest {
 
   @Test
   void theRestoresOwnPutsPassFromTheStart() {
-    var gate = new RestoreGate(new Echo(), new Told(state(true, null), SILENCE));
+    var gate = new RestoreGate(new Echo(), new Told(state(true, null), SILENCE), 0);
 
     gate.write(List.of(WRITES.get(0).asRestored(), WRITES.get(1).asRestored()), 1_000).join();
 
@@ -117,7 +117,7 @@ class RestoreGateTest {
           public void onHangUp(Runnable listener) {}
         };
     WriteTerms terms = WriteTerms.within(1_000).patiently().onBehalfOf(gone);
-    var gate = new RestoreGate(new Echo(), new Told(state(true), SILENCE));
+    var gate = new RestoreGate(new Echo(), new Told(state(true), SILENCE), 0);
 
     gate.write(WRITES, terms).join();
     gate.write(WRITES.subList(1, 2), terms).join();
@@ -131,7 +131,7 @@ class RestoreGateTest {
   }
 
   private List<String> send(ClusterState lastHeard, CompletableFuture<ClusterState> answer) {
-    return new RestoreGate(new Echo(), new Told(lastHeard, answer))
+    return new RestoreGate(new Echo(), new Told(lastHeard, answer), 0)
         .write(WRITES, 1_000).join().stream()
             .map(
                 outcome ->
@@ -157,6 +157,7 @@ class RestoreGateTest {
             null,
             restoring,
             restore,
+            null,
             null,
             true,
             true,

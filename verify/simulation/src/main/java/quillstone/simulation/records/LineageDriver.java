@@ -151,7 +151,11 @@ public final class LineageDriver {
   }
 
   private void create(CollectionService service, String name) {
-    var _ = service.create(new CollectionSpec(name, dice.oneOf(1, 2, 3), Mapping.DEFAULT), terms());
+    var _ =
+        service.create(
+            new CollectionSpec(name, dice.oneOf(1, 2, 3), Mapping.DEFAULT),
+            CollectionAdmin.Purpose.PLAIN,
+            terms());
   }
 
   private void change(CollectionService service, CollectionEntry entry) {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quillstone.control.RestoreProgress;
-import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
@@ -95,11 +94,11 @@ public final class RestoreDriver {
       return;
     }
     Client client = dice.among(clients);
-    var progress = new RestoreProgress(client.node().control());
+    var progress = new RestoreProgress(client.node().control(), 0);
     if (dice.oneIn(3)) {
       var _ = progress.end();
     } else if (!begun) {
-      var _ = progress.begin(begin(BACKUP, parts)).thenRun(() -> begun = true);
+      var _ = begin(progress, BACKUP, parts).thenRun(() -> begun = true);
     } else if (dice.oneIn(6)) {
       sendEmptyOtherBackup(client, progress);
     } else {
@@ -108,16 +107,15 @@ public final class RestoreDriver {
   }
 
   /** These backups have no takedowns, so all are in place from the start. */
-  private static Command.BeginRestore begin(String backup, int parts) {
-    return new Command.BeginRestore(backup, parts, List.of(), 0, true);
+  private static CompletableFuture<?> begin(RestoreProgress progress, String backup, int parts) {
+    return progress.begin(backup, parts, List.of(), 0, true);
   }
 
   private void sendEmptyOtherBackup(Client client, RestoreProgress progress) {
     var place = new BundleWriter.Place(OTHER_BACKUP, 0, 0);
     var writer = new BundleWriter(client, progress);
     var _ =
-        progress
-            .begin(begin(OTHER_BACKUP, 1))
+        begin(progress, OTHER_BACKUP, 1)
             .handle((_, _) -> place)
             .thenCompose(
                 _ -> writer.write(place, new Bundle(List.of(), true), WriteTerms.within(SECONDS)));
