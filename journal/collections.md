@@ -105,6 +105,11 @@ An alias is stored in the entries that it points to, and a change raises their r
 
 `AliasChange` holds these rules, for the coordinator and the controllers alike.
 
+## Restores
+
+Each collection has a `Restoration` of its own. The first one's stays in the ledger's old components, and the others are in `laterRestores`.
+`restore --collection` creates the collection, and `Create` names its predecessor, so that a copy under another name joins the lineage.
+
 ## Where things are
 
 | layer | classes |
@@ -136,7 +141,7 @@ An alias is stored in the entries that it points to, and a change raises their r
 - The answers of the index and alias calls have not been compared with a running OpenSearch's.
 - No field is added by a document, and no index by a write. An index without mappings gets the default fields.
 - A scroll, a point in time and `search_after` by score need one index. A field of the sort must have one type in all.
-- A backup is restored only as a new cluster's first index, and one command backs up one index.
+- One command backs up one index. Aliases, joins and keepers are in no backup. The simulation restores only the first collection.
 - The planner counts shards and not their sizes, so a large collection may end up uneven beside many empty ones.
 - A coordinator that is cut off from the controllers searches by the aliases that it last heard of, filters included.
 - Receipts of every collection wait for a node that may still have the files of any deleted one.

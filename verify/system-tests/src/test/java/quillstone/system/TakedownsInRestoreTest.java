@@ -28,7 +28,8 @@ import quillstone.system.harness.RunningCluster;
 
 /** No takedown comes back by way of a restore that was cut short. */
 class TakedownsInRestoreTest {
-private static final String FIELDS_AND_RANKING = "/archive?filter_path=*.mappings,*.settings.index.similarity,*.settings.index.query";
+  private static final String FIELDS_AND_RANKING =
+      "/archive?filter_path=*.mappings,*.settings.index.similarity,*.settings.index.query";
 
   private static final String MAPPING =
       """
@@ -73,7 +74,9 @@ private static final String FIELDS_AND_RANKING = "/archive?filter_path=*.mapping
     Path own = folder.resolve("own.ndjson");
     Path latest = Files.copy(list, folder.resolve("latest.ndjson"));
     try (var first = restoring("first", backup.resolve("mapping.json"))) {
-      assertThat(first.http("n1").get(FIELDS_AND_RANKING).text()).contains("0.9").isEqualTo(described);
+      assertThat(first.http("n1").get(FIELDS_AND_RANKING).text())
+          .contains("0.9")
+          .isEqualTo(described);
       run(first, "takedown", "before").expectSuccess();
       expectFailure(run(first, "receipts", "--out", own), "being restored");
       run(first, "receipts", "--incomplete", "--out", own).expectSuccess();
