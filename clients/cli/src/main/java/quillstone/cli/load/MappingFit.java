@@ -153,7 +153,7 @@ final class MappingFit {
     }
     long millis = Long.parseLong(number.group(1));
     boolean doubtful =
-        Math.abs(millis) < FOUR_MONTHS_MILLIS || COMPACT_MINUTE.matcher(text).matches()
+        (Math.abs(millis) < FOUR_MONTHS_MILLIS || COMPACT_MINUTE.matcher(text).matches())
             ? millis % HALF_HOUR_MILLIS != 0
             : Math.abs(millis) >= YEAR_2286_MILLIS
                 && read.atZone(ZoneOffset.UTC).getYear() != LAST_YEAR;
