@@ -217,6 +217,15 @@ class StockClientsTest {
     }
 
     assertThat(seen).containsExactlyInAnyOrderElementsOf(ids);
+    String first =
+        client
+            .search(search(exported).size(3).scroll(t -> t.time("1m")).build(), Filing.class)
+            .scrollId();
+    assertThat(
+            Stream.of("n2", "n3")
+                .map(node -> cluster.http(node).get("/_search/scroll/" + first).status()))
+        .as("a first id is good once, at whichever node")
+        .containsExactly(200, 400);
     String pit = client.createPit(c -> c.index(INDEX).keepAlive(t -> t.time("1m"))).pitId();
     assertThat(
             client.search(s -> s.query(exported).pit(Pit.of(p -> p.id(pit))), Filing.class).pitId())
