@@ -91,7 +91,7 @@ record SearchParser(Mapping declared, String filter) {
     boolean isWalk = scroll != null || pit != null;
     var search =
         new Search(
-                parser.limited(query(parser, url, body), filter),
+                limited(query(parser, url, body)),
                 size == 0 ? 0 : from + size,
                 sorting.indexedKeys(),
                 sorting.after(),
@@ -158,7 +158,7 @@ record SearchParser(Mapping declared, String filter) {
   /** A search that counts every match and returns none. */
   SearchRequest count(Parameters url, Options body, SearchPolicy policy) {
     var parser = new QueryParser(mappingFor(url, body), System.currentTimeMillis());
-    Query query = parser.limited(query(parser, url, body), filter);
+    Query query = limited(query(parser, url, body));
     body.finish();
     var search = new Search(query, 0, List.of(), null, COUNT_ALL, List.of(), Fetch.NOTHING);
     return new SearchRequest(
@@ -173,6 +173,11 @@ record SearchParser(Mapping declared, String filter) {
         null,
         null,
         null);
+  }
+
+  /** The filter goes by this node's clock, since a walk's comes from the client. */
+  private Query limited(Query query) {
+    return new QueryParser(declared, System.currentTimeMillis()).limited(query, filter);
   }
 
   private Mapping mappingFor(Parameters url, Options body) {

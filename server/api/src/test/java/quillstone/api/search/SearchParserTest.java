@@ -1,0 +1,53 @@
+package quillstone.api.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import quillstone.api.input.Options;
+import quillstone.http.Parameters;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Query;
+
+class SearchParserTest {
+  private static final Mapping MAPPING =
+      new Mapping(List.of(Mapping.Field.of("release", Mapping.Type.DATE)), 1.2f, 0.75f);
+  private static final String RELEASED = "{\"range\":{\"release\":{\"lte\":\"now/y\"}}}";
+  private static final WalkTarget TARGET = new WalkTarget("public", 0);
+  private static final long FAR_AHEAD = Instant.parse("2999-01-01T00:00:00Z").toEpochMilli();
+
+  @Test
+  void theTimeInAWalksIdDoesNotMoveAnEmbargo() {
+    var scroll = new ScrollId(TARGET, Map.of(), new byte[0], FAR_AHEAD, new byte[0], 0, true, 0);
+
+    assertThat(List.of(underEmbargo(pitAt(FAR_AHEAD, ""), null), underEmbargo("{}", scroll)))
+        .containsOnly(underEmbargo("{}", null));
+  }
+
+  @Test
+  void theClientsOwnQueryStillGoesByIt() {
+    String query = ",\"query\":" + RELEASED;
+
+    assertThat(underEmbargo(pitAt(FAR_AHEAD, query), null))
+        .isNotEqualTo(underEmbargo(pitAt(0, query), null));
+  }
+
+  private static String pitAt(long millis, String rest) {
+    return "{\"pit\":{\"id\":\"%s\"}%s}".formatted(new PitId(TARGET, millis).text(), rest);
+  }
+
+  private static Query underEmbargo(String body, @Nullable ScrollId scroll) {
+    return new SearchParser(MAPPING, RELEASED)
+        .search(
+            new Parameters(Map.of()),
+            Options.parse("search", body.getBytes(UTF_8)),
+            SearchDefaults.STANDARD.forSearch(),
+            scroll)
+        .search()
+        .query();
+  }
+}
