@@ -138,7 +138,7 @@ final class CoordinatorRole {
             new AliasApi(indices, collections).routes(),
             new SettingsApi(new Operator(controllers)).routes(),
             new IndexCatApi(indices, new StatusView(controllers, collection)).routes(),
-            new ReceiptApi(indices, listings, controllers).routes(),
+            new ReceiptApi(indices, collections, listings, controllers).routes(),
             new BackupApi(indices, listings, controllers).routes(),
             new RestoreApi(indices, listings, controllers).routes())
         .flatMap(List::stream)

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -143,6 +144,32 @@ class CollectionsTest {
             () ->
                 ok(two.get("/v1/_takedown/old" + WAIT)).hasNonNull("erased")
                     && ok(two.get("/v2/_takedown/old" + WAIT)).hasNonNull("erased"));
+  }
+
+  @Test
+  void aReceiptFromBeforeAJoinWaitsForTheJoinedIndexEvenIfThatIsDeleted() {
+    create("first", 1);
+    create("second", 1);
+    ok(put(two, "second", "1", "sealed", "tax"));
+    ok(one.post("/first/_takedown/1" + WAIT, ""));
+    Predicate<String> erased =
+        index -> ok(two.get("/" + index + "/_takedown/1" + WAIT)).hasNonNull("erased");
+    await().atMost(PATIENCE).until(() -> erased.test("first"));
+    cluster.kill("n3");
+    try {
+      acknowledged(one, "POST", "/first,second/_lineage", "");
+      assertThat(erased.test("first")).isFalse();
+      assertThat(ok(two.get("/first/_takedowns")).at("/receipts/0/erased").isNull()).isTrue();
+
+      acknowledged(one, "DELETE", "/second", "");
+      assertThat(erased.test("first")).isFalse();
+      create("second", 1);
+      assertThat(erased.test("second")).isFalse();
+    } finally {
+      cluster.start("n3");
+    }
+    cluster.awaitGreen("n1");
+    await().atMost(PATIENCE).until(() -> erased.test("first") && erased.test("second"));
   }
 
   @Test

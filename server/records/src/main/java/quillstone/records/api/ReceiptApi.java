@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.api.document.Timeouts;
 import quillstone.api.document.WriteResult;
@@ -18,7 +19,9 @@ import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Change;
+import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
+import quillstone.model.store.CollectionAccess;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 
@@ -28,12 +31,15 @@ public final class ReceiptApi {
   private final Listings listings;
   private final ControlClient controllers;
   private final UnreachedHolders unreached;
+  private final LineageReceipts lineages;
 
-  public ReceiptApi(Indices indices, Listings listings, ControlClient controllers) {
+  public ReceiptApi(
+      Indices indices, CollectionAccess collections, Listings listings, ControlClient controllers) {
     this.indices = indices;
     this.listings = listings;
     this.controllers = controllers;
     this.unreached = new UnreachedHolders(controllers);
+    this.lineages = new LineageReceipts(controllers::state, collections::documentsOf);
   }
 
   public List<Route> routes() {
@@ -92,8 +98,12 @@ public final class ReceiptApi {
         .thenCompose(
             outcomes ->
                 outcomes.getFirst() instanceof Outcome.Found(Change change)
-                    ? unreachedFor(List.of(change))
-                        .thenApply(absent -> receipt(name, change, absent))
+                    ? lineages
+                        .qualify(index.entry(), List.of(change))
+                        .thenCompose(
+                            shown ->
+                                unreachedFor(shown)
+                                    .thenApply(absent -> receipt(name, shown.getFirst(), absent)))
                     : CompletableFuture.completedFuture(
                         WriteResult.errorOf(outcomes.getFirst()).toResponse()));
   }
@@ -139,25 +149,35 @@ public final class ReceiptApi {
         .page(export(request), paging.after(request), paging.shardCount())
         .thenCompose(
             page ->
-                unreachedFor(page.changes())
-                    .thenApply(
-                        absent ->
-                            Response.json(200, json -> write(json, name, page, absent))
-                                .expecting(page.bytes())));
+                lineages
+                    .qualify(index.entry(), page.changes())
+                    .thenCompose(shown -> respond(name, page, shown)));
+  }
+
+  private CompletableFuture<Response> respond(String name, Page page, List<Change> shown) {
+    return unreachedFor(shown)
+        .thenApply(
+            absent ->
+                Response.json(200, json -> write(json, name, shown, page.next(), absent))
+                    .expecting(page.bytes()));
   }
 
   private static void write(
-      JsonGenerator json, String index, Page page, UnreachedHolders.Found absent)
+      JsonGenerator json,
+      String index,
+      List<Change> shown,
+      @Nullable Key next,
+      UnreachedHolders.Found absent)
       throws IOException {
     json.writeStringField("_index", index);
     json.writeArrayFieldStart("receipts");
-    for (Change change : page.changes()) {
+    for (Change change : shown) {
       json.writeStartObject();
       json.writeStringField("_id", change.key().id());
       writeReceipt(json, change, absent);
       json.writeEndObject();
     }
     json.writeEndArray();
-    json.writeStringField("next", page.next() == null ? null : Page.cursor(page.next()));
+    json.writeStringField("next", next == null ? null : Page.cursor(next));
   }
 }

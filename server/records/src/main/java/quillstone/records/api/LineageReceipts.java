@@ -1,0 +1,119 @@
+package quillstone.records.api;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.document.Receipt;
+import quillstone.control.state.ClusterState;
+import quillstone.model.document.Change;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Version;
+import quillstone.model.document.Write;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+
+/**
+ * Makes receipts speak for their whole lineage. A stored one says erased for good, but a collection
+ * that is joined later may still have the text. Thread-safe.
+ */
+record LineageReceipts(
+    Supplier<ClusterState> states, Function<CollectionEntry, Documents> documents) {
+  private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int IDS_PER_READ = 250;
+
+  /**
+   * Gives the changes, which were just read from the collection, with each receipt erased as late
+   * as the last member's, or not at all if that is not known.
+   */
+  CompletableFuture<List<Change>> qualify(CollectionEntry read, List<Change> changes) {
+    ClusterState state = states.get();
+    CollectionCatalog catalog = state.catalog();
+    CollectionEntry own = catalog.ownerOf(read.id());
+    if (own == null || mayHideText(state, own)) {
+      return completedFuture(changes.stream().map(LineageReceipts::reopened).toList());
+    }
+    CompletableFuture<List<Change>> steps = completedFuture(changes);
+    for (CollectionEntry other : catalog.membersOf(own.lineage())) {
+      if (other.id() != own.id()) {
+        steps =
+            steps.thenCompose(soFar -> compare(documents.apply(other), new ArrayList<>(soFar), 0));
+      }
+    }
+    return steps;
+  }
+
+  /**
+   * Whether a member that cannot be asked, being deleted or new to the takedowns, may have some.
+   */
+  private static boolean mayHideText(ClusterState state, CollectionEntry own) {
+    CollectionCatalog catalog = state.catalog();
+    // The numbers of a deleted member are no longer known, but its name is, unless a later member
+    // took it.
+    boolean hadOthers =
+        catalog.formerNames().containsValue(own.lineage())
+            || catalog.membersOf(own.lineage()).stream()
+                .anyMatch(member -> member.id() != own.lineage());
+    return catalog.unsettled().contains(own.lineage())
+        || (hadOthers && state.formerHolders().shards().intersects(catalog.dropped()));
+  }
+
+  private static CompletableFuture<List<Change>> compare(
+      Documents other, List<Change> changes, int from) {
+    int[] places =
+        IntStream.range(from, changes.size())
+            .filter(i -> saysErased(changes.get(i)))
+            .limit(IDS_PER_READ)
+            .toArray();
+    if (places.length == 0) {
+      return completedFuture(changes);
+    }
+    return other
+        .getWithoutSources(
+            IntStream.of(places).mapToObj(i -> changes.get(i).key().id()).toList(), READ_NANOS)
+        .thenCompose(
+            outcomes -> {
+              for (int i = 0; i < places.length; i++) {
+                if (!(outcomes.get(i) instanceof Outcome.Found(Change theirs))) {
+                  changes.subList(places[i], changes.size()).replaceAll(LineageReceipts::reopened);
+                  return completedFuture(changes);
+                }
+                changes.set(places[i], later(changes.get(places[i]), theirs));
+              }
+              return compare(other, changes, places[places.length - 1] + 1);
+            });
+  }
+
+  private static Change later(Change own, Change theirs) {
+    if (!saysErased(theirs)) {
+      return reopened(own);
+    }
+    Instant erased = requireNonNull(Receipt.parse(theirs.body()).erased());
+    return erased.isAfter(Receipt.parse(own.body()).erased()) ? dated(own, erased) : own;
+  }
+
+  private static Change reopened(Change change) {
+    return saysErased(change) ? dated(change, null) : change;
+  }
+
+  private static Change dated(Change takedown, @Nullable Instant erased) {
+    Write write = Receipt.parse(takedown.body()).withErased(erased).takedown(takedown.key().id());
+    return new Change(
+        takedown.key(),
+        new Version(true, write.externalVersion(), takedown.version().stamp()),
+        write.body());
+  }
+
+  private static boolean saysErased(Change change) {
+    return change.version().takenDown() && change.version().external() >= Receipt.ERASED_VERSION;
+  }
+}
