@@ -23,12 +23,12 @@ public final class BlockPool {
   private static final long MIN_ROOM_BYTES = 32 << 20;
 
   /** Old leases may keep it this far over its budget, or a 32nd, until they are recalled. */
-  private static final long MIN_SLACK_BYTES = 32 << 20;
+  private static final long MIN_SLACK_BYTES = 8 << 20;
 
   /** An ordinary search ends by itself sooner. */
   private static final long RECALL_AGE_NANOS = MILLISECONDS.toNanos(50);
 
-  /** With twice the slack used, a miss waits so long for room, and then fails. */
+  /** With twice the slack used, a read waits so long for room. A miss then fails. */
   private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(200);
 
   /** A turn of the hand frees this much more than it must, and passes at most 256 MB. */
@@ -154,14 +154,22 @@ public final class BlockPool {
   /** Lets a reader's misses go on, unless that would take the node far over its budget. */
   void admitMisses(int count) {
     misses.add(count);
+    if (!awaitRoom()) {
+      throw new BlockUnavailableException("the index's memory is all in use");
+    }
+  }
+
+  /** Waits a while if it is far over its budget, and says whether that has ended. */
+  boolean awaitRoom() {
     long deadlineNanos = System.nanoTime() + MAX_WAIT_NANOS;
-    while (!hasRoomFor(-2 * slackBytes())) {
+    while (isOver(2)) {
       if (System.nanoTime() - deadlineNanos > 0) {
-        throw new BlockUnavailableException("the index's memory is all in use");
+        return false;
       }
       makeRoom();
       LockSupport.parkNanos(MILLISECONDS.toNanos(1));
     }
+    return true;
   }
 
   /** Turns the hand if the pool is over its budget, and no other thread is doing so. */
@@ -194,13 +202,15 @@ public final class BlockPool {
     return Math.max(budgetBytes, pinnedBytes.get() + minRoomBytes);
   }
 
-  private long slackBytes() {
-    return Math.max(MIN_SLACK_BYTES, targetBytes() / 32);
+  /** Whether it has passed its budget by so many times the slack. */
+  private boolean isOver(int slacks) {
+    long target = Math.max(MIN_ROOM_BYTES + pinnedBytes.get(), budgetBytes);
+    return usedBytes.get() > target + slacks * Math.max(MIN_SLACK_BYTES, target / 32);
   }
 
   /** It passes no word twice, or a block would have no time to be asked for again. */
   private void turnHand() {
-    if (!hasRoomFor(-slackBytes())) {
+    if (isOver(1)) {
       generations.recallOldest(RECALL_AGE_NANOS);
     }
     long now = generations.advance();

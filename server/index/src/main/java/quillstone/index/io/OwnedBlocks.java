@@ -63,6 +63,8 @@ final class OwnedBlocks {
         for (long absent = table.use(word, mask(word, from, to), pin); absent != 0; ) {
           if (!pin && !exclusive) {
             pool.admitMisses(1);
+          } else {
+            var _ = pool.awaitRoom();
           }
           long ahead = exclusive && !pin ? lowestBits(absent, READ_AHEAD_BLOCKS) : 0;
           long wanted = absent | (ahead & mask(word, 0, blocks) & ~table.present(word));
@@ -180,7 +182,9 @@ final class OwnedBlocks {
       for (int word = wantedFrom / Long.SIZE; word < words(); word++) {
         long absent = mask(word, wantedFrom, blocks) & ~table.present(word);
         while (absent != 0 && !table.isClosed()) {
-          if (!evicting && !pool.hasRoomFor(bytesOf(absent & ~table.charged(word)))) {
+          if (!(evicting
+              ? pool.awaitRoom()
+              : pool.hasRoomFor(bytesOf(absent & ~table.charged(word))))) {
             return;
           }
           absent &= ~readRun(word, absent, Route.CACHED, 0, false);

@@ -81,7 +81,7 @@ class BlockPoolTest {
 
   @Test
   void aPausedLeaseThatKeepsTooMuchIsRecalledAndEndsAtOnce() throws IOException {
-    Section section = sections.shared(fileOf(48));
+    Section section = sections.shared(fileOf(44));
     try (Lease lease = pool.lease()) {
       section.check(0, section.size());
       lease.pause();
@@ -100,7 +100,7 @@ class BlockPoolTest {
           .isInstanceOf(BlockUnavailableException.class);
 
       assertThat(lease.isRecalled()).isTrue();
-      assertThat(pool.usedBytes()).isLessThan(70 * MB);
+      assertThat(pool.usedBytes()).isLessThan(50 * MB);
       assertThat(section.getLong(0)).isEqualTo(1);
     }
   }

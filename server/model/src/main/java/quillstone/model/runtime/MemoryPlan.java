@@ -20,6 +20,11 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
   /** Compiled code, classes and stacks. */
   private static final long FIXED_BYTES = 256L << 20;
 
+  /**
+   * The compiler's arenas, or unwritten pages of files, can grow by this before the index yields.
+   */
+  private static final long MIN_MARGIN_BYTES = 128L << 20;
+
   /** The collector's tables and the sockets' buffers take this part of the heap's size again. */
   private static final int HEAP_PER_OVERHEAD = 8;
 
@@ -77,7 +82,7 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
   }
 
   private static long indexShareOf(long bytes) {
-    return bytes / 8 * 7;
+    return Math.max(0, bytes - Math.max(bytes / 8, MIN_MARGIN_BYTES));
   }
 
   private long spareBytes() {
