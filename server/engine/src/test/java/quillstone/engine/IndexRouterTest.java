@@ -206,6 +206,7 @@ class IndexRouterTest {
         collections.stream().map(spec -> CollectionCatalog.of(spec).entries().getFirst()).toList(),
         List.of(),
         Map.of(),
+        Map.of(),
         dropped,
         ShardSet.END,
         0);

@@ -48,8 +48,7 @@ public record AliasApi(Indices indices, CollectionAdmin admin) {
             paths,
             Access.ADMIN,
             request -> {
-              boolean separate =
-                  request.parameters().choice("lineage", "join", "separate").equals("separate");
+              boolean separate = IndexChanges.isSeparate(request);
               return indices.withLatest(
                   names ->
                       IndexChanges.acknowledge(
@@ -59,7 +58,7 @@ public record AliasApi(Indices indices, CollectionAdmin admin) {
                               IndexChanges.termsOf(request))));
             })
         .taking(IndexChanges.PARAMETERS)
-        .taking("lineage");
+        .taking(IndexChanges.LINEAGE);
   }
 
   private static Response list(Request request, IndexNames names) {

@@ -25,7 +25,9 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
         route("PUT", "/{index}", this::create)
             .orWith(Access.WRITE)
             .taking("wait_for_active_shards restoring succeeds"),
-        route("DELETE", "/{index}", this::delete).taking(IndexSelection.PARAMETERS),
+        route("DELETE", "/{index}", this::delete)
+            .taking(IndexSelection.PARAMETERS)
+            .taking(IndexChanges.LINEAGE),
         route("POST", "/{index}/_lineage", this::join));
   }
 
@@ -127,7 +129,9 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
     }
     List<Integer> ids = idsOf(names, selection);
     return IndexChanges.acknowledge(
-        ids.isEmpty() ? completedFuture(true) : admin.delete(ids, IndexChanges.termsOf(request)));
+        ids.isEmpty()
+            ? completedFuture(true)
+            : admin.delete(ids, IndexChanges.isSeparate(request), IndexChanges.termsOf(request)));
   }
 
   private CompletableFuture<Response> join(Request request, IndexNames names) {

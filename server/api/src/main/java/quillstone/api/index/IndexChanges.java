@@ -14,6 +14,7 @@ import quillstone.model.store.CollectionAdmin;
 /** What the calls that change indices and aliases share. */
 final class IndexChanges {
   static final String PARAMETERS = "timeout " + IndexApi.CONTROL_PARAMETERS;
+  static final String LINEAGE = "lineage";
 
   /** The stock npm and Java clients send a request again after 30 s of silence. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
@@ -23,6 +24,11 @@ final class IndexChanges {
   static CollectionAdmin.Terms termsOf(Request request) {
     return new CollectionAdmin.Terms(
         request.parameters().timeout(DEFAULT_TIMEOUT).toNanos(), request.sender());
+  }
+
+  /** Whether the caller says that the indices which an alias leaves and keeps are unrelated. */
+  static boolean isSeparate(Request request) {
+    return request.parameters().choice(LINEAGE, "join", "separate").equals("separate");
   }
 
   /** False says that the change is made, and that some coordinator may not go by it yet. */

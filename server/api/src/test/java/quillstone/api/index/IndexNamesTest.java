@@ -97,7 +97,7 @@ class IndexNamesTest {
   private static IndexNames namesOf(CollectionEntry... entries) {
     var catalog =
         new CollectionCatalog(
-            List.of(entries), List.of(), Map.of(), ShardSet.EMPTY, entries.length, 0);
+            List.of(entries), List.of(), Map.of(), Map.of(), ShardSet.EMPTY, entries.length, 0);
     Documents unused =
         new Documents() {
           @Override

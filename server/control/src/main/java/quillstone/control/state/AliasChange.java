@@ -71,14 +71,24 @@ public final class AliasChange {
         .toList();
   }
 
-  /** Notes the names that go out of use, and forgets those that come into it. */
-  void updateFormerNames(Map<String, Integer> formerNames) {
+  /** Notes what the names leave, until they come to another lineage. */
+  void updateFormerNames(Map<String, Integer> formerNames, Map<String, List<Integer>> leftBehind) {
     for (String name : names) {
-      List<Integer> lineages = lineagesBefore(name);
-      if (!holders(name).isEmpty()) {
-        formerNames.remove(name);
-      } else if (lineages.size() == 1 && !hadSpanned(name)) {
-        formerNames.put(name, lineages.getFirst());
+      List<Integer> from = lineagesSoFar(name);
+      List<Integer> to = lineagesOf(holders(name));
+      formerNames.remove(name);
+      leftBehind.remove(name);
+      if (to.isEmpty()
+          && from.size() == 1
+          && from.equals(lineagesBefore(name))
+          && !hadSpanned(name)) {
+        formerNames.put(name, from.getFirst());
+      } else {
+        List<Integer> left = without(from, to);
+        List<Integer> open = without(left, moveOf(name).map(Move::from).orElse(List.of()));
+        if (!open.isEmpty()) {
+          leftBehind.put(name, open);
+        }
       }
     }
   }
@@ -137,26 +147,29 @@ public final class AliasChange {
   private Optional<Move> moveOf(String name) {
     List<Integer> from = lineagesBefore(name);
     List<Integer> to = lineagesOf(holders(name));
-    List<Integer> left = from.stream().filter(lineage -> !to.contains(lineage)).toList();
-    List<Integer> come = to.stream().filter(lineage -> !from.contains(lineage)).toList();
-    if (left.isEmpty() || to.isEmpty()) {
-      return Optional.empty();
+    if (from.size() == 1 && to.size() == 1 && !from.equals(to)) {
+      return Optional.of(new Move(name, from, to, true));
     }
-    if (!come.isEmpty()) {
-      return Optional.of(new Move(name, left, come, from.size() == 1 && to.size() == 1));
-    }
-    // It was added to the one that stays, and is now taken from those that had it first.
-    boolean inTwoSteps =
-        to.size() == 1 && firstSince(name, to) > firstSince(name, left) && deleted.isEmpty();
-    return inTwoSteps ? Optional.of(new Move(name, left, to, false)) : Optional.empty();
+    List<Integer> soFar = lineagesSoFar(name);
+    List<Integer> come = without(to, soFar);
+    // With no newcomer, it may have been added to one that stays, and now leave an older one.
+    long newest = to.stream().mapToLong(lineage -> since(name, lineage)).max().orElse(0);
+    List<Integer> left =
+        come.isEmpty()
+            ? without(from, to).stream().filter(lineage -> since(name, lineage) < newest).toList()
+            : without(soFar, to);
+    return left.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Move(name, left, come.isEmpty() ? to : come, false));
   }
 
-  private long firstSince(String name, List<Integer> lineages) {
+  /** The revision at which the lineage got the alias, or the last of all if it has yet to. */
+  private long since(String name, int lineage) {
     return before.withAlias(name).stream()
-        .filter(entry -> lineages.contains(entry.lineage()))
+        .filter(entry -> entry.lineage() == lineage)
         .mapToLong(entry -> aliasOf(entry, name).since())
         .min()
-        .orElse(0);
+        .orElse(Long.MAX_VALUE);
   }
 
   /** What the name stands for, as an alias or an index's own, or stood for last. */
@@ -166,6 +179,15 @@ public final class AliasChange {
     return holders.isEmpty()
         ? Stream.ofNullable(before.formerNames().get(name)).toList()
         : lineagesOf(holders);
+  }
+
+  /** Those, and the ones that it has left behind. */
+  private List<Integer> lineagesSoFar(String name) {
+    return Stream.concat(
+            lineagesBefore(name).stream(),
+            before.leftBehind().getOrDefault(name, List.of()).stream())
+        .distinct()
+        .toList();
   }
 
   private boolean hadSpanned(String name) {
@@ -182,6 +204,10 @@ public final class AliasChange {
 
   private static Alias aliasOf(CollectionEntry entry, String name) {
     return requireNonNull(entry.aliases().get(name));
+  }
+
+  private static List<Integer> without(List<Integer> all, List<Integer> some) {
+    return all.stream().filter(lineage -> !some.contains(lineage)).toList();
   }
 
   private static List<Integer> lineagesOf(List<CollectionEntry> entries) {

@@ -50,6 +50,7 @@ final class CatalogTransition {
   private final TreeMap<Integer, CollectionEntry> entries = new TreeMap<>();
   private final TreeSet<Integer> unsettled;
   private final TreeMap<String, Integer> formerNames;
+  private final TreeMap<String, List<Integer>> leftBehind;
   private final TreeMap<Integer, Restoration> restores;
   private ShardLedger shards;
   private ShardSet dropped;
@@ -63,6 +64,7 @@ final class CatalogTransition {
     catalog.entries().forEach(this::put);
     unsettled = new TreeSet<>(catalog.unsettled());
     formerNames = new TreeMap<>(catalog.formerNames());
+    leftBehind = new TreeMap<>(catalog.leftBehind());
     restores = new TreeMap<>(before.laterRestores());
     shards = before.shards();
     dropped = catalog.dropped();
@@ -169,6 +171,7 @@ final class CatalogTransition {
   private ShardSet create(Create create) {
     CollectionSpec spec = seat(create.spec(), create.copysets());
     Integer own = formerNames.remove(spec.name());
+    leftBehind.remove(spec.name());
     int lineage =
         own != null ? own : requireNonNullElse(lineageOf(create.predecessor()), spec.firstShard());
     if (create.restoring()) {
@@ -197,7 +200,7 @@ final class CatalogTransition {
 
   private ShardSet rename(Rename rename) {
     AliasChange change = changeOf(rename);
-    change.updateFormerNames(formerNames);
+    change.updateFormerNames(formerNames, leftBehind);
     List<CollectionEntry> affected = change.affected();
     ShardSet changed = renew(affected);
     affected.stream()
@@ -216,6 +219,9 @@ final class CatalogTransition {
     entries.replaceAll(
         (_, each) -> lineages.contains(each.lineage()) ? each.at(joined, each.revision()) : each);
     formerNames.replaceAll((_, lineage) -> lineages.contains(lineage) ? joined : lineage);
+    leftBehind.replaceAll(
+        (_, left) ->
+            left.stream().map(each -> lineages.contains(each) ? joined : each).distinct().toList());
     unsettled.removeAll(lineages);
     closeKeepers(joined);
     return unsettle(joined);
@@ -232,6 +238,8 @@ final class CatalogTransition {
         return addKeeper(members.getFirst());
       }
       formerNames.values().removeIf(each -> each == lineage);
+      leftBehind.replaceAll((_, left) -> left.stream().filter(each -> each != lineage).toList());
+      leftBehind.values().removeIf(List::isEmpty);
     }
     for (CollectionEntry member : members) {
       if (member.isClosing()) {
@@ -319,6 +327,7 @@ final class CatalogTransition {
         List.copyOf(entries.values()),
         List.copyOf(unsettled),
         Collections.unmodifiableMap(formerNames),
+        Collections.unmodifiableMap(leftBehind),
         dropped,
         nextShard,
         era);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quillstone.control.Fleet.dataNodes;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -195,7 +196,59 @@ class CatalogTransitionTest {
     assertThat(moves(new Alias.Remove(0, "all"))).singleElement().matches(move -> !move.plain());
     apply(rename(new Alias.Remove(0, "all")));
     apply(rename(new Alias.Remove(dockets, "all")));
-    assertThat(moves(add(0, "all"))).isEmpty();
+    assertThat(moves(add(0, "all"))).singleElement().matches(move -> !move.plain());
+  }
+
+  @Test
+  void anAliasOfSeveralMayHaveMovedInWhateverOrderItComesAndGoes() {
+    int dockets = open("dockets");
+    int next = open("next");
+    apply(rename(add(0, "early"), add(dockets, "early"), add(0, "late"), add(dockets, "late")));
+    apply(rename(add(next, "early"), new Alias.Remove(0, "late")));
+
+    assertThat(
+            List.of(
+                moves(new Alias.Remove(0, "early")),
+                moves(new Alias.Remove(0, "early"), new Alias.RemoveIndex(open("other"))),
+                moves(new Alias.RemoveIndex(0)),
+                moves(add(next, "late"))))
+        .allSatisfy(
+            moves ->
+                assertThat(moves)
+                    .singleElement()
+                    .matches(move -> !move.plain() && move.from().equals(List.of(0))));
+    assertThat(moves(add(0, "late"))).isEmpty();
+  }
+
+  @Test
+  void anAliasThatOnceSpannedIsRememberedUntilItsLastLineageHasASuccessor() {
+    int second = open("second");
+    int third = open("third");
+    apply(rename(add(0, "current")));
+    apply(rename(add(second, "current")));
+    apply(rename(new Alias.Remove(0, "current")));
+    apply(rename(new Alias.Remove(second, "current")));
+    assertThat(moves(add(third, "current")))
+        .containsExactly(new AliasChange.Move("current", List.of(second), List.of(third), false));
+
+    apply(new CollectionCommand.Join(List.of(0, second, third)));
+    settle(0, true);
+    assertThat(moves(add(third, "current"))).isEmpty();
+    apply(rename(add(third, "current")));
+
+    assertThat(ledger.catalog().leftBehind()).isEmpty();
+  }
+
+  @Test
+  void aLineageThatEndsWithNoTakedownIsNotLeftBehind() {
+    int dockets = open("dockets");
+    apply(rename(add(0, "all"), add(dockets, "all")));
+
+    apply(CollectionCommand.Rename.deleting(List.of(0, dockets)));
+    settle(dockets, false);
+    settle(0, true);
+
+    assertThat(ledger.catalog().leftBehind()).containsOnly(Map.entry("all", List.of(0)));
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.wire.Added;
 
 /**
  * A cluster's collections. A node that knows a view knows the catalog as of that view, since one
@@ -15,6 +16,7 @@ import quillstone.model.cluster.ShardSet;
  * @param unsettled the lineages whose members have changed, and may not all have each other's
  *     takedowns
  * @param formerNames the lineage that each name had when it went out of use
+ * @param leftBehind the lineages that each alias of several has left, with no other in their place
  * @param dropped the shards of the collections that are gone
  * @param nextShard above every number that has been given out
  * @param era of the controllers when the last number was given out
@@ -23,6 +25,7 @@ public record CollectionCatalog(
     List<CollectionEntry> entries,
     List<Integer> unsettled,
     Map<String, Integer> formerNames,
+    @Added(1) Map<String, List<Integer>> leftBehind,
     ShardSet dropped,
     int nextShard,
     long era) {
@@ -38,6 +41,7 @@ public record CollectionCatalog(
     return new CollectionCatalog(
         List.of(CollectionEntry.opening(founding, first, 0).in(CollectionEntry.Phase.OPEN)),
         List.of(),
+        Map.of(),
         Map.of(),
         ShardSet.EMPTY,
         first + founding.shardCount(),

@@ -32,7 +32,8 @@ public interface CollectionAdmin {
   /** A name that was in use before joins the lineage that it had. */
   CompletableFuture<Boolean> create(CollectionSpec spec, Purpose purpose, Terms terms);
 
-  CompletableFuture<Boolean> delete(List<Integer> ids, Terms terms);
+  /** Their aliases leave them, as by {@link #changeAliases}. */
+  CompletableFuture<Boolean> delete(List<Integer> ids, boolean separate, Terms terms);
 
   /** Makes one lineage of those of these collections, for good. */
   CompletableFuture<Boolean> join(List<Integer> ids, Terms terms);

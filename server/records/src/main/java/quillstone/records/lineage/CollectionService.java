@@ -101,15 +101,15 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   @Override
   public CompletableFuture<Boolean> create(CollectionSpec spec, Purpose purpose, Terms terms) {
     var call = new Call(terms);
-    return call.orders
-        .create(spec, purpose, means.clock.millis())
+    return call.requireNoneLeftBehind(spec.name())
+        .thenCompose(_ -> call.orders.create(spec, purpose, means.clock.millis()))
         .thenCompose(
             created -> call.await(List.of(created.id()), entry -> entry.phase() == Phase.OPENING));
   }
 
   @Override
-  public CompletableFuture<Boolean> delete(List<Integer> ids, Terms terms) {
-    return new Call(terms).rename(CollectionCommand.Rename.deleting(ids));
+  public CompletableFuture<Boolean> delete(List<Integer> ids, boolean separate, Terms terms) {
+    return changeAliases(CollectionCommand.Rename.deleting(ids).actions(), separate, terms);
   }
 
   @Override
@@ -173,9 +173,8 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
         if (move.plain()) {
           steps = steps.thenCompose(_ -> join(both.stream().map(CollectionEntry::id).toList()));
         } else {
-          for (CollectionEntry member : left) {
-            steps = steps.thenCompose(_ -> requireNoTakedown(member, move.alias()));
-          }
+          steps =
+              steps.thenCompose(_ -> requireNoTakedown(left, member -> refusalOf(move, member)));
         }
       }
       return steps;
@@ -230,18 +229,41 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       return over;
     }
 
+    /** An index cannot take the place of an alias that stood for no one lineage. */
+    CompletableFuture<?> requireNoneLeftBehind(String name) {
+      CollectionCatalog catalog = catalog();
+      return requireNoTakedown(
+          membersOf(catalog, catalog.leftBehind().getOrDefault(name, List.of())),
+          _ ->
+              "[%s] was an alias of several lineages, whose takedowns would not hold in a new index: give that another name, and then the alias"
+                  .formatted(name));
+    }
+
     /** A listing that fails counts as one that finds some. */
-    private CompletableFuture<Void> requireNoTakedown(CollectionEntry left, String alias) {
-      return anyTakedown(left, new Key(left.id(), ""))
-          .exceptionally(_ -> true)
-          .thenAccept(
-              any -> {
-                if (any) {
-                  throw new IllegalArgumentException(
-                      "alias [%s] would leave [%s] for an index of another lineage, where its takedowns do not hold. If that has the same documents, join the two first, with POST /OLD,NEW/_lineage. If they are unrelated, add ?lineage=separate"
-                          .formatted(alias, left.name()));
-                }
-              });
+    private CompletableFuture<?> requireNoTakedown(
+        List<CollectionEntry> members, Function<CollectionEntry, String> refusal) {
+      CompletableFuture<?> steps = completedFuture(members);
+      for (CollectionEntry member : members) {
+        steps =
+            steps
+                .thenCompose(
+                    _ -> anyTakedown(member, new Key(member.id(), "")).exceptionally(_ -> true))
+                .thenAccept(
+                    any -> {
+                      if (any) {
+                        throw new IllegalArgumentException(refusal.apply(member));
+                      }
+                    });
+      }
+      return steps;
+    }
+
+    private static String refusalOf(AliasChange.Move move, CollectionEntry left) {
+      return "alias [%s] would leave %s for an index of another lineage, where its takedowns do not hold. If that has the same documents, %sjoin the two first, with POST /OLD,NEW/_lineage. If they are unrelated, add ?lineage=separate"
+          .formatted(
+              move.alias(),
+              left.isListed() ? "[" + left.name() + "]" : "a deleted index",
+              left.isListed() ? "" : "create the deleted one again, and ");
     }
 
     private static List<CollectionEntry> membersOf(

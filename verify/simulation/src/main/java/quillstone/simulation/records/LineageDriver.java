@@ -162,7 +162,7 @@ public final class LineageDriver {
     if (!OPINIONS.contains(entry.name()) || dice.oneIn(2)) {
       judge(
           "DELETE " + entry,
-          service.delete(List.of(entry.id()), terms()),
+          service.delete(List.of(entry.id()), /* separate= */ true, terms()),
           done -> {
             if (done) {
               oracle.noteDeleted(entry);
