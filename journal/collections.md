@@ -101,7 +101,8 @@ An alias is stored in the entries that it points to, and a change raises their r
 | It is added beside others | Nothing is joined. |
 | It is taken from all its collections, and given to others, in one request or later | They are joined and settled first. |
 | It is added to a second lineage and later taken from the first | That may be a move or not, and a join cannot be undone. If the lineage that it leaves has takedowns, it is refused unless the request says which. |
-| Its index is deleted | Nothing is joined, but the alias's name remembers the lineage. |
+| Its index is deleted | As if it were taken from that index. |
+| It has spanned several, leaves one, and later gets a new one | The catalog remembers what it left, and the addition is refused in the same way. The first design [forgot](bugs/an-alias-that-has-spanned-two-lineages-leaves-its-takedowns-behind.md). |
 
 `AliasChange` holds these rules, for the coordinator and the controllers alike.
 
