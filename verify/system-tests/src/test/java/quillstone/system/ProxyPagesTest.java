@@ -21,6 +21,7 @@ class ProxyPagesTest {
   private static final Map<String, String> ANSWERS =
       Map.of(
           "/archive", "{\"archive\":{}}",
+          "/_mapping", "{\"archive\":{}}",
           "/archive/_takedowns/origin", "{\"cluster_uuid\":\"c\",\"restored_from\":[]}",
           "/archive/_takedowns", "{\"receipts\":[],\"next\":null}",
           "/archive/_mget", "{\"docs\":[{\"found\":false}]}",
