@@ -36,6 +36,25 @@ Three nodes on four cores, with other work on the machine's other cores:
 | That, and an archive of loaded classes | 6.6 | 6.6 | Left out. We estimate that it saves 30 s of a run, and making it takes 13. |
 | No warm-up | not tried | | It needs a switch in the product, and cold nodes would miss the default deadline in tests that are about something else. |
 
+## The result
+
+Both whole runs shared the 32 cores with other builds, tests and benchmarks, so neither shows an idle machine.
+
+| commit | load average | jobs | seconds | core-seconds held | outcome |
+| --- | --- | --- | --- | --- | --- |
+| `1a2b78b5` | 50 to 100 | 286 | 731 | 21,100 | 2,573 passed, 16 failed, 16 skipped |
+| `627a70e7` | 90 to 160 | 306 | 880 | 26,000 | 2,936 passed, 7 failed, 13 skipped |
+
+Each failure was a test, or a finding of the linters, that a recent commit had outdated. None was a missed deadline. In the second run those cost about 1,200 core-seconds, since the linters ran twice and a command waited for a minute.
+Taking each job's better time of the two gives 20,000 core-seconds, or about 11 minutes with the build. That is an estimate, and still of busy cores. Five whole passes in a row have not been shown.
+
+The classes with real deadlines, which are `FaultsTest`'s stopped node, `RollingRestartTest`, four classes of `consensus` and `SearchLimitsTest`, passed in both runs, and four more times in a row on five cores.
+On two cores we ran only the linters, both runs of the checker, `SmallHeapTest`, `SearchLimitsTest` and five system tests or methods of them, the two with deadlines among them. All passed, in 21 minutes. A whole run there should take between two and three hours.
+
+On five cores of that busy machine, `bin/test control` took 24 s with its build, `replication` 41 s and `api` 68 s. `engine`, `scatter` and `consensus` each have a class of two to three minutes.
+
+What would gain most next is a cheaper start of a node, or fewer starts: `ControllersTest` and `FaultsTest` start six nodes for each method. No more clusters are shared than were before.
+
 ## Every test that changed
 
 No test's seed, workload, limit or expected answer changed, except as this table says.
@@ -47,6 +66,8 @@ No test's seed, workload, limit or expected answer changed, except as this table
 | System tests marked `quick` | Their nodes run without the optimizing compiler. | They assert the same, on slower nodes. They would no longer meet a fault of that compiler, which the unmarked classes and the checker still would. |
 | `FaultsTest` | Its tag `alone` is gone. The class has six cores of its own, one for each node. | The 250 ms stand. |
 | `CommandLineTest.searchPrintsATitleAsText` | It stores `margay` in place of `ocelot`. | Another test stores `ocelot` in the same cluster, so it passed only in Surefire's alphabetical order. |
+| `CommandLineTest.aFilingOfFiveMegabytesIsOrdinary` | It stores `beluga` in place of `narwhal`. | Likewise. |
+| `OperatorSlipsTest.aListOfTakedowns…`, `ProxyPagesTest` | Their servers also answer `GET /_mapping`. | An export now asks whether it has left out an index. |
 | `SmallHeapTest` | One load runs for each core, instead of all at once. | The same loads and heaps. Each has five minutes from its own start, where it had five from the end of the one before. |
 | `DeadlineUnderFaultsTest`, `SlowReplicaGridTest`, `SeedsTest` | Their cases run on every core of the job. | Each case has its own simulated time and seed. |
 | `RankingTest` with narrow vectors | `bin/test` runs it, and Maven no longer does. | The same options. |
@@ -73,3 +94,5 @@ It still depends on how fast the processor is. `SearchTurnsTest` has the same sc
 ## What the new runner got wrong
 
 Its temporary folder was closed to other users, so `SharedFilesTest` skipped itself, and the run was green without it. Reading the reason for every skip found that.
+
+The linters' second run first stopped at a finding of the null checker too, whose explicit severity outranks Error Prone's switch for warnings.
