@@ -189,6 +189,27 @@ class CollectionsTest {
   }
 
   @Test
+  void noDeletionLetsAnAliasThatHasSpannedLeaveItsTakedowns() {
+    for (String index : List.of("load-1", "load-2")) {
+      acknowledged(one, "PUT", "/" + index, "{'aliases':{'loaded':{}}}");
+      ok(one.post("/" + index + "/_takedown/" + index + WAIT, ""));
+    }
+    create("load-3", 1);
+
+    assertThat(one.send("DELETE", "/load-1", "").text()).contains("would leave [load-1]");
+    ok(one.send("DELETE", "/load-1" + WAIT + "&lineage=separate", ""));
+    acknowledged(one, "DELETE", "/load-2", "");
+    assertThat(two.send("PUT", "/load-3/_alias/loaded", "").text()).contains("a deleted index");
+    assertThat(two.send("PUT", "/loaded", "").text()).contains("an alias of several lineages");
+    create("load-2", 1);
+    acknowledged(one, "POST", "/load-2,load-3/_lineage", "");
+    acknowledged(one, "PUT", "/load-3/_alias/loaded", "");
+
+    assertThat(put(two, "loaded", "load-2", "text", "tax").status()).isEqualTo(410);
+    assertThat(put(two, "loaded", "load-1", "text", "tax").status()).isEqualTo(201);
+  }
+
+  @Test
   void aFilteredAliasHidesDocumentsFromSearchesAndReads() {
     acknowledged(
         one,
