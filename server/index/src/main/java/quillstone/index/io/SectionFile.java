@@ -93,12 +93,11 @@ public final class SectionFile {
 
   /** Reads bytes that have a checksum of their own, through the system's cache. */
   public byte[] readUnverified(long offset, int length) throws IOException {
-    ReadWatcher watcher = ReadWatcher.current();
-    watcher.begin(/* likelyCached= */ true);
+    ReadWatcher watcher = beginWait(/* likelyCached= */ true);
     try {
       return file.readBytes(start + offset, length, Route.CACHED);
     } finally {
-      watcher.end();
+      endWait(watcher);
     }
   }
 
@@ -112,12 +111,11 @@ public final class SectionFile {
   /** Lends the action up to {@link #MAX_READ_BLOCKS} sound blocks. */
   void readBlocks(int from, int to, Route route, Consumer<MemorySegment> action)
       throws IOException {
-    ReadWatcher watcher = ReadWatcher.current();
-    watcher.begin(/* likelyCached= */ false);
+    ReadWatcher watcher = beginWait(/* likelyCached= */ false);
     try {
       read(file, from, to, route, action);
     } finally {
-      watcher.end();
+      endWait(watcher);
     }
   }
 
@@ -125,8 +123,7 @@ public final class SectionFile {
   void readBatch(int[] blocks, ByteSource.BlockConsumer action) {
     long[] offsets = new long[blocks.length];
     Arrays.setAll(offsets, i -> start + (long) blocks[i] * BLOCK_BYTES);
-    ReadWatcher watcher = ReadWatcher.current();
-    watcher.begin(/* likelyCached= */ false);
+    ReadWatcher watcher = beginWait(/* likelyCached= */ false);
     try {
       file.readBlocks(
           offsets,
@@ -136,7 +133,7 @@ public final class SectionFile {
             }
           });
     } finally {
-      watcher.end();
+      endWait(watcher);
     }
   }
 
@@ -176,6 +173,18 @@ public final class SectionFile {
           }
           then.accept(bytes);
         });
+  }
+
+  private static ReadWatcher beginWait(boolean likelyCached) {
+    ReadWatcher watcher = ReadWatcher.current();
+    watcher.begin(likelyCached);
+    Lease.pauseAll();
+    return watcher;
+  }
+
+  private static void endWait(ReadWatcher watcher) {
+    watcher.end();
+    Lease.resumeAll();
   }
 
   private static boolean isLengthOfData(long data, long bytes) {

@@ -11,8 +11,10 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,7 @@ class BlockPoolTest {
   @Test
   void aPausedLeaseThatKeepsTooMuchIsRecalledAndEndsAtOnce() throws IOException {
     Section section = sections.shared(fileOf(44));
+    pool.setBudget(64 * MB);
     try (Lease lease = pool.lease()) {
       section.check(0, section.size());
       lease.pause();
@@ -103,6 +106,45 @@ class BlockPoolTest {
       assertThat(pool.usedBytes()).isLessThan(50 * MB);
       assertThat(section.getLong(0)).isEqualTo(1);
     }
+  }
+
+  @Test
+  void aReaderThatIsStuckInAReadKeepsNothingFromOthers() throws Exception {
+    Section section = sections.shared(fileOf(80));
+    var stuck = new CompletableFuture<Void>();
+    var released = new CompletableFuture<Void>();
+    ByteSource bytes = ByteSource.of(MemorySegment.ofArray(bytesOf(1)));
+    var stalling =
+        new ByteSource() {
+          @Override
+          public long size() {
+            return bytes.size();
+          }
+
+          @Override
+          public void read(long offset, int length, Route route, Consumer<MemorySegment> action)
+              throws IOException {
+            if (offset == 0) {
+              stuck.complete(null);
+              released.join();
+            }
+            bytes.read(offset, length, route, action);
+          }
+        };
+    Section slow = sections.shared(SectionFile.read(stalling, 0, bytes.size(), Route.CACHED));
+    var reader = CompletableFuture.runAsync(() -> read(slow, 0), Thread.ofPlatform()::start);
+    stuck.join();
+
+    try {
+      pool.setBudget(96 * MB);
+      IntStream.range(0, 80 * BLOCKS_PER_MB).forEach(block -> read(section, block));
+      while (keeper.tend()) {}
+      assertThat(pool.usedBytes()).isLessThanOrEqualTo(budget.get());
+    } finally {
+      released.complete(null);
+    }
+
+    assertThatThrownBy(reader::join).hasCauseInstanceOf(BlockUnavailableException.class);
   }
 
   @Test
