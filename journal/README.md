@@ -95,6 +95,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [What a load may keep in the heap](heap-in-a-load.md)
 - [Searching with less memory than the files take](memory-cap.md)
 - [What a stalled disk does to a mapped search](stalled-mapped-reads.md)
+- [Searching memory that the node owns](owned-memory.md)
 - [Forty million tombstones in a shard](years-of-tombstones.md)
 - [Leads in the storage engine that were ruled out](storage-leads-ruled-out.md)
 

@@ -1,12 +1,11 @@
 # A stalled read of a segment pauses the whole node
 
-Open. **Found by** the developer of the mapped index, a model, in [an experiment](../stalled-mapped-reads.md).
+**Found by** the developer of the mapped index, a model, in [an experiment](../stalled-mapped-reads.md).
 
 **How it shows.** While one thread waits for a mapped page, the next garbage collection stops all others. The node's coordinator and controller stop with it, so its clients get no answer by their deadline. Other replicas answer for its shards, and nothing is lost or wrong.
 
 **Cause.** A thread in a page fault is in Java code as far as the JVM knows, and reaches no safepoint.
 
-**Why it stays open.** Every collector needs safepoints. Asking the kernel for each page first leaves a race, since the page can be evicted before the load. What would end it is a cache of our own, filled by system calls, or searching in a process of its own. Either is a new design of the index, and neither was tried.
-Coordinators and controllers that have no data role map no segments.
+**Fix.** [No file is mapped](../owned-memory.md). A read is a system call, in which a thread holds up no collection, and a spare thread searches meanwhile.
 
-**Test.** `StalledPageTest`, marked `@KnownBug`. It is skipped where `userfaultfd` is not allowed.
+**Test.** `StalledReadTest`. The earlier test withheld a page of a section's memory with `userfaultfd`, and a section can no longer be given such memory. This one stalls real reads of an index, and checks that no segment is mapped.

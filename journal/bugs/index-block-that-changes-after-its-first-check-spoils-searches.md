@@ -23,3 +23,5 @@ With this and the other fixes, a search takes [about twice the CPU](../../docs/p
 **Limits.** A page that is wrong at its use and right again at the check is missed. So is what a search takes from a cache on the heap, in the second or so between another search's failed check and the segment's removal.
 
 **Test.** `ChangedBlockTest`. It used to assert that a second `Section.check` throws. It now changes a term in a running index's file, and expects a search to be declined and a merge to copy nothing.
+
+**Since then** [no file is mapped](../owned-memory.md), which has replaced this fix.

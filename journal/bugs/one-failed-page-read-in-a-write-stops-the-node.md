@@ -9,11 +9,7 @@ read errors was enough. Our own first case, with puts alone, missed it, since a 
 
 **Fix.** `Workers`, which runs all of the store's calls, does. The call is made again, and the shard's files are verified, as after any failed read.
 
-**Still open.** The JVM delivers the error a little late, so it can still strike outside any handler, or in the middle of a change to the index. The tester saw that once in a search
-thread. The node then stops, and loses nothing. Crashes of the JVM itself have [their own fix](searches-that-meet-a-read-error-crash-every-jvm.md).
-A node that has exited does not recover by itself, as is promised after read errors. Catching the error everywhere is no fix, since it may have cut any step short.
-`SearchSchedulerTest.aLateReportOfAnUnreadablePageDoesNotStopTheNode` is marked `@KnownBug`. It throws the error itself, since the JVM's cannot be timed.
+That was not enough. The JVM delivered the error a little late, so it could strike outside any handler, or in the middle of a change to the index.
+[Now no file is mapped](../owned-memory.md), so a failed read is an ordinary exception at the call, and the handlers are gone.
 
-**Cost.** None.
-
-**Test.** `ReadErrorTest.aMappedPageThatIsNotDeliveredFailsAWriteAsAnyReadErrorDoes` fails without the fix, unless the scrubber sets the file aside first. `WorkersTest` has no such race.
+**Test.** `ReadErrorTest`, `DiskFaultSweepTest`, whose faults now reach every read, and `SearchSchedulerTest.aLateReportOfAnUnreadablePageDoesNotStopTheNode`.

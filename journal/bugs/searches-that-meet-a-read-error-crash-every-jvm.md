@@ -19,3 +19,5 @@ Case: `searches-that-meet-a-read-error-crash-every-jvm`, by the core tester, a m
 **Cost.** Not measured. A load is no longer folded into its use, and C2 cannot vectorize a loop of scalar loads from a segment by itself.
 
 **Test.** `UndeliveredPageTest`.
+
+**Since then** [no file is mapped](../owned-memory.md), which has replaced this fix.
