@@ -84,18 +84,63 @@ class ExportTest {
     assertThat(walked).isEqualTo(IDS.stream().filter(id -> !id.matches("d2[01]")).toList());
   }
 
-  @Test
-  @KnownBug("a-dump-that-stops-at-the-first-total-misses-documents")
-  void aClientThatStopsAtTheFirstTotalHasEveryDocumentThatWasThere() throws IOException {
-    var walked = new ArrayList<String>();
-    Reply page = ok(client.call(OPEN, "{'size':5}"));
-    put("d30a", "{}");
-    for (int total = page.at("/hits/total/value").asInt(); walked.size() < total; ) {
-      walked.addAll(ids(page));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 7, 44, 45, 46})
+  void aClientThatStopsAtTheFirstTotalHasEveryDocumentThatWasThere(int size) throws IOException {
+    Reply page = ok(client.call(OPEN, "{'size':" + size + "}"));
+    var walked = new ArrayList<>(ids(page));
+    while (walked.size() < page.at("/hits/total/value").asInt()) {
+      assertThat(ids(page)).hasSize(size);
+      put("d53-" + walked.size(), "{}");
+      put("d54", "{'body':'edited'}");
       page = ok(next(page));
+      walked.addAll(ids(page));
     }
 
-    assertThat(walked).containsAll(IDS);
+    assertThat(walked).containsAll(IDS).doesNotHaveDuplicates();
+    assertThat(ids(ok(next(page)))).isEmpty();
+  }
+
+  @Test
+  @KnownBug("a-dump-that-stops-at-the-first-total-misses-documents")
+  void soHasOneWhoseLastPageCannotHoldAllThatIsLeft() throws IOException {
+    Reply first = ok(client.call(OPEN, "{'size':40}"));
+    for (int i = 0; i < 40; i++) {
+      put("d53-" + i, "{}");
+    }
+    served.collection.mostHits = 40;
+
+    Reply last = next(first);
+
+    assertThat(last.status() != 200 || ids(last).contains("d54")).isTrue();
+  }
+
+  @Test
+  void aLastCountedPageThatIsTooLargeComesInTheUsualSize() throws IOException {
+    Reply first = ok(client.call(OPEN, "{'size':40}"));
+    for (int i = 0; i < 50; i++) {
+      put("e" + i, "{}");
+    }
+    served.collection.mostHits = 40;
+
+    Reply second = ok(next(first));
+
+    assertThat(ids(second)).hasSize(40).startsWith("d50");
+    assertThat(ids(ok(next(second)))).hasSize(15);
+  }
+
+  @Test
+  void elasticdumpGetsNoTotalToStopAt() throws IOException {
+    String agent = "User-Agent: elasticdump";
+    Reply first = ok(client.call(OPEN, "{'size':40,'track_total_hits':true}", agent));
+    for (int i = 0; i < 50; i++) {
+      put("e" + i, "{}");
+    }
+    Reply second = ok(next(first));
+
+    assertThat(List.of(first, second))
+        .allMatch(page -> page.at("/hits/total").isMissingNode() && ids(page).size() == 40);
+    assertThat(client.call(SEARCH, "{}", agent).at("/hits/total/value").asInt()).isEqualTo(95);
   }
 
   @Test

@@ -70,6 +70,9 @@ final class MemoryArchive implements Documents, Searches {
   /** Whether its gate says that many searches have just been refused. */
   volatile boolean refusing;
 
+  /** A search for more is rejected, as if their text were too long. */
+  volatile int mostHits = Integer.MAX_VALUE;
+
   volatile long lastDeadlineNanos;
   volatile boolean lastFresh;
   volatile Search lastSearch;
@@ -132,6 +135,9 @@ final class MemoryArchive implements Documents, Searches {
     lastDeadlineNanos = deadline;
     if (forcedAnswer != null) {
       return forcedAnswer;
+    }
+    if (search.limit() > mostHits) {
+      return completedFuture(new Answer.Rejected("the hits are too large"));
     }
     lastSearch = WIRE.decode(WIRE.encode(search));
     ShardSet all = ShardSet.range(0, collection.shardCount());

@@ -36,6 +36,7 @@ final class HeadCheck {
       boolean pretty,
       @Nullable PathFilter filter,
       long elapsedMillis,
+      String agent,
       @Nullable String cluster) {
     Route route() {
       return endpoint.route();
@@ -100,6 +101,7 @@ final class HeadCheck {
         parameters.flag("pretty", false),
         PathFilter.of(parameters),
         elapsedMillis(head.headers()),
+        head.headers().get(HttpHeaderNames.USER_AGENT, ""),
         cluster);
   }
 

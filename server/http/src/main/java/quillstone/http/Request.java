@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param namesTimeout whether it is a search whose body may ask for a time of its own
  * @param arrivalNanos on the {@code clock}, when its last byte reached this machine
  * @param elapsedMillis how long its client says that it had waited for an earlier attempt
+ * @param agent its User-Agent header, or empty
  * @param cluster the {@code cluster_uuid} of the cluster that serves it, once the node has joined
  * @param loop the connection's event loop, which must not be blocked
  */
@@ -24,6 +25,7 @@ public record Request(
     Sender sender,
     long arrivalNanos,
     long elapsedMillis,
+    String agent,
     @Nullable String cluster,
     ScheduledExecutorService loop,
     ServerClock clock) {

@@ -9,6 +9,7 @@ import quillstone.api.input.Options;
 import quillstone.http.ApiException;
 import quillstone.http.Limits;
 import quillstone.http.Parameters;
+import quillstone.http.Request;
 import quillstone.model.wire.Codec;
 
 /**
@@ -19,6 +20,7 @@ import quillstone.model.wire.Codec;
  * @param nowMillis what {@code now} means on every page
  * @param position a JSON object with the next page's {@code search_after}, unless no hit has come
  * @param total that of the first page, which every later one repeats
+ * @param pagesLeft how many more a client would ask for if it went by that total
  * @param token unless it is 0, the id may be used only once: see {@link ScrollTokens}
  */
 record ScrollId(
@@ -29,6 +31,7 @@ record ScrollId(
     byte[] position,
     long total,
     boolean totalExact,
+    long pagesLeft,
     long token) {
   static final String PARAMETER = "scroll";
   static final String AFTER = "search_after";
@@ -39,6 +42,20 @@ record ScrollId(
   /** Its text is a third longer, and must fit in a body beside the longest sort values. */
   private static final int MAX_BODY_BYTES = Limits.BODY_BYTES / 2;
 
+  /**
+   * The URL of a search, as its client needs it read. Elasticdump asks for only as many pages as
+   * the total fills, which is too few once documents are added. With no total it reads to the end.
+   */
+  static Parameters urlOf(Request request) {
+    Parameters url = request.parameters();
+    if (url.text(PARAMETER) == null || !request.agent().startsWith("elasticdump")) {
+      return url;
+    }
+    var uncounted = new HashMap<>(url.values());
+    uncounted.put("track_total_hits", "false");
+    return new Parameters(uncounted);
+  }
+
   /** What the first page is asked for with. No client sees it. */
   static ScrollId opening(WalkTarget index, Parameters url, byte[] body) {
     var _ = url.timeout(PARAMETER, Limits.TIMEOUT);
@@ -48,7 +65,7 @@ record ScrollId(
     var parameters = new HashMap<>(url.values());
     parameters.keySet().removeAll(List.of("index", PARAMETER));
     return new ScrollId(
-        index, parameters, body, System.currentTimeMillis(), new byte[0], UNCOUNTED, false, 0);
+        index, parameters, body, System.currentTimeMillis(), new byte[0], UNCOUNTED, false, 0, 0);
   }
 
   static ScrollId parse(String text) {
@@ -59,17 +76,39 @@ record ScrollId(
     return total == UNCOUNTED;
   }
 
+  /**
+   * Whether a client that goes by the total stops after this id's page. Added documents have taken
+   * the places of others, so that page must have all that is left, whatever the search's size.
+   */
+  boolean isLastCounted() {
+    return pagesLeft == 1;
+  }
+
+  /** The same place, for a page of the search's own size. */
+  ScrollId ofUsualSize() {
+    return new ScrollId(index, parameters, body, nowMillis, position, total, totalExact, 0, token);
+  }
+
   /** The sort values of the last hit so far, if there was one. */
   List<JsonNode> after() {
     return Options.parse("scroll_id", position).nodes(AFTER);
   }
 
-  /** The id of the page after this one's, which had this total. */
-  String next(byte[] nextPosition, long pageTotal, boolean exact) {
+  /** The id of the page after this one's, which had this total and size. */
+  String next(byte[] nextPosition, long pageTotal, boolean exact, int size) {
+    long counted = isOpening() && exact ? Math.ceilDiv(pageTotal, size) : pagesLeft;
     long nextToken = isOpening() ? ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE) : 0;
     return OpaqueIds.write(
         CODEC,
         new ScrollId(
-            index, parameters, body, nowMillis, nextPosition, pageTotal, exact, nextToken));
+            index,
+            parameters,
+            body,
+            nowMillis,
+            nextPosition,
+            pageTotal,
+            exact,
+            Math.max(0, counted - 1),
+            nextToken));
   }
 }

@@ -87,7 +87,7 @@ public final class SearchApi {
     if (SearchRunner.turnsAway(indices.gate(), request, policy)) {
       return CompletableFuture.completedFuture(turnedAway());
     }
-    Parameters url = request.parameters();
+    Parameters url = ScrollId.urlOf(request);
     Options body = Options.parse("search", request.body());
     IndexSelection selection = IndexSelection.of(url);
     NamedSearches.Reader reader =
@@ -111,19 +111,28 @@ public final class SearchApi {
     ScrollId id = ScrollId.parse(named.required("scroll_id"));
     var _ = asked.timeout(ScrollId.PARAMETER, Limits.TIMEOUT);
     asked.finish();
+    // Hits that are too large for one answer must not end the walk of a client that reads on.
+    return page(request, id)
+        .thenCompose(
+            result ->
+                id.isLastCounted() && result.status() == 400
+                    ? page(request, id.ofUsualSize())
+                    : CompletableFuture.completedFuture(result))
+        .thenCompose(result -> unlessRepeated(request, result, id.token()))
+        .thenApply(Result::toResponse);
+  }
 
+  private CompletableFuture<Result> page(Request request, ScrollId id) {
     var url = new Parameters(id.parameters());
     SearchPolicy policy = defaults.get().forSearch().overriddenBy(url);
     Options body = Options.parse("search", id.body());
     return run(
-            request,
-            id.index().selection(),
-            id.index(),
-            (parser, _) -> parser.search(url, body, policy, id),
-            NO_OTHERS,
-            _ -> {})
-        .thenCompose(result -> unlessRepeated(request, result, id.token()))
-        .thenApply(Result::toResponse);
+        request,
+        id.index().selection(),
+        id.index(),
+        (parser, _) -> parser.search(url, body, policy, id),
+        NO_OTHERS,
+        _ -> {});
   }
 
   /** Only a page that was found spends its token, so a refused one can be asked for again. */

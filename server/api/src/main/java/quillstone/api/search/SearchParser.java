@@ -82,6 +82,9 @@ record SearchParser(Mapping declared, String filter) {
         aggregations = List.of();
         countUpTo = 0;
       }
+      if (scroll.isLastCounted()) {
+        size = MAX_WINDOW;
+      }
     }
     var facets = new ArrayList<Facet>();
     aggregations.forEach(aggregation -> aggregation.facet().ifPresent(facets::add));

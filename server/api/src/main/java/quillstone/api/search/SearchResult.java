@@ -84,9 +84,11 @@ record SearchResult(
   }
 
   private String nextScrollId(ScrollId scroll, String suffix) {
-    if (page().isEmpty()) {
-      return scroll.next(scroll.position(), total(), isTotalExact());
-    }
+    byte[] position = page().isEmpty() ? scroll.position() : lastPosition(suffix);
+    return scroll.next(position, total(), isTotalExact(), request.search().limit());
+  }
+
+  private byte[] lastPosition(String suffix) {
     Sorting sorting = request.sorting();
     var position = new ByteArrayOutputStream();
     try (JsonGenerator json = Json.FACTORY.createGenerator(position)) {
@@ -96,7 +98,7 @@ record SearchResult(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return scroll.next(position.toByteArray(), total(), isTotalExact());
+    return position.toByteArray();
   }
 
   private static ApiException tooManyBuckets(Aggregation last) {
