@@ -40,7 +40,34 @@ We expected the gain on `match_all`, and at this size there is none. It is on fi
 
 Every leaf still sends a whole page of ids, since a sort has no floor. On a wide cluster slices are the cure: each is a run of shards, and asks only their copysets.
 
-## What it gives up
+## Clients that stop at the total
 
-[A dump that stops at the first total](bugs/a-dump-that-stops-at-the-first-total-misses-documents.md) misses documents if others are added meanwhile.
-`elasticdump --searchAfter` 6.125 would not, but fails on its first request, against OpenSearch 3.9 too.
+Documents that are added ahead of a walk take up some of its first total. `elasticdump` stopped there, and said "dump complete" with 4,754 of 5,118.
+We took it to count hits. Version 6.131 counts *pages*: it adds `--limit` for each, and stops at the total, unless that is 0 or absent.
+
+| option | verdict |
+| --- | --- |
+| Leave out hits that were written after the scroll began | An edited document would be skipped, which is worse. |
+| Leave out only those that were *created* since | Right for every client, but no version says when its id was created. It needs a place in the row. |
+| Hold hits back, so that their count stays under the total | Short pages make a client that counts pages stop with even fewer. |
+| A total of 0 and `gte`, for all | True, but a script that loops while it has fewer gets nothing, in silence. |
+| No total, for all | Breaks every script that only prints it. |
+| An error once the total is used up | It ends every scan of a growing collection: until it stops, a client that counts sends what any other does. |
+| Report a failed shard on that page | Untrue, and clients that read on check that too. |
+| **The page that reaches the total has all that is left** | Chosen. The id counts pages, which is right for clients that count hits too. It breaks `size` once, and ends at 10,000 hits. |
+| **No total for `elasticdump`, by its `User-Agent`** | Chosen. A special case, but it has no bound, and a long dump of a busy collection passes 10,000. |
+
+How many of 5,118 documents that were there throughout came out, on three nodes, while others were added with random ids, 20 at a time were edited, and up to 500 more were deleted. One run each:
+
+| client | added meanwhile | before | after |
+| --- | --- | --- | --- |
+| `elasticdump` | 4,400 to 4,900 | 4,203 | 5,118 |
+| `elasticdump` | 32,000 to 35,000 | 2,609 | 5,118 |
+| The same under another name, so the larger page alone | 4,200 to 4,800 | 4,194 | 5,118 |
+| The same | 41,000 | | 3,683 |
+| The Python client's `scan` | 1,800, and 36,000 | 5,118 | 5,118 |
+
+No run repeated a document. A larger page that is rejected is searched again at the usual size: `scan` read all of 150 MB that were added behind its last counted page.
+
+What is left is [an open bug](bugs/a-dump-that-stops-at-the-first-total-misses-documents.md).
+`elasticdump --searchAfter` 6.125 fails on its first request, against OpenSearch 3.9 too.

@@ -1,12 +1,12 @@
 # A dump that stops at the first total misses documents
 
-Open. `elasticdump` stops once it has as many hits as the first page of its scroll counted. A scroll is live, so documents that are added ahead of it
-take up some of that count, and as many of the last ones are never asked for. It says "dump complete".
+Fixed for `elasticdump`, and for any client while its last page can hold the rest. Open past that.
 
-While 2,000 puts of new ids ran, a dump of 5,118 documents had 4,754 of them. With `--size=2000000000` it had all.
+A scroll is live, so documents that are added ahead of it take up some of its first total. A client that stops there never asked for the last ones.
+Now `elasticdump` gets no total, and for others the page that reaches the total has all that is left. [The options and the figures](../walks-without-snapshots.md#clients-that-stop-at-the-total).
 
-| way out | why not yet |
-| --- | --- |
-| Leave out hits that were written after the scroll began | An edited document would be skipped, which is worse. |
-| Leave out only those that were *created* since | Right, but no version says when its id was created. It needs a place in the row. |
-| Give the page that reaches the count all that is left | It breaks `size`, and works only while under 10,000 hits are left. |
+That page holds 10,000 hits or 100 MiB, so a `size` of 10,000 leaves no room. With 41,000 added, a client that counts had 3,683 of 5,118, and no error.
+
+No rule at the coordinator can close this. A client that counts takes a fixed number of pages, each of bounded size, while any number of documents may be added.
+So the added ones must be left out, or the walk must fail. It cannot fail for that client alone, whose requests are those of one that reads on.
+And an added document cannot be told from an edited one, since a version has only the time of its last write. The cure is a creation stamp in the row, which edits keep.
