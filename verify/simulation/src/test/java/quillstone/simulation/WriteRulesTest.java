@@ -185,6 +185,30 @@ class WriteRulesTest {
     assertThat(script.get().body()).isEqualTo(last.body());
   }
 
+  @Test
+  void andThoughOnlyOneReplicaKnewTheClockThatItsStampPassed() {
+    List.of(script.put(), script.put(), script.put()).forEach(script::acknowledge);
+    Fabric.Rule onlyC = fabric.drop(sentBy(X).and(to(A, B)));
+    for (int i = 0; i < 5; i++) {
+      assertThat(script.send(script.put())).isInstanceOf(Outcome.Refused.class);
+    }
+    onlyC.lift();
+    script.crash(X);
+    script.cluster.start(X);
+    script.world.runFor(5 * SECONDS);
+    fabric.drop(sentBy(Y).and(to(B)));
+    Write abandoned = script.put();
+    fabric.drop(carrying(abandoned).and(to(A)));
+    fabric.drop(sentBy(C).and(to(A, B, X)));
+    assertThat(script.world.await(script.begin(Y, abandoned))).isInstanceOf(Outcome.Unknown.class);
+
+    Write last = script.put();
+    script.acknowledge(last);
+    script.healAndRecover();
+
+    assertThat(script.get().body()).isEqualTo(last.body());
+  }
+
   /** Returns the rule that keeps C out of every majority that is read. */
   private Fabric.Rule strandOnAWhereReadersSeeIt(Write write) {
     script.strandOn(A, write);
