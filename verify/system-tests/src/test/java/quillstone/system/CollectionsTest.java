@@ -298,6 +298,24 @@ class CollectionsTest {
   }
 
   @Test
+  void theCopiesOfAnIndexThatLeftNoTraceShareTheirTakedowns() {
+    create("writs", 1);
+    ok(put(two, "writs", "kept", "text", "tax"));
+    ok(put(two, "writs", "sealed", "text", "tax"));
+    Path backup = folder.resolve("writs");
+    run("backup", "--collection", "writs", backup).expectSuccess();
+    acknowledged(one, "DELETE", "/writs", "");
+    run("restore", "--collection", "writs-1", "--no-takedowns-since-backup", backup)
+        .expectSuccess();
+    ok(one.post("/writs-1/_takedown/sealed" + WAIT, ""));
+
+    for (String copy : List.of("writs-2", "writs")) {
+      run("restore", "--collection", copy, "--no-takedowns-since-backup", backup).expectSuccess();
+      assertThat(two.get("/" + copy + "/_search" + WAIT).ids()).containsExactly("kept");
+    }
+  }
+
+  @Test
   void anIndexThatAwaitsItsRestoreHoldsUpNoOther() {
     ok(one.send("PUT", "/awaited" + WAIT + "&restoring=true", ""));
 

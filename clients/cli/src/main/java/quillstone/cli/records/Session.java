@@ -116,9 +116,10 @@ final class Session implements AutoCloseable {
   private void create(Manifest backup) throws IOException, InterruptedException {
     String earlier = Request.escape(backup.collection());
     Response known = outlast(Request.read("/" + earlier + "/_takedowns/origin?incomplete=true"));
+    // A name that is unknown here goes to this copy, where the next restore finds it.
     boolean related =
-        known.status() != 404
-            && !Collections.disjoint(
+        known.status() == 404
+            || !Collections.disjoint(
                 originIn(Connection.expectOk(known)).lineage(), backup.lineage());
     ObjectNode definition = backup.mapping().deepCopy();
     definition.withObject("/settings/index").put("number_of_shards", backup.shards());

@@ -60,10 +60,11 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
       aliases.add(AliasJson.parse(alias, options, List.of(definition.spec())));
       options.finish();
     }
+    String predecessor = request.parameters().text("succeeds");
     var purpose =
         new CollectionAdmin.Purpose(
             request.parameters().flag("restoring", false),
-            request.parameters().text("succeeds", ""));
+            predecessor == null ? "" : Names.requireIndexName(predecessor));
     return admin
         .create(definition.spec(), purpose, IndexChanges.termsOf(request))
         .thenCompose(

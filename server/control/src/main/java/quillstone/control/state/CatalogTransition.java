@@ -174,6 +174,9 @@ final class CatalogTransition {
     leftBehind.remove(spec.name());
     int lineage =
         own != null ? own : requireNonNullElse(lineageOf(create.predecessor()), spec.firstShard());
+    if (isUnknown(create.predecessor()) && !create.predecessor().equals(spec.name())) {
+      formerNames.put(create.predecessor(), lineage);
+    }
     if (create.restoring()) {
       restores.put(spec.firstShard(), new Restoration(true, null));
     }
@@ -182,6 +185,13 @@ final class CatalogTransition {
     closeKeepers(lineage);
     unsettle(lineage);
     return spec.shards();
+  }
+
+  private boolean isUnknown(String name) {
+    return !name.isEmpty()
+        && lineageOf(name) == null
+        && before.catalog().withAlias(name).isEmpty()
+        && !leftBehind.containsKey(name);
   }
 
   private @Nullable Integer lineageOf(String name) {

@@ -14,7 +14,7 @@ public sealed interface CollectionCommand {
    * @param spec counts its shards from 0, as the copysets do
    * @param restoring whether it is to be filled from a backup
    * @param predecessor the present or former name of the collection whose lineage it is to join, or
-   *     empty
+   *     empty. An unknown one becomes a former name of the new collection
    */
   @Tag(1)
   record Create(
