@@ -205,7 +205,7 @@ public final class BlockPool {
   /** Whether it has passed its budget by so many times the slack. */
   private boolean isOver(int slacks) {
     long target = Math.max(MIN_ROOM_BYTES + pinnedBytes.get(), budgetBytes);
-    return usedBytes.get() > target + slacks * Math.max(MIN_SLACK_BYTES, target / 32);
+    return usedBytes.get() - target > slacks * Math.max(MIN_SLACK_BYTES, target / 32);
   }
 
   /** It passes no word twice, or a block would have no time to be asked for again. */

@@ -50,6 +50,11 @@ class BlockPoolTest {
   }
 
   @Test
+  void aPoolWithoutALimitAlwaysHasRoom() {
+    assertThat(new BlockPool(Long.MAX_VALUE).awaitRoom()).isTrue();
+  }
+
+  @Test
   void theBusyBlocksStayWhileOthersPassThrough() throws IOException {
     Section section = sections.shared(fileOf(32));
     long busyMisses = 0;
