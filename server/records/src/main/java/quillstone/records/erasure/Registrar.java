@@ -133,7 +133,7 @@ public final class Registrar {
   /** One turn of every group. Its steps run on the loop. */
   private final class Round {
     private final ClusterStatus status;
-    private final Set<NodeId> alive;
+    private Set<NodeId> alive;
     private final Set<NodeId> silent = new TreeSet<>();
     private final ReceiptAmender amender = new ReceiptAmender(loop, means.documents);
     private ShardSet heldUp = ShardSet.EMPTY;
@@ -184,8 +184,18 @@ public final class Registrar {
                 open += result.open();
                 silent.addAll(result.silent());
                 return confirm(result.erased(), group.view())
+                    .thenCompose(_ -> result.silent().isEmpty() ? done() : seeWhoIsAlive())
                     .thenComposeAsync(_ -> inspect(group, shards.minus(result.shards())), loop);
               });
+    }
+
+    /** Otherwise a node that dies in a round would hold up each of its groups in turn. */
+    private CompletableFuture<Void> seeWhoIsAlive() {
+      return means
+          .status
+          .get()
+          .exceptionally(_ -> status)
+          .thenAcceptAsync(latest -> alive = latest.alive(), loop);
     }
 
     private CompletableFuture<Void> confirm(List<Key> keys, long view) {

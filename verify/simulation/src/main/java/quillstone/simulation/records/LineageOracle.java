@@ -6,6 +6,7 @@ import static quillstone.simulation.oracle.Promise.ERASED_MEANS_GONE;
 import static quillstone.simulation.oracle.Promise.TAKEDOWNS_HOLD_IN_THEIR_LINEAGE;
 import static quillstone.simulation.oracle.Promise.TAKEDOWNS_STAY_IN_THEIR_LINEAGE;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Version;
 import quillstone.model.document.Write;
+import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.search.Answer;
 import quillstone.simulation.cluster.SimCluster;
@@ -47,6 +49,9 @@ final class LineageOracle {
 
   private final List<List<Integer>> joined = new ArrayList<>();
   private final Set<Integer> deleted = new HashSet<>();
+
+  /** For each receipt that says erased, the first number that no collection had when it came to. */
+  private final Map<String, Integer> erasedBefore = new HashMap<>();
 
   LineageOracle(SimCluster cluster) {
     this.cluster = cluster;
@@ -126,15 +131,21 @@ final class LineageOracle {
 
   /**
    * A receipt that says erased speaks for every collection that the name has had, unless an old
-   * disk was put back.
+   * disk was put back. A later collection's copy of it says nothing new: lookups hold that back
+   * while a joined collection may have the text.
    */
   void stored(Change change) {
-    CollectionEntry owner =
-        requireNonNull(cluster.register().ledger()).catalog().ownerOf(change.key().shard());
+    if (!change.version().takenDown() || change.version().external() < Receipt.ERASED_VERSION) {
+      return;
+    }
+    CollectionCatalog catalog = requireNonNull(cluster.register().ledger()).catalog();
+    int later =
+        erasedBefore.computeIfAbsent(
+            change.key().id() + new String(change.body(), StandardCharsets.UTF_8),
+            _ -> catalog.nextShard());
+    CollectionEntry owner = catalog.ownerOf(change.key().shard());
     String name = owner == null ? null : names.get(owner.id());
-    if (name == null
-        || !change.version().takenDown()
-        || change.version().external() < Receipt.ERASED_VERSION) {
+    if (name == null || change.key().shard() >= later) {
       return;
     }
     cluster
