@@ -68,6 +68,9 @@ hidden member of one shard, on the same three nodes. It is filled like any newco
 **Receipts.** A receipt says erased only when the text is gone from every member, and from every deleted collection.
 `ReceiptAmender` also writes a takedown to the members that an interrupted one did not reach.
 
+A stored *erased* cannot be taken back, and a join brings in a member that may have the text. So `LineageReceipts` judges when a receipt is
+read: it shows the latest of the members' dates, or none.
+
 ### The design that was not taken
 
 The review kept a hidden collection of receipts beside each lineage for good. Every takedown would then need two shards with a
@@ -125,9 +128,24 @@ Each collection has a `Restoration` of its own. The first one's stays in the led
 
 ## Evidence
 
-- The simulation creates, deletes, recreates and moves aliases under its usual faults. 1,000 seeds passed.
+- The simulation creates, deletes, recreates and moves aliases under its usual faults. 2,000 seeds were run, and one failed: seed 1041 copied an
+  *erased* from before a join into a new member. Lookups hold that back, so the oracle now judges only the first storing of it.
+- Three patches each remove a rule, and fail within nine seeds. Without the fence, 463 seeds broke neither promise, so that has no patch.
 - `CollectionsTest` does the same on real processes, with receipts and erasure.
 - `IndexRouterTest` opens 100 collections on fewer than 30 threads, and their write buffers stay under 1.5 times the budget of one.
+
+Three nodes on four cores of a machine at load 90, with 100 more indices of three shards and one document each, in one run:
+
+| of one node | 1 index | 101 | after deleting the 100 |
+| --- | --- | --- | --- |
+| Threads | 55 | 52 | 54 |
+| Live heap, MB | 24.7 | 35.4 | 28.6 |
+| Open files | 145 | 247 | 148 |
+| Idle cores | 0.07 | 0.06 | 0.04 |
+
+The median creation took 75 ms and deletion 33 ms. A search took 3 ms on one index, and about 25 ms on all. In an earlier run one of the
+first ten searches of all got a 429. Each index takes a place in the coordinator's window, which has 64 at rest.
+What collections cost the main job has not been measured apart from the other changes.
 
 ## Wrong guesses
 
@@ -135,6 +153,8 @@ Each collection has a `Restoration` of its own. The first one's stays in the led
   core-seconds, since a group's shards are many short runs. Both sets are now walked once.
 - Code that held a shard's number took it that the shard had a group. The first 150 seeds found `Responder` failing on one that had
   been dropped meanwhile, and `Lister` had the same fault.
+- A round of the `Registrar` went by who was alive at its start. A node that died in it cost 3 s for each of its groups, and each
+  collection has groups of its own. It now looks again after a silence.
 
 ## What is not built
 
@@ -146,4 +166,6 @@ Each collection has a `Restoration` of its own. The first one's stays in the led
 - The planner counts shards and not their sizes, so a large collection may end up uneven beside many empty ones.
 - A coordinator that is cut off from the controllers searches by the aliases that it last heard of, filters included.
 - Receipts of every collection wait for a node that may still have the files of any deleted one.
+- A receipt cannot be opened again in storage. If a joined member is deleted before its erasure, the date that shows afterwards is too early.
+  Even and odd versions would mend that, but the store's list of open takedowns goes by version 0.
 - The whole catalog is sent at each change, and it keeps the former names of every lineage that has a takedown.
