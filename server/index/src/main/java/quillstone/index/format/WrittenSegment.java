@@ -24,6 +24,7 @@ public final class WrittenSegment implements Segment {
   private final WrittenField[] fields;
   private final IdTable ids;
   private final long writerBytes;
+  private final long pinnedBytes;
 
   /** The mapping may have more fields at its end than when the segment was written. */
   public WrittenSegment(Mapping mapping, Section section) {
@@ -48,6 +49,12 @@ public final class WrittenSegment implements Segment {
     ids = new IdTable(section, directory);
     long mostOfFields = Arrays.stream(fields).mapToLong(WrittenField::writerBytes).max().orElse(0);
     writerBytes = 12L * size + Math.max(mostOfFields, ids.writerBytes(size));
+    pinnedBytes = section.pinnedBytes();
+  }
+
+  /** The memory that opening it has taken for good. */
+  public long pinnedBytes() {
+    return pinnedBytes;
   }
 
   /** About the heap that it takes to write it again. The fields are written one by one. */

@@ -34,6 +34,10 @@ final class BlockTable {
   final long[] ready;
 
   private final BlockPool pool;
+
+  /** The pool's hand does not pass it, so all its blocks count as pinned there. */
+  private final boolean exclusive;
+
   private final Object[] locks;
   private final long[] present;
   private final long[] pinned;
@@ -50,8 +54,9 @@ final class BlockTable {
   private final byte[] heat;
   private volatile boolean closed;
 
-  BlockTable(int blocks, BlockPool pool, Arena arena) {
+  BlockTable(int blocks, BlockPool pool, boolean exclusive, Arena arena) {
     this.pool = pool;
+    this.exclusive = exclusive;
     int words = blocks / Long.SIZE + 1;
     memory = pool.pages().reserve(words * WORD_BYTES, arena);
     ready = new long[words];
@@ -200,8 +205,8 @@ final class BlockTable {
     closed = true;
     for (int word = 0; word < words(); word++) {
       synchronized (lockOf(word)) {
-        pool.charge(-bytesOf(charged[word]));
-        pool.chargePinned(-bytesOf(pinned[word]));
+        account(-bytesOf(charged[word]));
+        pool.chargePinned(exclusive ? 0 : -bytesOf(pinned[word]));
         charged[word] = pinned[word] = present[word] = 0;
         WORDS.setVolatile(ready, word, 0L);
       }
@@ -215,13 +220,13 @@ final class BlockTable {
   private void markReady(int word, long blocks, boolean pin) {
     WORDS.getAndBitwiseOr(ready, word, blocks);
     if (pin) {
-      pool.chargePinned(bytesOf(blocks & ~pinned[word]));
+      pool.chargePinned(exclusive ? 0 : bytesOf(blocks & ~pinned[word]));
       pinned[word] |= blocks;
     }
   }
 
   private void charge(int word, long blocks) {
-    pool.charge(bytesOf(blocks & ~charged[word]));
+    account(bytesOf(blocks & ~charged[word]));
     charged[word] |= blocks;
   }
 
@@ -240,7 +245,14 @@ final class BlockTable {
         pool.pages().release(firstRun(word, left));
       }
     }
-    pool.charge(-bytesOf(freed));
+    account(-bytesOf(freed));
+  }
+
+  private void account(long bytes) {
+    pool.charge(bytes);
+    if (exclusive) {
+      pool.chargePinned(bytes);
+    }
   }
 
   private boolean isWhole(long[] bits, int firstWord) {

@@ -24,7 +24,7 @@ final class OwnedBlocks {
   private static final int READ_AHEAD_BLOCKS = 4;
 
   /** An exclusive section keeps about twice so many blocks besides those that its reader needs. */
-  private static final int TRIM_BLOCKS = 128;
+  private static final int TRIM_BLOCKS = 64;
 
   /** A new section of up to this part of the budget is read whole, even if others must yield. */
   private static final int SMALL_PART = 32;
@@ -49,7 +49,7 @@ final class OwnedBlocks {
     this.exclusive = exclusive;
     blocks = file.blockCount();
     wantedFrom = blocks;
-    table = new BlockTable(blocks, pool, arena);
+    table = new BlockTable(blocks, pool, exclusive, arena);
   }
 
   int words() {
@@ -118,6 +118,10 @@ final class OwnedBlocks {
   /** What the wanted blocks need beyond the room that they have. */
   long lackingBytes() {
     return sum(word -> mask(word, wantedFrom, blocks) & ~table.charged(word));
+  }
+
+  long pinnedBytes() {
+    return sum(table::pinned);
   }
 
   long evictableBytes() {

@@ -113,6 +113,10 @@ public final class Section {
     blocks.use((int) (from >>> BLOCK_SHIFT), endOf(to), /* pin= */ true);
   }
 
+  public long pinnedBytes() {
+    return blocks.pinnedBytes();
+  }
+
   /** Has all from this offset on read in the background, for as long as the pool has room. */
   public void wantFrom(long offset) {
     blocks.want((int) (offset >>> BLOCK_SHIFT));

@@ -179,6 +179,16 @@ class BlockPoolTest {
   }
 
   @Test
+  void whatAMergeHoldsLeavesSearchesTheirRoom() throws IOException {
+    Section copy = sections.exclusive(fileOf(52));
+    copy.check(0, copy.size());
+
+    read(sections.shared(fileOf(1)), 0);
+
+    assertThat(pool.pinnedBytes()).isGreaterThan(52 * MB);
+  }
+
+  @Test
   void aBlockThatChangesInMemoryIsReadAgain() throws IOException {
     Section section = sections.shared(fileOf(1));
     section.pin(0, section.size());

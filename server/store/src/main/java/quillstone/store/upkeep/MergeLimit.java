@@ -2,22 +2,27 @@ package quillstone.store.upkeep;
 
 import java.util.List;
 import quillstone.index.format.WrittenSegment;
+import quillstone.index.io.BlockPool;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.store.state.MaskedSource;
 
 /** The most that one merge may take on. The disk sets its bytes of documents: see {@link #on}. */
-record MergeLimit(long heapBytes, long documentBytes, int documents, int tombstones) {
+record MergeLimit(
+    long heapBytes, long documentBytes, int documents, int tombstones, long pinnedBytes) {
+  /** Merges of small segments must go on however short memory is, since they free some. */
+  private static final long MIN_PINNED_BYTES = 24 << 20;
+
   /** A smaller segment has too few pairs of common terms to tell how many a merge will find. */
   private static final int TELLING_DOCUMENTS = 256;
 
   /** For the thread that may be busy for minutes. */
   static MergeLimit large(long mergeBytes) {
-    return new MergeLimit(mergeBytes / 8 * 7, Long.MAX_VALUE, 1 << 21, 1 << 30);
+    return new MergeLimit(mergeBytes / 8 * 7, Long.MAX_VALUE, 1 << 21, 1 << 30, Long.MAX_VALUE);
   }
 
   /** For the thread that keeps up with flushes meanwhile. */
   static MergeLimit small(long mergeBytes) {
-    return new MergeLimit(mergeBytes / 8, Long.MAX_VALUE, 1 << 17, 1 << 20);
+    return new MergeLimit(mergeBytes / 8, Long.MAX_VALUE, 1 << 17, 1 << 20, Long.MAX_VALUE);
   }
 
   /**
@@ -26,11 +31,18 @@ record MergeLimit(long heapBytes, long documentBytes, int documents, int tombsto
    */
   MergeLimit on(Space disk) {
     long erasable = (disk.reserveBytes() - disk.floorBytes()) * 2 / 3;
-    return new MergeLimit(heapBytes, erasable, documents, tombstones);
+    return new MergeLimit(heapBytes, erasable, documents, tombstones, pinnedBytes);
+  }
+
+  /** What its sources have pinned is taken twice more: for its own copies, and for its result. */
+  MergeLimit in(BlockPool pool) {
+    long room = Math.max(MIN_PINNED_BYTES, (pool.budgetBytes() - pool.pinnedBytes()) / 2);
+    return new MergeLimit(heapBytes, documentBytes, documents, tombstones, room);
   }
 
   boolean admits(List<MaskedSource> sources) {
     long heap = 0;
+    long pinned = 0;
     long bytes = 0;
     long documentCount = 0;
     long tombstoneCount = 0;
@@ -41,6 +53,7 @@ record MergeLimit(long heapBytes, long documentBytes, int documents, int tombsto
       } else {
         documentCount += source.keptVersions();
         bytes += MergeRoom.keptBytes(source);
+        pinned += index.pinnedBytes();
         // Masked documents earn no discount, since those that are kept may have all the terms.
         long whole =
             index.writerBytes() + (index.size() < TELLING_DOCUMENTS ? index.section().size() : 0);
@@ -48,6 +61,7 @@ record MergeLimit(long heapBytes, long documentBytes, int documents, int tombsto
       }
     }
     return heap <= heapBytes
+        && pinned <= pinnedBytes
         && bytes <= documentBytes
         && documentCount <= documents
         && tombstoneCount <= tombstones;

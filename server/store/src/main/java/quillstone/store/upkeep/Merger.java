@@ -261,8 +261,8 @@ public final class Merger implements AutoCloseable {
   }
 
   private synchronized List<MaskedSource> claim(Choice choice, Space space) throws IOException {
-    limit = limit.on(space);
-    smallLimit = smallLimit.on(space);
+    limit = limit.on(space).in(files.pool());
+    smallLimit = smallLimit.on(space).in(files.pool());
     try (IndexSnapshot snapshot = state.pin()) {
       List<MaskedSource> free =
           snapshot.catalog().maskedFiles().stream()
