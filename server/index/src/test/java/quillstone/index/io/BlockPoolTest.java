@@ -189,6 +189,11 @@ class BlockPoolTest {
   }
 
   @Test
+  void aSectionThatBelongsToNoBudgetIsNeverRefusedABlock() throws IOException {
+    read(Section.of(MemorySegment.ofArray(bytesOf(1))), 3);
+  }
+
+  @Test
   void aBlockThatChangesInMemoryIsReadAgain() throws IOException {
     Section section = sections.shared(fileOf(1));
     section.pin(0, section.size());

@@ -44,7 +44,7 @@ class MergePolicyTest {
 
   @Test
   void noSearchesEarnAMergeThatTheHeapOrTheDiskCannotTake() {
-    assertThat(chosenAfter(1L << 40, new MergeLimit(1L << 40, 1L << 40, 5_000, 0), ROOMY))
+    assertThat(chosenAfter(1L << 40, new MergeLimit(1L << 40, 1L << 40, 5_000, 0, 1L << 40), ROOMY))
         .containsExactly(10, 1_000);
     assertThat(chosenAfter(1L << 40, ANY, new MergeRoom(0, 1L << 40))).isEmpty();
   }
