@@ -18,7 +18,7 @@ A merge verifies its sources again before its result is installed.
 | Sum only if the process has had a major fault | Read-ahead and other processes bring pages back without one. |
 
 **Cost.** Each load has a test and a store more. On 500,000 standard documents a turn of a search read 79 blocks on average, so 1.3 MB are summed for it.
-With this and the other fixes, a search takes [about twice the CPU](../../docs/performance.md#what-safety-costs) of `f9b1651`. We kept it, since it ends a wrong answer. With little memory, a miss reads its whole block of four pages. A merge reads its sources once more.
+With this and the other fixes, a search takes about twice the CPU of `f9b1651`. We kept it, since it ends a wrong answer. With little memory, a miss reads its whole block of four pages. A merge reads its sources once more.
 
 **Limits.** A page that is wrong at its use and right again at the check is missed. So is what a search takes from a cache on the heap, in the second or so between another search's failed check and the segment's removal.
 
