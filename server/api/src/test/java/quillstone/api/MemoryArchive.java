@@ -155,7 +155,8 @@ final class MemoryArchive implements Documents, Searches {
         new Answer.Found(
             bruteForce.rank(new Task.Rank(plain, statistics, 0), visible),
             new Coverage(collection.shardCount(), covered),
-            statistics));
+            statistics,
+            resolver.cutTerms()));
   }
 
   @Override

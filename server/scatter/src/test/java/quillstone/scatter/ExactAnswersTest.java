@@ -134,7 +134,7 @@ class ExactAnswersTest {
 
     int complete = 0;
     for (int i = 0; i < answers.size(); i++) {
-      if (world.await(answers.get(i)) instanceof Answer.Found(var ranked, var coverage, _)) {
+      if (world.await(answers.get(i)) instanceof Answer.Found(var ranked, var coverage, _, _)) {
         var task = new Task.Rank(searches.get(i), Statistics.NONE, 0);
         List<Change> covered =
             cluster.corpus.documents().stream()

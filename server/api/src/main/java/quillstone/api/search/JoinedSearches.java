@@ -46,6 +46,7 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
     Finding all = Finding.empty(task);
     ShardSet covered = ShardSet.EMPTY;
     int shards = 0;
+    long cutTerms = 0;
     for (int i = 0; i < answers.size(); i++) {
       if (!(answers.get(i) instanceof Answer.Found found)) {
         return answers.get(i);
@@ -55,10 +56,12 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
               task, all, withFacetsOf(whole, parts.get(i).search, found.ranked().shifted(shards)));
       covered = covered.union(found.coverage().covered().shifted(shards));
       shards += found.coverage().shardCount();
+      cutTerms += found.cutTerms();
     }
     return all instanceof Finding.Rejected(String reason)
         ? new Answer.Rejected(reason)
-        : new Answer.Found((Finding.Ranked) all, new Coverage(shards, covered));
+        : new Answer.Found(
+            (Finding.Ranked) all, new Coverage(shards, covered), Statistics.NONE, cutTerms);
   }
 
   private static Finding withFacetsOf(Search whole, Search own, Finding.Ranked found) {

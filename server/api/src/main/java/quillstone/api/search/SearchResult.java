@@ -39,9 +39,10 @@ record SearchResult(
   private static final SerializableString VERSION = new SerializedString("_version");
   private static final SerializableString SCORE = new SerializedString("_score");
 
-  /** Chooses the buckets. Throws if the aggregations have too many. */
+  /** Chooses the buckets. Throws if they are too many, or if the page could skip hits. */
   static SearchResult of(SearchPlan plan, Answer.Found found, LongSupplier tookMillis) {
     SearchRequest request = plan.request();
+    TermsCursor.requireSame(request, found);
     if (request.aggregations().isEmpty()) {
       return new SearchResult(plan, request, found, List.of(), tookMillis);
     }
@@ -62,7 +63,7 @@ record SearchResult(
     return new SearchResult(
         plan,
         request,
-        new Answer.Found(shown, found.coverage(), found.statistics()),
+        new Answer.Found(shown, found.coverage(), found.statistics(), found.cutTerms()),
         choices,
         tookMillis);
   }
@@ -72,8 +73,9 @@ record SearchResult(
     for (Aggregation.Choice choice : choices) {
       bytes += BUCKET_BYTES * choice.shown() + choice.counts().keys().length;
     }
-    String cursor =
+    String scores =
         plan.indices().size() == 1 ? ScoreCursor.write(request.search(), found.statistics()) : "";
+    String cursor = TermsCursor.write(request, found, !scores.isEmpty()) + scores;
     String suffix = found.coverage().partial() ? Sorting.PARTIAL + cursor : cursor;
     for (Hit hit : page()) {
       bytes += HIT_FRAME_BYTES + hit.id().length() + hit.textBytes() + suffix.length();

@@ -32,7 +32,7 @@ import quillstone.model.search.Value;
  * @param shown how many of them a hit shows: a scroll adds its own
  * @param after a value for each key that is indexed
  * @param suffix what follows the values of {@code search_after}: {@link #PARTIAL}, a {@link
- *     ScoreCursor}, both or nothing
+ *     TermsCursor} and a {@link ScoreCursor}, each of which may be absent
  */
 record Sorting(List<Key> keys, int shown, @Nullable List<Value> after, String suffix) {
   /** Marks the hits of a partial page, so that no walk goes on from it unawares. */
@@ -115,6 +115,15 @@ record Sorting(List<Key> keys, int shown, @Nullable List<Value> after, String su
 
   /** The {@link ScoreCursor} of the page before, which is empty if it had none. */
   String scoreCursor() {
+    return cursors().substring(termsCursor().length());
+  }
+
+  /** The {@link TermsCursor} of the page before, which is empty if it had none. */
+  String termsCursor() {
+    return TermsCursor.atStartOf(cursors());
+  }
+
+  private String cursors() {
     return followsPartial() ? suffix.substring(PARTIAL.length()) : suffix;
   }
 

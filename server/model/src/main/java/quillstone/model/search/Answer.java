@@ -6,11 +6,13 @@ public sealed interface Answer {
    * Exactly the best hits of the covered shards.
    *
    * @param statistics those that the hits were scored on
+   * @param cutTerms see {@link DraftResolver#cutTerms}
    */
-  record Found(Finding.Ranked ranked, Coverage coverage, Statistics statistics) implements Answer {
+  record Found(Finding.Ranked ranked, Coverage coverage, Statistics statistics, long cutTerms)
+      implements Answer {
     /** An answer whose scores rest on no statistics. */
     public Found(Finding.Ranked ranked, Coverage coverage) {
-      this(ranked, coverage, Statistics.NONE);
+      this(ranked, coverage, Statistics.NONE, 0);
     }
   }
 

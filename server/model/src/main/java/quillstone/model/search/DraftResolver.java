@@ -1,9 +1,13 @@
 package quillstone.model.search;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
 import quillstone.model.search.WordPattern.Variant;
 
 /**
@@ -16,6 +20,7 @@ import quillstone.model.search.WordPattern.Variant;
 public final class DraftResolver {
   private final Statistics found;
   private final Statistics statistics;
+  private final Map<WordPattern, Long> cuts = new HashMap<>();
 
   /**
    * Prepares to resolve.
@@ -67,6 +72,14 @@ public final class DraftResolver {
   /** What to score the query on, once it is resolved. */
   public Statistics statistics() {
     return statistics;
+  }
+
+  /**
+   * A digest of the terms chosen for each pattern that reached its limit, or 0 if none did. Only
+   * there can one term push another out.
+   */
+  public long cutTerms() {
+    return cuts.values().stream().mapToLong(Long::longValue).sum();
   }
 
   public Query resolve(Query query) {
@@ -139,7 +152,16 @@ public final class DraftResolver {
     long most = terms.stream().mapToLong(term -> count(found, term)).max().orElse(0);
     long blended = statistics.documentFrequencies().computeIfAbsent(pattern.blended(), _ -> most);
     terms.forEach(term -> statistics.documentFrequencies().putIfAbsent(term, blended));
+    if (variants.size() == pattern.limit()) {
+      cuts.put(pattern, digest(pattern, variants));
+    }
     return variants;
+  }
+
+  private static long digest(WordPattern pattern, List<Variant> variants) {
+    var text = new StringBuilder(pattern.field()).append('\0').append(pattern.blended().text());
+    variants.forEach(variant -> text.append('\0').append(variant.text()));
+    return StringHelper.murmurhash3_x64_128(new BytesRef(text))[0];
   }
 
   /** As in OpenSearch, each field where it is rarer counts one document more, and so loses ties. */

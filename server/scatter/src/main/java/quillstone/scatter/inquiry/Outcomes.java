@@ -74,7 +74,7 @@ final class Outcomes {
       Search search, Answer answer, Supplier<String> laggards, long arrivedNanos, long nowNanos) {
     long tookNanos = nowNanos - arrivedNanos;
     latency.record(tookNanos, NANOSECONDS);
-    if (!(answer instanceof Answer.Found(_, Coverage coverage, _))) {
+    if (!(answer instanceof Answer.Found(_, Coverage coverage, _, _))) {
       rejected.increment();
       return;
     }

@@ -76,6 +76,7 @@ final class QueryRun {
 
   private QueryEvidence evidence = Evidence.ByPeer::new;
   private Statistics statistics = Statistics.NONE;
+  private long cutTerms;
   private ShardSet shards = ShardSet.EMPTY;
 
   // The shards of the latest backups. A round that is late and then fails asks for the same twice.
@@ -193,6 +194,7 @@ final class QueryRun {
     var resolver = new DraftResolver(statistics, found);
     search = search.matching(resolver.resolve(search.query()));
     statistics = resolver.statistics();
+    cutTerms = resolver.cutTerms();
     shards = over;
     rankWithBestGuess();
   }
@@ -361,7 +363,8 @@ final class QueryRun {
             yield new Answer.Found(
                 ranked.shifted(toOwn),
                 new Coverage(collection.size(), covered.shifted(toOwn)),
-                statistics);
+                statistics,
+                cutTerms);
           }
           case Finding.Rejected(String reason) -> new Answer.Rejected(reason);
           case Finding.Measured _, Finding.Listed _, Finding.Counted _ ->

@@ -156,7 +156,7 @@ final class Clients {
   }
 
   private void record(Call call, Answer answer) {
-    if (answer instanceof Answer.Found(var ranked, var coverage, _)
+    if (answer instanceof Answer.Found(var ranked, var coverage, _, _)
         && ranked.total() != coverage.covered().size()) {
       throw new AssertionError(ranked.total() + " matches in shards " + coverage.covered());
     }
