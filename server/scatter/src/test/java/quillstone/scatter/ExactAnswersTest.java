@@ -87,7 +87,12 @@ class ExactAnswersTest {
       List<Query> excluded = i % 4 == 0 ? List.of(cluster.queries.draft()) : List.of();
       Search search =
           cluster.queries.search(new Query.Bool(List.of(), optional, List.of(), excluded, i % 3));
-      cluster.assertExact(search, cluster.search(search));
+      var found = cluster.search(search);
+      cluster.assertExact(search, found);
+      var resolver =
+          cluster.bruteForce.resolver(search.query(), Statistics.NONE, cluster.corpus.documents());
+      var _ = resolver.resolve(search.query());
+      assertThat(found.cutTerms()).isEqualTo(resolver.cutTerms());
       cluster.write(cluster.corpus.churn(10));
       cluster.world.runFor(MILLIS);
     }
