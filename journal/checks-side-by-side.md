@@ -96,3 +96,12 @@ It still depends on how fast the processor is. `SearchTurnsTest` has the same sc
 Its temporary folder was closed to other users, so `SharedFilesTest` skipped itself, and the run was green without it. Reading the reason for every skip found that.
 
 The linters' second run first stopped at a finding of the null checker too, whose explicit severity outranks Error Prone's switch for warnings.
+
+## A second reading
+
+A model that wrote none of these changes judged them, by reading only.
+
+- The `quick` classes are weaker: a fault of the optimizing compiler or of Lucene's vector code would pass them. The four that check search answers
+  (`ReleasedDataTest`, `OddDocumentsTest`, `StockClientsTest` and `SearchDefaultsTest`) lost the mark. Nineteen keep it.
+- `SearchLimitsTest` is slightly weaker: its 2 s leave out collections and time blocked in a system call. The wall clock less the threads' waits in the run queue would count those, and is not built.
+- `SmallHeapTest`, `FaultsTest` and the runner itself are as strict.

@@ -77,6 +77,18 @@ class RestoreProgressTest extends SoloCluster {
     assertThat(read().mayLackTakedowns()).isFalse();
   }
 
+  /** So f9b1651 began every restore. */
+  @Test
+  void withNoWordOfAListTakedownsCountAsMissingUntilTheEnd() {
+    found(3, 1);
+    begin(NO_LIST, false);
+    settleAll();
+    assertThat(read().mayLackTakedowns()).isTrue();
+
+    end();
+    assertThat(read().mayLackTakedowns()).isFalse();
+  }
+
   private void begin(long listMillis, boolean inPlace) {
     world.await(progress().begin("backup", 1, List.of(), listMillis, inPlace));
   }

@@ -10,9 +10,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +114,13 @@ class ChangedBlockTest {
 
     await(index.store().create(await(lost)));
     assertThat(index.ids(SEALED)).hasSize(4999);
+    var everyPosition =
+        new Query.Phrase(
+            "body",
+            Collections.nCopies(100, "sealed"),
+            IntStream.range(0, 100).boxed().toList(),
+            0);
+    assertThat(index.ids(everyPosition)).hasSize(4999);
   }
 
   @Test

@@ -73,7 +73,10 @@ class EarlierOverridesTest {
     trio.awaitServing(A, B, D);
     away.lift();
 
-    trio.upgrade(A, B, C, D);
+    trio.upgrade(C);
+    trio.world.runFor(20 * SECONDS);
+    assertThat(storedByC()).isEqualTo(ALL);
+    trio.start(A, B, D);
 
     trio.await("c has dropped its shards", () -> storedByC().isEmpty());
     assertThat(trio.heldBy(A, "filing").action()).isEqualTo(Action.TAKEDOWN);
