@@ -71,6 +71,10 @@ hidden member of one shard, on the same three nodes. It is filled like any newco
 A stored *erased* cannot be taken back, and a join brings in a member that may have the text. So `LineageReceipts` judges when a receipt is
 read: it shows the latest of the members' dates, or none.
 
+Nothing records the lineage of a dropped shard. At first a former name showed that a lineage had lost a member, but an alias can take that name,
+and a receipt then said erased while a dead node had the text. Now any unpurged deleted collection hides the dates of every collection whose
+revision is above 0: all but an untouched founding one. Recording each dropped shard's lineage would spare the unrelated ones, at the price of a new field in the catalog.
+
 ### The design that was not taken
 
 The review kept a hidden collection of receipts beside each lineage for good. Every takedown would then need two shards with a

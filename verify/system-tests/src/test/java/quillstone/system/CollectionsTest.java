@@ -163,6 +163,9 @@ class CollectionsTest {
 
       acknowledged(one, "DELETE", "/second", "");
       assertThat(erased.test("first")).isFalse();
+      acknowledged(one, "PUT", "/first/_alias/second", "");
+      assertThat(erased.test("first")).as("with the deleted name as its alias").isFalse();
+      acknowledged(one, "DELETE", "/first/_alias/second", "");
       create("second", 1);
       assertThat(erased.test("second")).isFalse();
     } finally {

@@ -57,14 +57,11 @@ record LineageReceipts(
    */
   private static boolean mayHideText(ClusterState state, CollectionEntry own) {
     CollectionCatalog catalog = state.catalog();
-    // The numbers of a deleted member are no longer known, but its name is, unless a later member
-    // took it.
-    boolean hadOthers =
-        catalog.formerNames().containsValue(own.lineage())
-            || catalog.membersOf(own.lineage()).stream()
-                .anyMatch(member -> member.id() != own.lineage());
+    // Nothing records whose a dropped shard was. But each change of a lineage's members raises
+    // their revisions, which never fall.
+    boolean mayHaveHadOthers = own.revision() > 0;
     return catalog.unsettled().contains(own.lineage())
-        || (hadOthers && state.formerHolders().shards().intersects(catalog.dropped()));
+        || (mayHaveHadOthers && state.formerHolders().shards().intersects(catalog.dropped()));
   }
 
   private static CompletableFuture<List<Change>> compare(
