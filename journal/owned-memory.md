@@ -57,6 +57,7 @@ and the bits just before a block of positions. The first now tests the block's b
 
 - **A margin as a share is no margin on a small node.** With an eighth of the spare memory left over, which was 48 MB, a node under a container's limit died in each of three runs. We took that for the kernel's kill, without seeing its log.
   The pool's own slack was 64 MB, and pins and merges did not wait for room. The page cache used to absorb all that, and the compiler's arenas too. The margin is now at least 128 MB.
+  **That was not the whole cause:** a node died in the next run too, as the limit was lowered. The budget is read once a second, and not at all during a preload, and room that has been reserved is not yet resident. Look there first.
 - **A lease that is stuck in a read is a long reader too.** A tester, a model, hung one read for good. Nothing used since could be evicted, so the pool refused every miss, those of writes included. A lease now counts as paused during a read.
 - **A merge's copies are as good as pinned.** They were counted as evictable, though the hand never passes them. Under a tight limit just after a load, searches then all but stopped. They now count as pinned, and a merge takes on only what has room.
 - **The target of 80% of goodput at 1,000 bytes a document is still missed.** We had reckoned with an index of 963 bytes. With its rows, dead documents and the sources of merges it takes 1,300 to 1,440, and the pool gets about 840 of the 1,000.
