@@ -72,7 +72,6 @@ final class SourceWriter {
   }
 
   private void writeAll(SectionOutput out) throws IOException {
-
     try (var packer = new SourceDictionary.Packer(dictionary)) {
       for (int doc = 0; doc < order.size(); doc++) {
         StoredVersion.Content content = contentOf(doc);
