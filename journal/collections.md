@@ -133,7 +133,7 @@ Each collection has a `Restoration` of its own. The first one's stays in the led
 ## Evidence
 
 - The simulation creates, deletes, recreates and moves aliases under its usual faults. 2,000 seeds were run, and one failed: seed 1041 copied an
-  *erased* from before a join into a new member. Lookups hold that back, so the oracle now judges only the first storing of it.
+  *erased* from before a join into a new member. Lookups hold that back, so the oracle judges only the first storing of it, and every lookup that `LineageReceipts` shows as erased.
 - Three patches each remove a rule, and fail within nine seeds. Without the fence, 463 seeds broke neither promise, so that has no patch.
 - `CollectionsTest` does the same on real processes, with receipts and erasure.
 - `IndexRouterTest` opens 100 collections on fewer than 30 threads, and their write buffers stay under 1.5 times the budget of one.

@@ -26,7 +26,7 @@ import quillstone.model.schema.CollectionEntry;
  * Makes receipts speak for their whole lineage. A stored one says erased for good, but a collection
  * that is joined later may still have the text. Thread-safe.
  */
-record LineageReceipts(
+public record LineageReceipts(
     Supplier<ClusterState> states, Function<CollectionEntry, Documents> documents) {
   private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int IDS_PER_READ = 250;
@@ -35,7 +35,7 @@ record LineageReceipts(
    * Gives the changes, which were just read from the collection, with each receipt erased as late
    * as the last member's, or not at all if that is not known.
    */
-  CompletableFuture<List<Change>> qualify(CollectionEntry read, List<Change> changes) {
+  public CompletableFuture<List<Change>> qualify(CollectionEntry read, List<Change> changes) {
     ClusterState state = states.get();
     CollectionCatalog catalog = state.catalog();
     CollectionEntry own = catalog.ownerOf(read.id());

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import quillstone.model.document.Action;
+import quillstone.model.document.Change;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
@@ -23,6 +24,7 @@ import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.store.CollectionAdmin;
+import quillstone.records.api.LineageReceipts;
 import quillstone.records.lineage.CollectionService;
 import quillstone.simulation.Dice;
 import quillstone.simulation.client.Client;
@@ -209,12 +211,7 @@ public final class LineageDriver {
       var _ = get(service, entry, id);
     } else {
       Consumer<Answer.Found> verdict = oracle.search(entry);
-      SimNode node =
-          Client.all(cluster).stream()
-              .map(Client::node)
-              .filter(each -> requireNonNull(each.front()).collections().equals(service))
-              .findFirst()
-              .orElseThrow();
+      SimNode node = nodeOf(service);
       judge(
           "SEARCH " + entry,
           service
@@ -234,7 +231,24 @@ public final class LineageDriver {
     CompletableFuture<Outcome> outcome =
         service.documentsOf(entry).get(List.of(id), TIMEOUT_NANOS).thenApply(List::getFirst);
     judge("GET " + id + " in " + entry, outcome, verdict);
+    var receipts = new LineageReceipts(nodeOf(service).control()::state, service::documentsOf);
+    judge(
+        "RECEIPT " + id + " in " + entry,
+        outcome.thenCompose(
+            read ->
+                receipts.qualify(
+                    entry,
+                    read instanceof Outcome.Found(Change change) ? List.of(change) : List.of())),
+        shown -> shown.forEach(change -> oracle.shown(entry, change)));
     return outcome;
+  }
+
+  private SimNode nodeOf(CollectionService service) {
+    return Client.all(cluster).stream()
+        .map(Client::node)
+        .filter(each -> requireNonNull(each.front()).collections().equals(service))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** A future would swallow the oracle's objection, so the world runs it. */

@@ -132,10 +132,10 @@ final class LineageOracle {
   /**
    * A receipt that says erased speaks for every collection that the name has had, unless an old
    * disk was put back. A later collection's copy of it says nothing new: lookups hold that back
-   * while a joined collection may have the text.
+   * while a joined collection may have the text, which {@link #shown} judges.
    */
   void stored(Change change) {
-    if (!change.version().takenDown() || change.version().external() < Receipt.ERASED_VERSION) {
+    if (!saysErased(change)) {
       return;
     }
     CollectionCatalog catalog = requireNonNull(cluster.register().ledger()).catalog();
@@ -145,9 +145,23 @@ final class LineageOracle {
             _ -> catalog.nextShard());
     CollectionEntry owner = catalog.ownerOf(change.key().shard());
     String name = owner == null ? null : names.get(owner.id());
-    if (name == null || change.key().shard() >= later) {
-      return;
+    if (name != null && change.key().shard() < later) {
+      requireGone(name, change);
     }
+  }
+
+  /** Judges what a lookup of the receipt shows its user, wherever that was first stored. */
+  void shown(CollectionEntry collection, Change change) {
+    if (saysErased(change)) {
+      requireGone(collection.name(), change);
+    }
+  }
+
+  private static boolean saysErased(Change change) {
+    return change.version().takenDown() && change.version().external() >= Receipt.ERASED_VERSION;
+  }
+
+  private void requireGone(String name, Change change) {
     cluster
         .world()
         .after(
