@@ -190,6 +190,8 @@ final class HuntReference implements Closeable {
               : new WildcardQuery(new Term(field, pattern));
       case Query.Range(String field, long min, long max) ->
           LongField.newRangeQuery(field, min, max);
+      case Query.Ranges(String field, List<Long> mins, List<Long> maxes) when mins.equals(maxes) ->
+          LongField.newSetQuery(field, mins.stream().mapToLong(Long::longValue).toArray());
       case Query.TermRange range ->
           TermRangeQuery.newStringRange(
               range.field(), range.from(), range.to(), range.fromIncluded(), range.toIncluded());
