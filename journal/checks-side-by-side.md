@@ -44,9 +44,10 @@ Both whole runs shared the 32 cores with other builds, tests and benchmarks, so 
 | --- | --- | --- | --- | --- | --- |
 | `1a2b78b5` | 50 to 100 | 286 | 731 | 21,100 | 2,573 passed, 16 failed, 16 skipped |
 | `627a70e7` | 90 to 160 | 306 | 880 | 26,000 | 2,936 passed, 7 failed, 13 skipped |
+| `c5cb674e` | 30 to 70 | 309 | 693 | | 3,038 passed, 1 failed, 15 skipped |
 
 Each failure was a test, or a finding of the linters, that a recent commit had outdated. None was a missed deadline. In the second run those cost about 1,200 core-seconds, since the linters ran twice and a command waited for a minute.
-Taking each job's better time of the two gives 20,000 core-seconds, or about 11 minutes with the build. That is an estimate, and still of busy cores. Five whole passes in a row have not been shown.
+Taking each job's better time of the first two gives 20,000 core-seconds, or about 11 minutes with the build. That is an estimate, and still of busy cores. Five whole passes in a row have not been shown.
 
 The classes with real deadlines, which are `FaultsTest`'s stopped node, `RollingRestartTest`, four classes of `consensus` and `SearchLimitsTest`, passed in both runs, and four more times in a row on five cores.
 On two cores we ran only the linters, both runs of the checker, `SmallHeapTest`, `SearchLimitsTest` and five system tests or methods of them, the two with deadlines among them. All passed, in 21 minutes. A whole run there should take between two and three hours.
