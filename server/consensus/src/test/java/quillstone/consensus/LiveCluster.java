@@ -172,6 +172,8 @@ final class LiveCluster implements AutoCloseable {
     }
     node.loop.close();
     node.wire.close();
+    // A listing waits for the queued changes, which would otherwise go on in a copied folder.
+    node.disk.list().join();
     node.disk.close();
   }
 

@@ -226,7 +226,7 @@ class BlockPoolTest {
                 seed ->
                     () -> {
                       var random = new SplittableRandom(seed);
-                      for (int i = 0; i < 5000; i++) {
+                      for (int i = 0; i < 5000 || pool.misses() <= 5000; i++) {
                         read(section, random.nextInt(8 * BLOCKS_PER_MB));
                         var _ = seed == 0 && keeper.tend();
                       }
