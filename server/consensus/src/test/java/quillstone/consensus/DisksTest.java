@@ -3,6 +3,7 @@ package quillstone.consensus;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static quillstone.consensus.LiveCluster.CONTROLLERS;
 import static quillstone.consensus.LiveCluster.COORDINATOR;
 import static quillstone.consensus.LiveCluster.PATIENCE_NANOS;
@@ -11,6 +12,7 @@ import static quillstone.consensus.LiveCluster.eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
@@ -274,6 +276,8 @@ class DisksTest {
 
   /** Leaves the first stopped, and the third running without the last entry. */
   private long commitOnFirstAndSecondOnly() {
+    // Two controllers can found the cluster, and an empty third would leave no log to go on from.
+    eventually("the third has a log", () -> cluster.node(third).standing().bound() >= position());
     cluster.isolate(third);
     long revision = cluster.change();
     cluster.stop(first);
@@ -283,7 +287,10 @@ class DisksTest {
 
   private void assertWaitsFor(String words) {
     cluster.heal();
-    eventually(words, () -> cluster.waits().stream().anyMatch(wait -> wait.contains(words)));
+    await(words)
+        .pollInterval(Duration.ofMillis(5))
+        .atMost(Duration.ofNanos(PATIENCE_NANOS))
+        .untilAsserted(() -> assertThat(cluster.waits()).anyMatch(wait -> wait.contains(words)));
     assertThatThrownBy(cluster.node(third).client.read(SECONDS.toNanos(3))::join)
         .hasCauseInstanceOf(TimeoutException.class);
     assertThat(cluster.node(second).standing().rank()).isEqualTo(Standing.Rank.UNSURE);
