@@ -85,7 +85,11 @@ function draw() {
     drawDialog(current);
   }
   const unsettled = ({ state, seen }) => !seen || state === "pending" || state === "unknown";
-  byId("notices").replaceChildren(...[...takedowns.values()].filter((each) => each !== open && unsettled(each)).map(notice));
+  const notices = [...takedowns.values()].filter((each) => each !== open && unsettled(each)).map(notice);
+  // A button that is replaced loses the focus, and any click that is under way.
+  if (notices.map((each) => each.textContent).join("") !== byId("notices").textContent) {
+    byId("notices").replaceChildren(...notices);
+  }
 }
 
 function notice(takedown) {
