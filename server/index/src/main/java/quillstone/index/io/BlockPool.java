@@ -36,6 +36,12 @@ public final class BlockPool {
 
   private static final int TURN_WORDS = 256;
 
+  /** It must be closed exactly once. */
+  public interface Hold extends AutoCloseable {
+    @Override
+    void close();
+  }
+
   private final Pages pages;
   private final long minRoomBytes;
   private final Generations generations = new Generations();
@@ -43,6 +49,7 @@ public final class BlockPool {
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong pinnedBytes = new AtomicLong();
   private final LongAdder misses = new LongAdder();
+  private final SpareMemory spare = new SpareMemory(this);
   private volatile long budgetBytes;
   private volatile Runnable onChange = () -> {};
 
@@ -68,6 +75,21 @@ public final class BlockPool {
   /** Whoever reads blocks that are not pinned must hold one from before it checks them. */
   public Lease lease() {
     return generations.lease();
+  }
+
+  public SpareMemory spare() {
+    return spare;
+  }
+
+  /** Charges the budget with memory that some work cannot do without, such as a merge's scratch. */
+  public Hold hold(long bytes) {
+    charge(bytes);
+    chargePinned(bytes);
+    var _ = awaitRoom();
+    return () -> {
+      chargePinned(-bytes);
+      charge(-bytes);
+    };
   }
 
   public long budgetBytes() {
@@ -138,6 +160,11 @@ public final class BlockPool {
     return sections;
   }
 
+  /** What the sections want beyond the room that they have. */
+  long lackingBytes() {
+    return sections.stream().mapToLong(OwnedBlocks::lackingBytes).sum();
+  }
+
   void charge(long bytes) {
     usedBytes.addAndGet(bytes);
   }
@@ -199,12 +226,12 @@ public final class BlockPool {
   }
 
   private long targetBytes() {
-    return Math.max(budgetBytes, pinnedBytes.get() + minRoomBytes);
+    return Math.max(budgetBytes, pinnedBytes.get() + spare.lentBytes() + minRoomBytes);
   }
 
   /** Whether it has passed its budget by so many times the slack. */
   private boolean isOver(int slacks) {
-    long target = Math.max(MIN_ROOM_BYTES + pinnedBytes.get(), budgetBytes);
+    long target = Math.max(MIN_ROOM_BYTES + pinnedBytes.get() + spare.lentBytes(), budgetBytes);
     return usedBytes.get() - target > slacks * Math.max(MIN_SLACK_BYTES, target / 32);
   }
 

@@ -37,7 +37,7 @@ final class PoolKeeper {
     pool.setBudget(budget.applyAsLong(pool.usedBytes()));
     boolean pending = !pool.shrink();
     List<OwnedBlocks> sections = List.copyOf(pool.sections());
-    if (!pool.hasRoomFor(sections.stream().mapToLong(OwnedBlocks::lackingBytes).sum())) {
+    if (!pool.hasRoomFor(pool.lackingBytes())) {
       // The sources of a merge stay open until the next commit, and its result needs their room.
       for (OwnedBlocks section : sections) {
         if (section.isRetired() && section.evictableBytes() > 0) {

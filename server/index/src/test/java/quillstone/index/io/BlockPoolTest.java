@@ -242,6 +242,31 @@ class BlockPoolTest {
     assertThat(pool.misses()).isGreaterThan(5000);
   }
 
+  @Test
+  void onlyWhatNoSegmentNeedsIsLent() throws IOException {
+    SpareMemory spare = pool.spare();
+    assertThat(spare.tryTake(2 * MB)).isTrue();
+    assertThat(spare.tryTake(2 * MB)).isFalse();
+    assertThat(spare.isWantedBack()).isFalse();
+
+    sections.shared(fileOf(3)).wantFrom(0);
+    assertThat(spare.isWantedBack()).isTrue();
+
+    spare.giveBack(2 * MB);
+    assertThat(spare.isWantedBack()).isFalse();
+    assertThat(spare.tryTake(MB)).isFalse();
+  }
+
+  @Test
+  void blocksMakeWayForWhatIsHeld() throws IOException {
+    sections.shared(fileOf(3)).wantFrom(0);
+    tendOften();
+    try (var _ = pool.hold(3 * MB)) {
+      tendOften();
+      assertThat(pool.usedBytes()).isBetween(3 * MB, budget.get());
+    }
+  }
+
   private void tendOften() {
     for (int round = 0; round < 10; round++) {
       var _ = keeper.tend();
