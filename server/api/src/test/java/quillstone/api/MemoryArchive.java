@@ -148,8 +148,8 @@ final class MemoryArchive implements Documents, Searches {
     Statistics statistics =
         Objects.requireNonNullElseGet(
             lastSearch.statistics(), () -> bruteForce.statistics(search.query(), visible));
-    DraftResolver resolver = bruteForce.resolver(search.query(), statistics, visible);
-    Search plain = lastSearch.matching(resolver.resolve(lastSearch.query()));
+    DraftResolver resolver = bruteForce.resolver(search, statistics, visible);
+    Search plain = resolver.resolve(lastSearch);
     statistics = resolver.statistics();
     return completedFuture(
         new Answer.Found(

@@ -303,6 +303,16 @@ class SearchApiTest {
   }
 
   @Test
+  void aPostFilterNarrowsTheHitsAndTheTotalButNoBucket() throws IOException {
+    String aggs = ",'aggs':{'k':{'terms':{'field':'kind'}}}}";
+    Reply reply = search("{'post_filter':{'fuzzy':{'title':'opem'}}" + aggs);
+    assertThat(ids(reply)).containsExactly("b");
+    assertThat(reply.at("/hits/total/value").asInt()).isEqualTo(1);
+    assertThat(reply.at("/aggregations"))
+        .isEqualTo(search("{'post_filter':{}" + aggs).at("/aggregations"));
+  }
+
+  @Test
   void aHighlightedFieldInheritsWhatItDoesNotSet() throws IOException {
     var _ =
         search(

@@ -90,7 +90,7 @@ class ExactAnswersTest {
       var found = cluster.search(search);
       cluster.assertExact(search, found);
       var resolver =
-          cluster.bruteForce.resolver(search.query(), Statistics.NONE, cluster.corpus.documents());
+          cluster.bruteForce.resolver(search, Statistics.NONE, cluster.corpus.documents());
       var _ = resolver.resolve(search.query());
       assertThat(found.cutTerms()).isEqualTo(resolver.cutTerms());
       cluster.write(cluster.corpus.churn(10));

@@ -13,11 +13,12 @@ import quillstone.model.search.Hit;
 import quillstone.model.search.Search;
 import quillstone.model.search.Task;
 import quillstone.search.account.SearchAccount;
-import quillstone.search.facet.FacetCounter;
+import quillstone.search.facet.MatchCounter;
 import quillstone.search.match.PassRanker;
 import quillstone.search.match.QueryPlan;
 import quillstone.search.match.SegmentSearch;
 import quillstone.search.match.TopScores;
+import quillstone.search.match.WindowFilter;
 import quillstone.store.Snapshot;
 
 /**
@@ -41,7 +42,7 @@ final class HitSearch implements SteppedTask {
   private final CpuBudget budget;
   private final QueryPlan plan;
   private final HitCollector collector;
-  private final @Nullable FacetCounter facets;
+  private final @Nullable MatchCounter facets;
   private final WindowSizer windows;
   private final boolean hasFloor;
 
@@ -82,15 +83,15 @@ final class HitSearch implements SteppedTask {
             task.statistics(),
             account,
             () -> opening && budget.isSpent());
+    var filters = new WindowFilter.Factory(context.collection(), snapshot.views(), shards, account);
     HitCollector byScore = ScoreCollector.of(mapping, search, task.floor());
-    collector = byScore == null ? new SortCollector(mapping, search, account) : byScore;
+    collector = byScore == null ? new SortCollector(task, filters) : byScore;
     windows =
         new WindowSizer(wantedDocs(snapshot.views().size()), byScore == null || plan.hasPhrases());
     facets =
         search.facets().isEmpty()
             ? null
-            : new FacetCounter(
-                mapping, search.facets(), snapshot.views(), context.bucketTables(), account);
+            : new MatchCounter(search, filters, context.bucketTables());
   }
 
   @Override
@@ -193,12 +194,12 @@ final class HitSearch implements SteppedTask {
 
   private void countAndCollect(SegmentSearch segment) {
     DocWindow matches = segment.retainMatches();
+    if (facets != null) {
+      facets.countAndFilter(snapshot.views().get(nextView - 1).segment(), matches);
+    }
     int count = matches.count();
     if (count > 0) {
       total += count;
-      if (facets != null) {
-        facets.count(snapshot.views().get(nextView - 1).segment(), matches);
-      }
       if (!hasItsHits) {
         collector.collectMatches(segment);
       }
@@ -222,7 +223,11 @@ final class HitSearch implements SteppedTask {
   }
 
   private Finding finding(List<Hit> hits) {
-    boolean hitsAreAll = hits.size() < search.limit() && !hasFloor && search.after() == null;
+    boolean hitsAreAll =
+        hits.size() < search.limit()
+            && !hasFloor
+            && search.after() == null
+            && search.refinement() == null;
     return new Finding.Ranked(
         hits,
         Math.max(total, hits.size()),

@@ -31,18 +31,32 @@ record ScoreCollector(TopScores top, List<SortKey> sort, boolean allTie) impleme
 
   /** The query whose scores are to be collected. */
   static Query scoredQuery(Mapping mapping, Search search) {
-    return goesById(mapping, search) ? new Query.ConstantScore(search.query()) : search.query();
+    return goesById(mapping, search) ? new Query.ConstantScore(matched(search)) : matched(search);
+  }
+
+  /** With no facet to count, a post filter is one more clause. */
+  private static Query matched(Search search) {
+    Query filter = search.postFilter();
+    return filter == null || filtersWindows(search)
+        ? search.query()
+        : new Query.Bool(List.of(search.query()), List.of(), List.of(filter), List.of(), 0);
+  }
+
+  /** Whether only the windows show which matches may be hits. */
+  private static boolean filtersWindows(Search search) {
+    return search.postFilter() != null && !search.facets().isEmpty();
   }
 
   private static boolean goesById(Mapping mapping, Search search) {
     return search.sort().equals(BY_ID)
         && (search.after() == null || search.after().getFirst() instanceof Value.Text)
-        && ConstantScores.holdFor(new Query.ConstantScore(search.query()), mapping);
+        && !filtersWindows(search)
+        && ConstantScores.holdFor(new Query.ConstantScore(matched(search)), mapping);
   }
 
   /** Null if the search wants its hits in another order. */
   static @Nullable ScoreCollector of(Mapping mapping, Search search, ScoreFloor floor) {
-    boolean allTie = ConstantScores.holdFor(search.query(), mapping);
+    boolean allTie = !filtersWindows(search) && ConstantScores.holdFor(matched(search), mapping);
     if (search.sort().isEmpty() || search.limit() == 0) {
       return new ScoreCollector(new TopScores(search.limit(), floor), List.of(), allTie);
     }

@@ -16,9 +16,11 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.search.HitOrder;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
+import quillstone.model.search.Task;
 import quillstone.model.search.Value;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.match.SegmentSearch;
+import quillstone.search.match.WindowFilter;
 
 /**
  * The best hits in {@link HitOrder} of a search that names a sort. Its limit is positive. It
@@ -59,10 +61,11 @@ final class SortCollector implements HitCollector {
   /** The largest segment so far, for which a sorter may make one bitmap. */
   private int mostDocs;
 
-  SortCollector(Mapping mapping, Search search, SearchAccount account) {
+  SortCollector(Task.Rank task, WindowFilter.Factory filters) {
+    Search search = task.search();
+    account = filters.account();
     account.charge((long) KEY_BYTES * search.limit() * search.sort().size());
-    this.account = account;
-    this.mapping = mapping;
+    mapping = filters.collection().mapping();
     sort = search.sort();
     firstKey = sort.getFirst();
     after = search.after();

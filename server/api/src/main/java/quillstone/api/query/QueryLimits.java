@@ -32,13 +32,16 @@ final class QueryLimits {
   private int wildcards;
   private int draftTerms;
 
-  private QueryLimits() {}
-
   /** The query that is built, in the form that shards score, unless it is past a limit. */
   static Query normalized(Supplier<Query> build) {
+    return new QueryLimits().next(build);
+  }
+
+  /** The same for one of several queries, which share the limits on patterns. */
+  Query next(Supplier<Query> build) {
     try {
       Query query = build.get();
-      new QueryLimits().check(query, 0, 1);
+      check(query, 0, 1);
       return LuceneRewrite.of(query);
     } catch (IndexSearcher.TooManyClauses _) {
       throw tooManyClauses();

@@ -23,6 +23,7 @@ public final class QueryParser {
   private final Context context;
   private final MatchClauses matches;
   private final ValueClauses values;
+  private final QueryLimits sideLimits = new QueryLimits();
 
   /** How many of the clauses around the one being read need not match in a hit. */
   private int optionalDepth;
@@ -43,6 +44,14 @@ public final class QueryParser {
   /** Reads {@code ?q=}. */
   public Query parse(Parameters url) {
     return QueryLimits.normalized(() -> QueryString.fromUrl(context, url));
+  }
+
+  /** Reads a further query of the request, whose scores play no part. */
+  public Query parseUnscored(String place, JsonNode query) {
+    optionalDepth++;
+    Query parsed = sideLimits.next(() -> clause(place, query));
+    optionalDepth--;
+    return parsed;
   }
 
   /**

@@ -16,6 +16,7 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
+import quillstone.model.search.Refinement;
 import quillstone.model.search.Search;
 import quillstone.model.search.Slice;
 
@@ -102,6 +103,7 @@ record SearchParser(Mapping declared, String filter) {
                 facets,
                 fetch(mapping, fields == null ? source : fields.fetched(), body))
             .shownFrom(from)
+            .refinedBy(refinement(parser, body))
             .within(slice(body, isWalk));
     if (!sorting.scoreCursor().isEmpty()) {
       search = ScoreCursor.resume(search, sorting.scoreCursor());
@@ -123,6 +125,15 @@ record SearchParser(Mapping declared, String filter) {
         fields,
         scroll,
         pit);
+  }
+
+  private static @Nullable Refinement refinement(QueryParser parser, Options body) {
+    JsonNode node = body.node("post_filter");
+    if (node == null || (node.isObject() && node.isEmpty())) {
+      return null;
+    }
+    Query filter = parser.parseUnscored("post_filter", node);
+    return filter instanceof Query.MatchAll ? null : new Refinement(filter);
   }
 
   /** The hits that a partial page lacks would be on no later one. */

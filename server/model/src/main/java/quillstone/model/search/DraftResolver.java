@@ -43,6 +43,13 @@ public final class DraftResolver {
     return drafts;
   }
 
+  /** Those of all its queries. */
+  public static List<QueryDraft> draftsOf(Search search) {
+    List<QueryDraft> drafts = draftsOf(search.query());
+    collect(SideQueries.of(search), drafts);
+    return drafts;
+  }
+
   public static List<WordPattern> patternsOf(List<QueryDraft> drafts) {
     return drafts.stream().map(QueryDraft::patternOf).filter(Objects::nonNull).distinct().toList();
   }
@@ -80,6 +87,10 @@ public final class DraftResolver {
    */
   public long cutTerms() {
     return cuts.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  public Search resolve(Search search) {
+    return SideQueries.changed(search.matching(resolve(search.query())), this::resolve);
   }
 
   public Query resolve(Query query) {

@@ -16,6 +16,7 @@ import quillstone.model.wire.Added;
  *     the collection's own. They hold every one of the {@link ScoredTerms}.
  * @param from so many of the best hits will not be shown, and may come without their text
  * @param slice the only shards to search; the others count as covered. Null for all.
+ * @param refinement null if the hits are simply the best matches
  */
 public record Search(
     Query query,
@@ -27,7 +28,8 @@ public record Search(
     Fetch fetch,
     @Added(1) @Nullable Statistics statistics,
     @Added(2) int from,
-    @Added(3) @Nullable Slice slice) {
+    @Added(3) @Nullable Slice slice,
+    @Added(4) @Nullable Refinement refinement) {
   /** A search on the collection's own statistics. */
   public Search(
       Query query,
@@ -37,24 +39,49 @@ public record Search(
       long countUpTo,
       List<Facet> facets,
       Fetch fetch) {
-    this(query, limit, sort, after, countUpTo, facets, fetch, null, 0, null);
+    this(query, limit, sort, after, countUpTo, facets, fetch, null, 0, null, null);
   }
 
   public Search scoredOn(Statistics given) {
-    return new Search(query, limit, sort, after, countUpTo, facets, fetch, given, from, slice);
+    return new Search(
+        query, limit, sort, after, countUpTo, facets, fetch, given, from, slice, refinement);
   }
 
   public Search shownFrom(int first) {
     return new Search(
-        query, limit, sort, after, countUpTo, facets, fetch, statistics, first, slice);
+        query, limit, sort, after, countUpTo, facets, fetch, statistics, first, slice, refinement);
   }
 
   public Search matching(Query other) {
-    return new Search(other, limit, sort, after, countUpTo, facets, fetch, statistics, from, slice);
+    return new Search(
+        other, limit, sort, after, countUpTo, facets, fetch, statistics, from, slice, refinement);
   }
 
   public Search within(@Nullable Slice part) {
-    return new Search(query, limit, sort, after, countUpTo, facets, fetch, statistics, from, part);
+    return new Search(
+        query, limit, sort, after, countUpTo, facets, fetch, statistics, from, part, refinement);
+  }
+
+  public Search refinedBy(@Nullable Refinement other) {
+    return new Search(
+        query, limit, sort, after, countUpTo, facets, fetch, statistics, from, slice, other);
+  }
+
+  /** As much of it as a shard needs, with this query and this text. */
+  public Search forShards(Query other, Fetch text) {
+    return new Search(
+        other, limit, sort, after, countUpTo, facets, text, null, 0, null, refinement);
+  }
+
+  /** A search for only so many of its hits, with no counts and no text. */
+  public Search trial(int hits) {
+    return new Search(
+        query, hits, sort, after, 0, List.of(), Fetch.NOTHING, null, 0, null, refinement);
+  }
+
+  /** What its hits and its total must match too, but not its facets. */
+  public @Nullable Query postFilter() {
+    return refinement == null ? null : refinement.filter();
   }
 
   /** The collection's shards that hold nothing which it wants. */

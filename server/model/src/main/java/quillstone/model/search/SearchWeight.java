@@ -19,7 +19,7 @@ public final class SearchWeight {
   private SearchWeight() {}
 
   public static long of(Search search) {
-    long bytes = of(search.query());
+    long bytes = of(search.query()) + of(SideQueries.of(search));
     for (Highlight field : search.fetch().highlights()) {
       bytes += VALUE_BYTES + TAG_CHAR_BYTES * (field.preTag().length() + field.postTag().length());
     }

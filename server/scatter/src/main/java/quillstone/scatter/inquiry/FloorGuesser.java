@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
-import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Search;
@@ -123,8 +122,7 @@ final class FloorGuesser {
       then.accept(none(collection, search));
       return;
     }
-    var trial =
-        new Search(search.query(), length, List.of(), search.after(), 0, List.of(), Fetch.NOTHING);
+    var trial = search.trial(length);
     var round =
         new Round(
             new Task.Rank(trial, statistics, ScoreFloor.NONE),
@@ -185,7 +183,8 @@ final class FloorGuesser {
 
   /** What a search is remembered by. */
   static int hash(ShardSet collection, Search search) {
-    return Objects.hash(search.query(), search.after(), search.limit()) + collection.next(0);
+    return Objects.hash(search.query(), search.after(), search.limit(), search.refinement())
+        + collection.next(0);
   }
 
   private static int slot(int hash) {

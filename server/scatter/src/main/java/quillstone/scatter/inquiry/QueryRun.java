@@ -143,7 +143,7 @@ final class QueryRun {
     this.statistics = statistics;
     this.shards = searchable(measured);
     this.evidence = evidence;
-    List<QueryDraft> drafts = DraftResolver.draftsOf(search.query());
+    List<QueryDraft> drafts = DraftResolver.draftsOf(search);
     if (drafts.isEmpty()) {
       rankWithBestGuess();
     } else {
@@ -192,7 +192,7 @@ final class QueryRun {
 
   private void resolve(Statistics found, ShardSet over) {
     var resolver = new DraftResolver(statistics, found);
-    search = search.matching(resolver.resolve(search.query()));
+    search = resolver.resolve(search);
     statistics = resolver.statistics();
     cutTerms = resolver.cutTerms();
     shards = over;

@@ -37,14 +37,7 @@ final class TextRound {
    * that are named.
    */
   static Search ranking(Search search, int firstHits, List<String> alsoIds) {
-    return new Search(
-        search.query(),
-        search.limit(),
-        search.sort(),
-        search.after(),
-        search.countUpTo(),
-        search.facets(),
-        search.fetch().alsoOf(alsoIds).ofFirst(firstHits));
+    return search.forShards(search.query(), search.fetch().alsoOf(alsoIds).ofFirst(firstHits));
   }
 
   boolean isNeeded() {
@@ -82,6 +75,7 @@ final class TextRound {
     if (!lost.isEmpty()
         && (search.countUpTo() > 0
             || search.from() > 0
+            || search.refinement() != null
             || !search.facets().isEmpty()
             || ranked.hits().size() == search.limit())) {
       return null;

@@ -72,14 +72,7 @@ final class RankFrame {
 
   /** A search's own statistics are left out, since its task has them. */
   private static Search with(Query query, Search rest) {
-    return new Search(
-        query,
-        rest.limit(),
-        rest.sort(),
-        rest.after(),
-        rest.countUpTo(),
-        rest.facets(),
-        rest.fetch());
+    return rest.forShards(query, rest.fetch());
   }
 
   @Override

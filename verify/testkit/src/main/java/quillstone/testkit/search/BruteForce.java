@@ -76,10 +76,10 @@ public final class BruteForce {
         measure(fields, documents).fields(), measure(chosen, documents).documentFrequencies());
   }
 
-  /** What resolves the query's drafts among these documents, on these statistics. */
-  public DraftResolver resolver(Query query, Statistics given, Collection<Change> documents) {
+  /** What resolves the search's drafts among these documents, on these statistics. */
+  public DraftResolver resolver(Search search, Statistics given, Collection<Change> documents) {
     return new DraftResolver(
-        given, expand(DraftResolver.patternsOf(DraftResolver.draftsOf(query)), documents));
+        given, expand(DraftResolver.patternsOf(DraftResolver.draftsOf(search)), documents));
   }
 
   private Vocabulary list(int slice, Collection<Change> documents) {
@@ -118,8 +118,8 @@ public final class BruteForce {
 
   /** Ranks on the statistics of these very documents. */
   public Finding.Ranked search(Search search, Collection<Change> documents) {
-    var resolver = resolver(search.query(), statistics(search.query(), documents), documents);
-    Search plain = search.matching(resolver.resolve(search.query()));
+    var resolver = resolver(search, statistics(search.query(), documents), documents);
+    Search plain = resolver.resolve(search);
     return rank(new Task.Rank(plain, resolver.statistics(), 0), documents);
   }
 
@@ -155,11 +155,14 @@ public final class BruteForce {
     var matches = new ArrayList<ParsedDocument>();
     var hits = new ArrayList<Hit>();
     for (ParsedDocument document : live(documents)) {
-      OptionalDouble score =
-          new Scoring(mapping, task.statistics(), document).score(search.query(), 1);
+      var scoring = new Scoring(mapping, task.statistics(), document);
+      OptionalDouble score = scoring.score(search.query(), 1);
       if (score.isPresent()) {
         matches.add(document);
-        hits.add(hit(search, document, (float) score.getAsDouble()));
+        Query filter = search.postFilter();
+        if (filter == null || scoring.matches(filter)) {
+          hits.add(hit(search, document, (float) score.getAsDouble()));
+        }
       }
     }
     List<Value> after = search.after();
@@ -179,7 +182,7 @@ public final class BruteForce {
                         i < search.fetch().firstHits()
                             || search.fetch().alsoIds().contains(best.get(i).id())))
             .toList(),
-        matches.size(),
+        hits.size(),
         true,
         search.facets().stream().map(facet -> Buckets.count(facet, matches)).toList());
   }

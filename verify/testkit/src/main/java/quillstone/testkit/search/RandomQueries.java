@@ -19,6 +19,7 @@ import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Query;
 import quillstone.model.search.QueryDraft;
+import quillstone.model.search.Refinement;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.WordPattern;
@@ -58,28 +59,30 @@ public final class RandomQueries {
     return nested(random.nextInt(4));
   }
 
-  /** The query with a random limit, sort, count, facets and fetch. */
+  /** The query with a random limit, sort, count, facets, fetch and post filter. */
   public Search search(Query query) {
     return new Search(
-        query,
-        corpus.pick(List.of(0, 1, 3, 20, 20, 100)),
-        random.nextInt(3) == 0 ? some(1, 3, this::sortKey) : List.of(),
-        null,
-        corpus.pick(List.of(0L, 0L, 5L, Long.MAX_VALUE)),
-        random.nextInt(4) == 0 ? some(1, 3, this::facet) : List.of(),
-        corpus.pick(List.of(Fetch.NOTHING, Fetch.SOURCE, Fetch.only("title"))));
+            query,
+            corpus.pick(List.of(0, 1, 3, 20, 20, 100)),
+            random.nextInt(3) == 0 ? some(1, 3, this::sortKey) : List.of(),
+            null,
+            corpus.pick(List.of(0L, 0L, 5L, Long.MAX_VALUE)),
+            random.nextInt(4) == 0 ? some(1, 3, this::facet) : List.of(),
+            corpus.pick(List.of(Fetch.NOTHING, Fetch.SOURCE, Fetch.only("title"))))
+        .refinedBy(random.nextInt(5) == 0 ? new Refinement(any()) : null);
   }
 
   /** The page of a sorted search that follows this hit. */
   public static Search after(Search search, Hit hit) {
     return new Search(
-        search.query(),
-        search.limit(),
-        search.sort(),
-        hit.sortValues(),
-        search.countUpTo(),
-        search.facets(),
-        search.fetch());
+            search.query(),
+            search.limit(),
+            search.sort(),
+            hit.sortValues(),
+            search.countUpTo(),
+            search.facets(),
+            search.fetch())
+        .refinedBy(search.refinement());
   }
 
   private Query nested(int depth) {

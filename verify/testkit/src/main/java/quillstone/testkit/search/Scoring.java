@@ -58,7 +58,7 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
     };
   }
 
-  private boolean matches(Query query) {
+  boolean matches(Query query) {
     return score(query, 1).isPresent();
   }
 

@@ -1,0 +1,43 @@
+package quillstone.search.facet;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.Segment;
+import quillstone.model.search.FacetCounts;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.search.match.WindowFilter;
+
+/** Counts a search's matches for its facets, and then leaves those that its post filter wants. */
+public final class MatchCounter {
+  private final FacetCounter facets;
+  private final @Nullable WindowFilter postFilter;
+
+  public MatchCounter(Search search, WindowFilter.Factory filters, BucketTables tables) {
+    facets =
+        new FacetCounter(
+            filters.collection().mapping(),
+            search.facets(),
+            filters.views(),
+            tables,
+            filters.account());
+    Query filter = search.postFilter();
+    postFilter = filter == null ? null : filters.of(filter);
+  }
+
+  /** The windows of a segment come one after another. */
+  public void countAndFilter(Segment segment, DocWindow matches) {
+    if (matches.isEmpty()) {
+      return;
+    }
+    facets.count(segment, matches);
+    if (postFilter != null) {
+      postFilter.retainMatches(segment, matches);
+    }
+  }
+
+  public List<FacetCounts> finish() {
+    return facets.finish();
+  }
+}
