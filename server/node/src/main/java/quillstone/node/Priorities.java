@@ -55,7 +55,7 @@ final class Priorities {
           // On a level with the searches, these would hold overload's queue in the sockets, where
           // no window counts it and finished answers wait behind it.
           new Tier("clients-|searches-|relay-|sockets-|control-|raft-|consensus", -5),
-          new Tier("index-apply|http-bulk", 5),
+          new Tier("index-(apply|table)|http-bulk", 5),
           new Tier("index-(flush|merge|scrub)", 10));
 
   /**

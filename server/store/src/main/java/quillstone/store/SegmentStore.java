@@ -68,6 +68,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   private final Preparer preparer;
   private final ChangeApplier applier;
   private final Salvager salvager;
+  private final StoreFeed feed;
   private final Workers janitor = new Workers("index-remove", 1);
   private final Workers readers = new Workers("index-read", READ_THREADS);
 
@@ -126,6 +127,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
             pace,
             settings,
             meters);
+    feed = new StoreFeed(state, settings.pool());
     applier = new ChangeApplier(state, preparer, pace, settings);
     salvager = new Salvager(state, files, applier, upkeep.committer(), settings.badSectorAge());
     janitor.repeat(Unindexed.REVIEW_PAUSE, () -> unindexed.review(state));
@@ -153,6 +155,11 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   @Override
   public void countSearches(int count) {
     pace.countSearches(count);
+  }
+
+  @Override
+  public IndexFollower.Feed feed() {
+    return feed;
   }
 
   @Override
@@ -303,7 +310,10 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   public CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos) {
     // An aborted import's files are let go on the importing thread.
     return watched(
-        importer.run(() -> {}).thenCompose(_ -> upkeep.eraser().erase(shards, spareNanos)),
+        importer
+            .run(() -> {})
+            .thenCompose(_ -> upkeep.eraser().erase(shards, spareNanos))
+            .thenCombine(feed.forgetDead(), (left, _) -> left),
         () -> shards);
   }
 
@@ -361,6 +371,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   public void close() {
     state.close();
     files.folder().close();
+    feed.close();
     salvager.close();
     applier.close();
     readers.close();

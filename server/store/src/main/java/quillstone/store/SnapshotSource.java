@@ -1,5 +1,6 @@
 package quillstone.store;
 
+import org.jspecify.annotations.Nullable;
 import quillstone.index.io.BlockPool;
 import quillstone.index.io.Lease;
 import quillstone.model.cluster.ShardSet;
@@ -22,6 +23,11 @@ public interface SnapshotSource {
 
   /** Notes searches of all segments, which earn merges. */
   default void countSearches(int count) {}
+
+  /** Null if nothing can follow it. */
+  default IndexFollower.@Nullable Feed feed() {
+    return null;
+  }
 
   /** Has these shards' files verified soon, after a failure that damage could have caused. */
   void suspect(ShardSet shards);

@@ -7,9 +7,7 @@ import quillstone.index.io.Prefetcher;
  * The documents of a segment that hold one term, dead ones included. Owned by one thread. Calls may
  * name documents in any order, and are quickest when those ascend.
  */
-public interface Postings {
-  int size();
-
+public interface Postings extends Occurrences {
   /** No posting has a higher impact. */
   int maxImpact();
 
@@ -28,14 +26,6 @@ public interface Postings {
 
   /** The rank of the document's posting, or a negative number if it has none. */
   int rank(int doc);
-
-  /**
-   * Finds which of so many ascending documents have a posting, and returns how many do.
-   *
-   * @param indexes gets their places among the documents
-   * @param ranks gets their postings' ranks
-   */
-  int find(int[] docs, int count, int[] indexes, int[] ranks);
 
   /** Replaces so many ranks by their postings' impacts. */
   void toImpacts(int[] ranks, int count);
@@ -74,7 +64,4 @@ public interface Postings {
 
   /** Writes all of its documents, in ascending order. */
   void readDocs(int[] docs);
-
-  /** A reader of its own, for a term of a text field. */
-  Positions positions();
 }

@@ -2,17 +2,27 @@ package quillstone.search.match;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.segment.Postings;
+import quillstone.index.segment.Occurrences;
+import quillstone.model.search.Query;
+import quillstone.search.account.SearchAccount;
 
 /** Counts a phrase from the positions of its words, in documents that hold them all. */
-abstract class PhraseCounter {
+public abstract class PhraseCounter {
+  /** The most documents for one {@link #count}. */
+  public static final int MAX_DOCS = PhraseWord.MAX_DOCS;
+
   /** About the heap of a counter without its words. */
   private static final int BYTES = 1500;
 
   private final int[] docs = new int[PhraseWord.MAX_DOCS];
   private final float[] frequencies = new float[PhraseWord.MAX_DOCS];
 
-  static PhraseCounter of(Workspace space, PhraseTerms phrase, Postings[] postings) {
+  /** Takes the occurrences of each of the phrase's terms. */
+  public static PhraseCounter of(SearchAccount account, Query.Phrase phrase, Occurrences[] words) {
+    return of(new Workspace(account), PhraseTerms.of(phrase), words);
+  }
+
+  static PhraseCounter of(Workspace space, PhraseTerms phrase, Occurrences[] postings) {
     space.chargeMatchers(BYTES + (long) PhraseWord.BYTES * postings.length);
     var words = new PhraseWord[postings.length];
     Arrays.setAll(words, i -> new PhraseWord(space, postings[i], phrase.offsets()[i]));
@@ -30,6 +40,12 @@ abstract class PhraseCounter {
    * @param firstOnly whether it matters only that a frequency is not 0
    */
   abstract void count(int[] docs, int count, boolean firstOnly, float[] frequencies);
+
+  /** The phrase's frequency in each of so many documents. They are good until the next call. */
+  public final float[] count(int[] some, int count) {
+    count(some, count, false, frequencies);
+    return frequencies;
+  }
 
   final int frequency(int doc) {
     docs[0] = doc;

@@ -3,8 +3,8 @@ package quillstone.search.match;
 import static quillstone.index.segment.Vectors.INTS;
 
 import jdk.incubator.vector.IntVector;
+import quillstone.index.segment.Occurrences;
 import quillstone.index.segment.Positions;
-import quillstone.index.segment.Postings;
 
 /**
  * One word of a phrase, in a few documents at a time. Its <em>starts</em> in a document are the
@@ -23,7 +23,7 @@ final class PhraseWord {
   private static final int SLACK = 16;
 
   private final Workspace space;
-  private final Postings postings;
+  private final Occurrences postings;
   private final Positions positions;
   private final int offset;
   private final int[] ranks = new int[MAX_DOCS];
@@ -33,7 +33,7 @@ final class PhraseWord {
   private int first;
   private int frequency;
 
-  PhraseWord(Workspace space, Postings postings, int offset) {
+  PhraseWord(Workspace space, Occurrences postings, int offset) {
     this.space = space;
     this.postings = postings;
     this.offset = offset;

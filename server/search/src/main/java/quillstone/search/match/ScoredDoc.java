@@ -11,7 +11,7 @@ public final class ScoredDoc {
   private final float score;
   private byte @Nullable [] id;
 
-  ScoredDoc(Segment segment, int doc, float score) {
+  public ScoredDoc(Segment segment, int doc, float score) {
     this.segment = segment;
     this.doc = doc;
     this.score = score;

@@ -140,7 +140,7 @@ public final class TopScores {
   }
 
   /** Takes wanted hits that are in order. No keys may be waiting. */
-  void settle(List<ScoredDoc> hits) {
+  public void settle(List<ScoredDoc> hits) {
     settled = Bisection.merge(settled, hits, ScoredDoc::compare, limit);
     if (limit > 0 && settled.size() == limit) {
       raiseBar(settled.getLast().score());

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.lucene.store.AlreadyClosedException;
@@ -47,6 +48,7 @@ public final class IndexState {
   private final Object indexing = new Object();
 
   private Runnable onFrozen = () -> {};
+  private Consumer<Rewrite> onRewrite = _ -> {};
   private Catalog catalog;
   private FieldTotals totals;
   private VersionBuffer open;
@@ -72,6 +74,11 @@ public final class IndexState {
   /** Names who starts a flush. It is called under the lock, and must not block. */
   public synchronized void onFrozen(Runnable listener) {
     onFrozen = listener;
+  }
+
+  /** Names who is shown each rewrite before it is published. It is called under the lock. */
+  public synchronized void onRewrite(Consumer<Rewrite> listener) {
+    onRewrite = listener;
   }
 
   /** The latest snapshot, whose files stay readable until the caller closes it. */
@@ -143,6 +150,7 @@ public final class IndexState {
 
   /** Puts the files of a flush or a merge in the place of their sources. */
   public synchronized void install(Rewrite rewrite) {
+    onRewrite.accept(rewrite);
     publish(wholeOrFatal(() -> rewrite.applyTo(catalog)), rewrite.files());
     List<FrozenBuffer> flushed =
         frozen.stream().filter(buffer -> catalog.maskOf(buffer.source()) == null).toList();

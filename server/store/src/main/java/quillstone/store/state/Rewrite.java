@@ -7,8 +7,10 @@ import java.util.List;
 import quillstone.index.format.DocOrder;
 import quillstone.index.io.OwnedSections;
 import quillstone.index.segment.Deletions;
+import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
+import quillstone.store.IndexFollower;
 import quillstone.store.disk.Listing;
 import quillstone.store.disk.SegmentFile;
 import quillstone.store.disk.SegmentFileWriter;
@@ -77,6 +79,17 @@ public final class Rewrite {
     return catalog
         .keeping(masked -> sources.stream().noneMatch(old -> old.source().equals(masked.source())))
         .with(ShardSet.EMPTY, results);
+  }
+
+  /** Tells a follower where the documents have gone. */
+  public void describeTo(IndexFollower follower) {
+    List<Segment> origins = indexed.stream().map(masked -> masked.view().segment()).toList();
+    for (SegmentFile file : files) {
+      Segment result = file.index();
+      if (result != null) {
+        follower.rewritten(origins, order, result);
+      }
+    }
   }
 
   boolean findsAllSourcesIn(Catalog catalog) {
