@@ -62,6 +62,16 @@ class BenchCommandTest {
     }
   }
 
+  @Test
+  void measuredSearchesHaveTheClustersOwnDeadline() throws IOException {
+    server.searchTargets.clear();
+
+    drive("run --rate 50 --warm-up 0s --duration 1s --audit 0");
+
+    // The first asks the cluster what it is.
+    assertThat(server.searchTargets.stream().skip(1)).containsOnly("/archive/_search");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "IGNORES_TAKEDOWNS, TAKEN_DOWN_HIT",

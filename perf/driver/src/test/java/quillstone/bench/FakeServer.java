@@ -42,6 +42,7 @@ final class FakeServer implements AutoCloseable {
   }
 
   final List<String> faultRequests = new CopyOnWriteArrayList<>();
+  final List<String> searchTargets = new CopyOnWriteArrayList<>();
   volatile Flaw flaw = Flaw.NONE;
   volatile boolean posesAsOpenSearch;
 
@@ -85,7 +86,10 @@ final class FakeServer implements AutoCloseable {
           : put(last, Integer.parseInt(uri.substring(uri.lastIndexOf('=') + 1)), body);
     }
     return switch (last) {
-      case "_search" -> search(body, uri.contains("dfs_query_then_fetch"));
+      case "_search" -> {
+        searchTargets.add(uri);
+        yield search(body, uri.contains("dfs_query_then_fetch"));
+      }
       case "_bulk" -> bulk(new String(body, UTF_8).lines().iterator());
       case "health" -> new Reply(200, "{\"number_of_nodes\":1}");
       case "nodes" ->

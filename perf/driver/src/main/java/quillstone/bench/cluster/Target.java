@@ -58,11 +58,10 @@ public final class Target implements AutoCloseable {
 
     this.local = local;
     try {
-      String search = admin.collectionPath() + "/_search?timeout=10s";
+      String search = admin.collectionPath() + "/_search";
       byte[] nothing = "{\"size\":0,\"track_total_hits\":false}".getBytes(UTF_8);
-      SearchAnswer answer =
-          SearchAnswer.parse(
-              insist(Request.read(search, nothing).withTimeout(UPKEEP_TIMEOUT)).body());
+      Request first = Request.read(search + "?timeout=10s", nothing).withTimeout(UPKEEP_TIMEOUT);
+      SearchAnswer answer = SearchAnswer.parse(insist(first).body());
       engine = answer.hasCoverage() ? Engine.QUILLSTONE : Engine.OPENSEARCH;
       shards = answer.shards();
       nodes =
