@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
 import quillstone.control.client.MemoryFile;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.runtime.Disk;
@@ -140,11 +139,7 @@ final class Machine {
   }
 
   ShardSearcher withFaults(ShardSearcher searcher) {
-    return new FaultySearcher(
-        searcher,
-        faults,
-        Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("late-shards").daemon().factory()));
+    return new FaultySearcher(searcher, faults);
   }
 
   /** The network beneath any faults. */

@@ -1,9 +1,10 @@
 package quillstone.transport.fault;
 
+import io.netty.util.HashedWheelTimer;
+import io.netty.util.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import quillstone.model.cluster.ShardSet;
@@ -12,8 +13,23 @@ import quillstone.model.search.Task;
 import quillstone.model.store.ShardSearcher;
 
 /** Makes slow shards late. They are searched at once, as the contract demands, and answer later. */
-public record FaultySearcher(ShardSearcher searcher, Faults faults, ScheduledExecutorService timer)
-    implements ShardSearcher {
+public final class FaultySearcher implements ShardSearcher {
+  /** An answer may be this much later still. A wake-up for each would cost more than its search. */
+  private static final long TICK_MILLIS = 10;
+
+  private final ShardSearcher searcher;
+  private final Faults faults;
+  private final Timer timer =
+      new HashedWheelTimer(
+          Thread.ofPlatform().name("late-shards").daemon().factory(),
+          TICK_MILLIS,
+          TimeUnit.MILLISECONDS);
+
+  public FaultySearcher(ShardSearcher searcher, Faults faults) {
+    this.searcher = searcher;
+    this.faults = faults;
+  }
+
   @Override
   public void search(List<? extends Job> jobs) {
     List<? extends Job> slowed = jobs;
@@ -33,16 +49,19 @@ public record FaultySearcher(ShardSearcher searcher, Faults faults, ScheduledExe
   private List<Job> split(List<? extends Job> jobs, Fault.SlowShards slow) {
     var random = ThreadLocalRandom.current();
     Executor later =
-        task -> {
-          var _ = timer.schedule(task, slow.delayMillis(), TimeUnit.MILLISECONDS);
-        };
-    var parts = new ArrayList<Job>();
+        task -> timer.newTimeout(_ -> task.run(), slow.delayMillis(), TimeUnit.MILLISECONDS);
+    var parts = new ArrayList<Job>(2 * jobs.size());
     for (Job job : jobs) {
       ShardSet late = job.shards().filter(_ -> random.nextDouble() < slow.share());
-      parts.add(new Part(job, job.shards().minus(late), Runnable::run));
-      parts.add(new Part(job, late, later));
+      if (late.isEmpty()) {
+        parts.add(job);
+      } else {
+        if (!late.equals(job.shards())) {
+          parts.add(new Part(job, job.shards().minus(late), Runnable::run));
+        }
+        parts.add(new Part(job, late, later));
+      }
     }
-    parts.removeIf(part -> part.shards().isEmpty());
     return parts;
   }
 
