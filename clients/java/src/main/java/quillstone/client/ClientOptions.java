@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param apiKey sent as {@code Authorization: ApiKey ...}, or null
  * @param cluster the {@code cluster_uuid} of the only cluster that may serve a call, or null for
  *     any
+ * @param connections the most to each coordinator. Further requests wait for one.
  */
 public record ClientOptions(
     List<URI> coordinators,
@@ -31,8 +32,15 @@ public record ClientOptions(
     boolean throttling,
     @Nullable SslContext tls,
     @Nullable String apiKey,
-    @Nullable String cluster) {
+    @Nullable String cluster,
+    int connections) {
+  /** Enough for 2,000 requests a second that each take the whole 250 ms. */
+  public static final int DEFAULT_CONNECTIONS = 512;
+
   public ClientOptions {
+    if (connections < 1) {
+      throw new IllegalArgumentException("allow at least one connection to each coordinator");
+    }
     coordinators = List.copyOf(coordinators);
     if (coordinators.isEmpty()) {
       throw new IllegalArgumentException("give at least one coordinator's address");
@@ -44,36 +52,48 @@ public record ClientOptions(
 
   /** Hedged reads of the collection {@code archive}, with no API key. */
   public static ClientOptions of(List<URI> coordinators) {
-    return new ClientOptions(coordinators, "archive", true, true, null, null, null);
+    return new ClientOptions(
+        coordinators, "archive", true, true, null, null, null, DEFAULT_CONNECTIONS);
   }
 
   public ClientOptions withCoordinators(List<URI> addresses) {
-    return new ClientOptions(addresses, collection, hedging, throttling, tls, apiKey, cluster);
+    return new ClientOptions(
+        addresses, collection, hedging, throttling, tls, apiKey, cluster, connections);
   }
 
   public ClientOptions withCollection(String name) {
-    return new ClientOptions(coordinators, name, hedging, throttling, tls, apiKey, cluster);
+    return new ClientOptions(
+        coordinators, name, hedging, throttling, tls, apiKey, cluster, connections);
   }
 
   public ClientOptions withHedging(boolean on) {
-    return new ClientOptions(coordinators, collection, on, throttling, tls, apiKey, cluster);
+    return new ClientOptions(
+        coordinators, collection, on, throttling, tls, apiKey, cluster, connections);
   }
 
   public ClientOptions withThrottling(boolean on) {
-    return new ClientOptions(coordinators, collection, hedging, on, tls, apiKey, cluster);
+    return new ClientOptions(
+        coordinators, collection, hedging, on, tls, apiKey, cluster, connections);
   }
 
   public ClientOptions withTls(@Nullable SslContext context) {
     return new ClientOptions(
-        coordinators, collection, hedging, throttling, context, apiKey, cluster);
+        coordinators, collection, hedging, throttling, context, apiKey, cluster, connections);
   }
 
   public ClientOptions withApiKey(@Nullable String key) {
-    return new ClientOptions(coordinators, collection, hedging, throttling, tls, key, cluster);
+    return new ClientOptions(
+        coordinators, collection, hedging, throttling, tls, key, cluster, connections);
   }
 
   public ClientOptions withCluster(@Nullable String uuid) {
-    return new ClientOptions(coordinators, collection, hedging, throttling, tls, apiKey, uuid);
+    return new ClientOptions(
+        coordinators, collection, hedging, throttling, tls, apiKey, uuid, connections);
+  }
+
+  public ClientOptions withConnections(int most) {
+    return new ClientOptions(
+        coordinators, collection, hedging, throttling, tls, apiKey, cluster, most);
   }
 
   /**

@@ -47,9 +47,6 @@ import org.jspecify.annotations.Nullable;
  * answer delays no other. Owned by the client's thread.
  */
 final class ConnectionPool {
-  /** Enough for 2,000 requests a second that each take the whole 250 ms. Others wait. */
-  static final int MAX_CONNECTIONS = 512;
-
   /** Past this, a request fails at once, unsent. */
   private static final int MAX_WAITING = 16_384;
 
@@ -63,6 +60,7 @@ final class ConnectionPool {
   private final @Nullable SslContext tls;
   private final @Nullable String authorization;
   private final @Nullable String cluster;
+  private final int maxConnections;
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private final Map<Exchange, Connection> busy = new HashMap<>();
   private final SequencedSet<Exchange> waiting = new LinkedHashSet<>();
@@ -78,6 +76,7 @@ final class ConnectionPool {
     this.address = address;
     this.host = host;
     this.cluster = options.cluster();
+    this.maxConnections = options.connections();
     this.tls =
         secure ? Objects.requireNonNullElseGet(options.tls(), ConnectionPool::systemTls) : null;
     this.authorization = options.apiKey() == null ? null : "ApiKey " + options.apiKey();
@@ -97,7 +96,7 @@ final class ConnectionPool {
     if (connection != null) {
       connection.take(exchange);
       connection.write();
-    } else if (busy.size() < MAX_CONNECTIONS) {
+    } else if (busy.size() < maxConnections) {
       new Connection().open(exchange);
     } else if (waiting() < MAX_WAITING) {
       waiting.add(exchange);

@@ -39,7 +39,8 @@ class CallTest {
     try (var stalled = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress())) {
       var address = URI.create("http://127.0.0.1:" + stalled.getLocalPort());
       var sockets = new Bootstrap().group(loop).channel(NioSocketChannel.class);
-      var pool = new ConnectionPool(sockets, address, ClientOptions.of(List.of(address)));
+      var options = ClientOptions.of(List.of(address)).withConnections(3);
+      var pool = new ConnectionPool(sockets, address, options);
       // A refusal that never grows old, however slow this machine is.
       long laterNanos = System.nanoTime() + SECONDS.toNanos(3_600);
       var result = new CompletableFuture<Response>();
@@ -49,7 +50,7 @@ class CallTest {
             while (!throttle.isOn(laterNanos)) {
               throttle.answered(REFUSAL, laterNanos);
             }
-            for (int i = 0; i < ConnectionPool.MAX_CONNECTIONS; i++) {
+            for (int i = 0; i < options.connections(); i++) {
               new Call(
                       Request.read("/"),
                       new BitSet(),

@@ -2,7 +2,9 @@ package quillstone.bench;
 
 import static quillstone.bench.BenchSubcommand.require;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +25,9 @@ import quillstone.model.schema.Mapping;
 
 /** Which cluster to drive, and how to reach it. */
 final class ClusterOptions {
+  /** For 50,000 queries a second and their writes, if each takes the whole 250 ms. */
+  private static final int ENOUGH_CONNECTIONS = 16_384;
+
   @Option(
       names = "--dir",
       paramLabel = "D",
@@ -57,19 +62,34 @@ final class ClusterOptions {
       description = "Client threads: one for every four cores, and at least 4.")
   private int threads = Math.max(4, Runtime.getRuntime().availableProcessors() / 4);
 
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "The most connections to all coordinators. Further requests wait for one.")
+  private int connections = (int) Math.min(ENOUGH_CONNECTIONS, mostOpenFiles() / 4 * 3);
+
   @Option(names = "--no-hedging", description = "Never send a query to a second coordinator.")
   private boolean noHedging;
 
   @Option(names = "--no-throttling", description = "Send every request, however many get 429.")
   private boolean noThrottling;
 
+  private static long mostOpenFiles() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount()
+        : Long.MAX_VALUE;
+  }
+
   Target connect(Set<Fault> faults) throws IOException {
     require((directory == null) != (urls == null), "give either --dir or --url");
     require(threads > 0, "--threads must be at least 1");
+    require(connections > 0, "--connections must be at least 1");
 
     LocalNodes local = directory == null ? LocalNodes.UNKNOWN : LocalNodes.read(directory);
+    List<URI> coordinators = urls != null ? urls : local.coordinators();
     var options =
-        ClientOptions.of(urls != null ? urls : local.coordinators())
+        ClientOptions.of(coordinators)
+            .withConnections(Math.max(1, connections / threads / coordinators.size()))
             .withCollection(collection)
             .withHedging(!noHedging)
             .withThrottling(!noThrottling)

@@ -22,8 +22,10 @@ public final class ServerCounters {
 
   private final Target target;
 
+  private record Reading(Map<String, Double> counters, long nanos) {}
+
   /** Each node's last reading. */
-  private final Map<Integer, Map<String, Double>> readings = new HashMap<>();
+  private final Map<Integer, Reading> readings = new HashMap<>();
 
   public ServerCounters(Target target) {
     this.target = target;
@@ -58,11 +60,17 @@ public final class ServerCounters {
         now.put(counter.group(1) + labels, Double.parseDouble(counter.group(3)));
       }
     }
-    Map<String, Double> before = readings.put(node, now);
+    long nowNanos = System.nanoTime();
+    Reading before = readings.put(node, new Reading(now, nowNanos));
     var rise = new TreeMap<String, Double>();
     if (before != null) {
+      // A reading that came late would otherwise pass for a busy second.
+      double seconds = (nowNanos - before.nanos) / 1e9;
+      double stretch = Math.max(1, seconds / Math.max(1, Math.floor(seconds)));
       now.forEach(
-          (name, value) -> rise.put(name, Math.max(0, value - before.getOrDefault(name, 0.0))));
+          (name, value) ->
+              rise.put(
+                  name, Math.max(0, value - before.counters.getOrDefault(name, 0.0)) / stretch));
     }
     return rise;
   }
