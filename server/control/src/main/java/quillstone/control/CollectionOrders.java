@@ -63,6 +63,15 @@ public record CollectionOrders(ControlClient client, Requester requester) {
         .thenApply(receipt -> Operator.accepted(receipt).state());
   }
 
+  /** Gives whether it took effect. Either way, the client then knows the catalog that it met. */
+  public CompletableFuture<Boolean> remap(CollectionCommand.Remap remap) {
+    return client
+        .order(new Command.OnCollections(remap), PATIENCE_NANOS)
+        .thenApply(
+            receipt ->
+                !((ShardOutcome.Changed) Operator.accepted(receipt).outcome()).shards().isEmpty());
+  }
+
   private CompletableFuture<Controllers.Receipt> order(CollectionCommand command) {
     return client
         .orderOnce(new Command.OnCollections(command), requester, PATIENCE_NANOS)

@@ -7,10 +7,11 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Task;
-import quillstone.model.store.ShardSearcher;
 import quillstone.model.store.ShardSearcher.Job;
+import quillstone.search.SnapshotSearcher;
 import quillstone.store.SegmentStore;
 
 /**
@@ -18,7 +19,18 @@ import quillstone.store.SegmentStore;
  * to and from the cluster's numbers. For the first collection that changes and copies nothing.
  */
 record CollectionIndex(
-    CollectionSpec spec, ShardSet shards, SegmentStore store, ShardSearcher searcher) {
+    CollectionSpec spec, ShardSet shards, SegmentStore store, SnapshotSearcher searcher) {
+  /** Takes on the fields that the mapping has gained. */
+  void extend(Mapping later) {
+    store.extend(later);
+    searcher.extend(store.mapping());
+  }
+
+  /** Whether the controllers have lost fields that the store has, and added others since. */
+  boolean contradicts(Mapping theirs) {
+    return !store.mapping().continues(theirs);
+  }
+
   /** Those of the shards that are this collection's, as its store numbers them. */
   ShardSet inward(ShardSet some) {
     return some.intersect(shards).shifted(-spec.firstShard());

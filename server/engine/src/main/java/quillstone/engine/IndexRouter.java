@@ -123,7 +123,7 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
       ShardSet left = job.shards();
       for (int shard = left.next(0); shard >= 0; shard = left.next(shard + 1)) {
         CollectionIndex index = open.find(shard);
-        if (index != null) {
+        if (index != null && !open.contradicted().contains(shard)) {
           batches.computeIfAbsent(index, _ -> new ArrayList<>()).add(index.inward(job));
           left = left.minus(index.shards());
         }

@@ -57,6 +57,8 @@ final class OpenCollections implements AutoCloseable {
 
   private final List<Path> unknown = new CopyOnWriteArrayList<>();
   private volatile Listed listed = new Listed(List.of());
+  private volatile @Nullable CollectionCatalog followed;
+  private volatile ShardSet contradicted = ShardSet.EMPTY;
   private volatile Consumer<ShardSet> onLoss = _ -> {};
 
   OpenCollections(
@@ -108,10 +110,20 @@ final class OpenCollections implements AutoCloseable {
     return all().stream().filter(index -> index.shards().intersects(shards)).toList();
   }
 
+  /** The index has every field that this node has heard of. */
+  @SuppressWarnings("ReferenceEquality") // It is the same instance until it changes.
   @Nullable CollectionIndex find(int shard) {
+    if (catalogs.get() != followed) {
+      followCatalog();
+    }
     Listed now = listed;
     int place = now.byShard.placeOf(shard);
     return place < 0 ? null : now.all.get(place);
+  }
+
+  /** The shards whose stores have other fields than the controllers say, as of the last lookup. */
+  ShardSet contradicted() {
+    return contradicted;
   }
 
   int searchThreads() {
@@ -126,6 +138,7 @@ final class OpenCollections implements AutoCloseable {
   CompletableFuture<Void> openFor(ShardSet shards) {
     return opener.run(
         () -> {
+          followCatalog();
           for (CollectionEntry entry : catalogs.get().entries()) {
             if (entry.shards().intersects(shards) && find(entry.id()) == null) {
               open(entry.spec());
@@ -157,6 +170,12 @@ final class OpenCollections implements AutoCloseable {
     var problems = new ArrayList<HealthProblem>();
     for (CollectionIndex index : all()) {
       String subject = index.spec().firstShard() == 0 ? "" : "in [" + index.spec().name() + "], ";
+      if (contradicted.intersects(index.shards())) {
+        problems.add(
+            HealthProblem.red(
+                subject
+                    + "the controllers have lost fields of the mapping, as after `accept-loss`, so no search is answered: back the index up, and restore it"));
+      }
       index
           .store()
           .problems()
@@ -195,6 +214,27 @@ final class OpenCollections implements AutoCloseable {
         new CollectionIndex(
             spec, spec.shards(), store, new SnapshotSearcher(own, store, searchThreads));
     store.onLoss(lost -> onLoss.accept(index.outward(lost)));
+    add(index);
+  }
+
+  private synchronized void add(CollectionIndex index) {
+    followed = null;
     listed = new Listed(Stream.concat(all().stream(), Stream.of(index)).toList());
+  }
+
+  private synchronized void followCatalog() {
+    CollectionCatalog last = followed;
+    CollectionCatalog catalog = catalogs.get();
+    for (CollectionIndex index : all()) {
+      CollectionEntry entry = catalog.ownerOf(index.spec().firstShard());
+      if (entry != null && (last == null || !entry.equals(last.ownerOf(entry.id())))) {
+        index.extend(entry.spec().mapping());
+        contradicted =
+            index.contradicts(entry.spec().mapping())
+                ? contradicted().union(index.shards())
+                : contradicted().minus(index.shards());
+      }
+    }
+    followed = catalog;
   }
 }

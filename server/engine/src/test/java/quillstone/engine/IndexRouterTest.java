@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +38,7 @@ import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.store.ShardSearcher;
 import quillstone.store.StoreSettings;
+import quillstone.store.state.FieldsUnknownException;
 
 class IndexRouterTest {
   private static final CollectionSpec FIRST = new CollectionSpec("opinions", 2, Mapping.DEFAULT);
@@ -81,6 +84,38 @@ class IndexRouterTest {
               assertThat(hit.shard()).isEqualTo(docket.key().shard());
               assertThat(hit.source()).isEqualTo(docket.body());
             });
+  }
+
+  @Test
+  void aPutWaitsForItsFieldsAndKeepsThemThroughARewriteAndAnOldCatalog() throws IOException {
+    var fields = new ArrayList<>(Mapping.DEFAULT.fields());
+    fields.add(
+        new Mapping.Field("body.raw", "body", Mapping.Type.KEYWORD, Mapping.Analysis.STANDARD));
+    var grown =
+        new Mapping(
+            fields, 1.2f, 0.75f, List.of(), false, List.of(), "", List.of("body.raw"), null);
+    Change early = put(FIRST, "early", "habeas");
+    var late =
+        new Change(
+            FIRST.keyOf("late"),
+            new Version(false, 0, 0, new Stamp(2, 1, 0), null, 1),
+            early.body());
+    CollectionCatalog old = catalog;
+    IndexRouter index = start();
+    index.apply(List.of(early, put(FIRST, "replaced", "habeas"))).join();
+    index.checkpoint().join();
+    assertThatThrownBy(() -> index.apply(List.of(late)).join())
+        .hasRootCauseInstanceOf(FieldsUnknownException.class);
+
+    catalog = catalogOf(ShardSet.EMPTY, List.of(FIRST.with(grown), LATE));
+    index.apply(List.of(late, put(FIRST, "replaced", "habeas"))).join();
+    assertThat(index.erase(FIRST.shards(), MINUTES.toNanos(1)).join()).isEmpty();
+    index.checkpoint().join();
+
+    var byNewField = new Query.Term("body.raw", "habeas");
+    assertThat(hits(index, FIRST, byNewField)).extracting(Hit::id).containsExactly("late");
+    catalog = old;
+    assertThat(hits(start(), FIRST, byNewField)).extracting(Hit::id).containsExactly("late");
   }
 
   @Test
@@ -164,14 +199,17 @@ class IndexRouterTest {
   }
 
   private static List<Hit> hits(ShardSearcher searcher, CollectionSpec collection) {
+    return hits(searcher, collection, new Query.MatchAll());
+  }
+
+  private static List<Hit> hits(ShardSearcher searcher, CollectionSpec collection, Query query) {
     var found = new CompletableFuture<Finding>();
     searcher.search(
         List.of(
             new ShardSearcher.Job() {
               @Override
               public Task task() {
-                return new Task.Rank(
-                    Search.top(new Query.MatchAll(), 10, Fetch.SOURCE), Statistics.NONE, 0);
+                return new Task.Rank(Search.top(query, 10, Fetch.SOURCE), Statistics.NONE, 0);
               }
 
               @Override

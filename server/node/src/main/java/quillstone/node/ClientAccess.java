@@ -1,9 +1,11 @@
 package quillstone.node;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import quillstone.model.document.Documents;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 import quillstone.model.store.CollectionAccess;
@@ -30,6 +32,11 @@ record ClientAccess(CollectionAccess access, SearchContact contact, Coordinator 
   @Override
   public Searches searchesOf(CollectionEntry collection) {
     return new PacingSearches(access.searchesOf(collection), contact, writes);
+  }
+
+  @Override
+  public CompletableFuture<Void> remap(int id, UnaryOperator<Mapping> edit, long timeoutNanos) {
+    return access.remap(id, edit, timeoutNanos);
   }
 
   @Override

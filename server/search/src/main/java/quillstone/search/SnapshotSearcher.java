@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 import quillstone.model.store.ShardSearcher;
 import quillstone.search.account.SearchHeap;
 import quillstone.store.Snapshot;
@@ -11,8 +12,8 @@ import quillstone.store.SnapshotSource;
 
 /** Searches the latest snapshot of a store. */
 public final class SnapshotSearcher implements ShardSearcher {
-  private final SearchContext context;
   private final SearchScheduler scheduler;
+  private volatile SearchContext context;
 
   public SnapshotSearcher(CollectionSpec collection, SnapshotSource source, SearchThreads threads) {
     context =
@@ -22,6 +23,16 @@ public final class SnapshotSearcher implements ShardSearcher {
             SearchHeap.ofProcess(),
             threads.bucketTables.forAnotherCollection());
     scheduler = threads.scheduler;
+  }
+
+  /**
+   * Later searches go by this mapping, which must continue the last. One thread calls at a time.
+   */
+  public void extend(Mapping later) {
+    SearchContext last = context;
+    context =
+        new SearchContext(
+            last.collection().with(later), last.source(), last.heap(), last.bucketTables());
   }
 
   @Override

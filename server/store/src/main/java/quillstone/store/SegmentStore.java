@@ -27,6 +27,7 @@ import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 import quillstone.model.store.ShardExport;
 import quillstone.model.store.ShardImport;
 import quillstone.model.store.ShardStore;
@@ -43,6 +44,7 @@ import quillstone.store.legacy.LegacyMigration;
 import quillstone.store.legacy.UnindexedFile;
 import quillstone.store.state.BufferLimits;
 import quillstone.store.state.Catalog;
+import quillstone.store.state.FieldsUnknownException;
 import quillstone.store.state.IndexSnapshot;
 import quillstone.store.state.IndexState;
 import quillstone.store.state.NotHeldException;
@@ -103,13 +105,13 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     pace = new Pace(settings.upkeepShare(), settings.threadsBesideSearches());
     CatalogLoader.Loaded loaded;
     try {
-      preparer = new Preparer(collection.mapping(), unindexed);
+      preparer = new Preparer(files::mapping, unindexed);
       LegacyMigration.run(collection, files, preparer, settings);
       var limits =
           new BufferLimits(settings.bufferBytes(), settings.flushThreads(), pace::isSearched);
       loaded = new CatalogLoader(collection, files, settings.badSectorAge()).load();
       unindexed.restore(loaded.unindexed(), loaded.catalog());
-      state = new IndexState(collection, loaded.catalog(), limits);
+      state = new IndexState(collection.with(files.mapping()), loaded.catalog(), limits);
     } catch (IOException | RuntimeException e) {
       janitor.close();
       files.close();
@@ -322,6 +324,20 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     return upkeep.eraser().neededBytes();
   }
 
+  /** The latest that it has been given, or has found in its folder. */
+  public Mapping mapping() {
+    return files.mapping();
+  }
+
+  /** Takes on a mapping, if that continues its own. It never blocks. One thread calls at a time. */
+  public void extend(Mapping later) {
+    if (later.continues(mapping())) {
+      // Buffers must have room for a field before any document is analyzed with it.
+      state.extend(later);
+      files.extend(later);
+    }
+  }
+
   public long bufferedBytes() {
     return state.bufferedBytes();
   }
@@ -419,7 +435,9 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
         (_, failure) -> {
           Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
           if (cause != null
-              && !(cause instanceof NotHeldException || cause instanceof IOException)) {
+              && !(cause instanceof NotHeldException
+                  || cause instanceof FieldsUnknownException
+                  || cause instanceof IOException)) {
             suspect(shards.get());
           }
         });

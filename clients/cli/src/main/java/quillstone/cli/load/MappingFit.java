@@ -127,7 +127,11 @@ final class MappingFit {
           && !path.equals(idField)
           && !mapping.disables(path)
           && json.getText().codePoints().anyMatch(Character::isLetter)) {
-        unindexed.add(path);
+        if (mapping.awaits(path)) {
+          hasText = true;
+        } else {
+          unindexed.add(path);
+        }
       }
     }
   }

@@ -65,7 +65,7 @@ public final class BackupCommand implements Callable<Integer> {
               origin,
               began.toString(),
               shards,
-              session.mapping(),
+              session.latestMapping(),
               session.clusterSettings(),
               List.of(parts));
       folder.seal(manifest);

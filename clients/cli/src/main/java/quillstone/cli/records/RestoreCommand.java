@@ -1,14 +1,11 @@
 package quillstone.cli.records;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -60,6 +57,13 @@ public final class RestoreCommand implements Callable<Integer> {
           "Your word that the list's cluster took the place of the backup's, and was no drill beside it.")
   boolean ofSuccessor;
 
+  @Option(
+      names = "--mapping",
+      paramLabel = "FILE",
+      description =
+          "Other fields and analyzers than the backup's, with which the cluster was created or the index is to be.")
+  @Nullable Path otherMapping;
+
   @Option(names = "--resume", description = "Go on with a restore that was cut short.")
   boolean resume;
 
@@ -79,9 +83,17 @@ public final class RestoreCommand implements Callable<Integer> {
     ReceiptList list =
         takedowns == null ? null : ReceiptList.readFor(manifest, takedowns, ofSuccessor);
     var tally = new Tally("restored");
-    Session.createFor(manifest, connection);
+    RestoredMapping mapping =
+        otherMapping == null
+            ? RestoredMapping.ownOf(folder, manifest)
+            : RestoredMapping.read(otherMapping);
+    if (mapping.isOther()) {
+      mapping.requireFitOfDocuments(folder, manifest.shards(), parallel);
+    }
+    Session.createFor(manifest, mapping.definition(), connection);
     try (var session = new Session(connection)) {
-      requireFit(session, folder, manifest);
+      mapping.requireFitOfIndex(session.mapping());
+      requireReady(session);
       var ofBackup = new ConcurrentLinkedQueue<Write>();
       Session.forEach(
           manifest.shards(),
@@ -110,7 +122,9 @@ public final class RestoreCommand implements Callable<Integer> {
               folder.read(
                   shard,
                   (number, bundle) -> {
-                    int refused = session.restore(new Place(backup, shard, number), bundle);
+                    int refused =
+                        session.restore(
+                            new Place(backup, shard, number), bundle, mapping.isOther());
                     tally.done(bundle.writes().size() - refused);
                     tally.skippedTakenDown(refused);
                   });
@@ -214,37 +228,7 @@ public final class RestoreCommand implements Callable<Integer> {
         Locale.ROOT, "%,d takedowns from the %s are in place.%n", receipts.size(), source);
   }
 
-  /** By their paths, since f9b1651 nested a field even in a disabled object. */
-  private static Map<String, JsonNode> fieldsOf(JsonNode mapping) {
-    var fields = new HashMap<String, JsonNode>();
-    addFields(mapping.path("mappings"), "", fields);
-    return fields;
-  }
-
-  private static void addFields(JsonNode object, String prefix, Map<String, JsonNode> fields) {
-    for (var property : object.path("properties").properties()) {
-      String path = prefix + property.getKey();
-      if (property.getValue().has("type")) {
-        fields.put(path, property.getValue().<ObjectNode>deepCopy().without("properties"));
-      }
-      addFields(property.getValue(), path + ".", fields);
-    }
-  }
-
-  private void requireFit(Session session, BackupFolder folder, Manifest manifest)
-      throws IOException, InterruptedException {
-    if (!fieldsOf(session.mapping()).equals(fieldsOf(manifest.mapping()))) {
-      throw new IOException(
-          "this cluster has other fields than the backup: create it with --mapping "
-              + folder.mapping());
-    }
-    // A backup in format 1 does not say what the settings were.
-    if (manifest.format() > 1
-        && !session.mapping().path("settings").equals(manifest.mapping().path("settings"))) {
-      throw new IOException(
-          "this cluster has other settings than the backup, such as k1 or b: create it with --mapping "
-              + folder.mapping());
-    }
+  private void requireReady(Session session) throws IOException, InterruptedException {
     // A cluster that was not created for a restore refuses any bundle, and says why.
     session.restoreTakedowns(List.of());
     String any = "/_search?size=1&_source=false&timeout=20s&allow_partial_search_results=false";

@@ -104,16 +104,16 @@ final class Session implements AutoCloseable {
    * joins the lineage of the index that the backup was taken of, if this cluster has that one or a
    * restored copy.
    */
-  static void createFor(Manifest backup, Connection connection)
+  static void createFor(Manifest backup, JsonNode mapping, Connection connection)
       throws IOException, InterruptedException {
     try (var session = new Session(connection, /* mayBeDeleted= */ true)) {
       if (session.named && session.described == null) {
-        session.create(backup);
+        session.create(backup, mapping);
       }
     }
   }
 
-  private void create(Manifest backup) throws IOException, InterruptedException {
+  private void create(Manifest backup, JsonNode mapping) throws IOException, InterruptedException {
     String earlier = Request.escape(backup.collection());
     Response known = outlast(Request.read("/" + earlier + "/_takedowns/origin?incomplete=true"));
     // A name that is unknown here goes to this copy, where the next restore finds it.
@@ -121,7 +121,7 @@ final class Session implements AutoCloseable {
         known.status() == 404
             || !Collections.disjoint(
                 originIn(Connection.expectOk(known)).lineage(), backup.lineage());
-    ObjectNode definition = backup.mapping().deepCopy();
+    ObjectNode definition = mapping.deepCopy();
     definition.withObject("/settings/index").put("number_of_shards", backup.shards());
     String target =
         client.collectionPath() + "?restoring=true" + (related ? "&succeeds=" + earlier : "");
@@ -138,6 +138,16 @@ final class Session implements AutoCloseable {
   /** The collection's fields, as a cluster is created with them. */
   JsonNode mapping() {
     return IndexJson.mappingIn(requireNonNull(described));
+  }
+
+  /** The same as they are now, with those that have been added since this began. */
+  JsonNode latestMapping() throws IOException, InterruptedException {
+    JsonNode now = get("").json().path(collection);
+    if (!now.at("/settings/index/uuid")
+        .equals(requireNonNull(described).at("/settings/index/uuid"))) {
+      throw new IOException(client.collection() + " has just been replaced: run this again");
+    }
+    return IndexJson.mappingIn(now);
   }
 
   /**
@@ -253,9 +263,16 @@ final class Session implements AutoCloseable {
   }
 
   /** Makes the bundle's writes, and says how many were refused as taken down. */
-  int restore(Place place, Bundle bundle) throws IOException, InterruptedException {
+  int restore(Place place, Bundle bundle, boolean otherMapping)
+      throws IOException, InterruptedException {
     return restore(
-        "&backup=" + place.backup() + "&part=" + place.part() + "&bundle=" + place.bundle(),
+        "&backup="
+            + place.backup()
+            + "&part="
+            + place.part()
+            + "&bundle="
+            + place.bundle()
+            + (otherMapping ? "&other_mapping=true" : ""),
         bundle,
         false);
   }

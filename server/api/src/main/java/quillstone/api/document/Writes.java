@@ -6,6 +6,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Index;
 import quillstone.api.input.Names;
+import quillstone.api.mapping.PutValidator;
 import quillstone.http.ApiException;
 import quillstone.http.Caller;
 import quillstone.http.Values;
@@ -13,7 +14,6 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 import quillstone.model.schema.DocumentRoom;
 import quillstone.model.schema.InvalidValueException;
-import quillstone.model.schema.SourceParser;
 
 /** Builds valid writes, from a URL's parameters and from a bulk's action lines alike. */
 final class Writes {
@@ -21,10 +21,10 @@ final class Writes {
       (int)
           Math.min(32 << 20, Runtime.getRuntime().maxMemory() / DocumentRoom.HEAP_PER_SOURCE_BYTE);
 
-  private final SourceParser parser;
+  private final PutValidator validator;
 
   Writes(Index index) {
-    this.parser = index.sources().get();
+    this.validator = index.puts().get();
   }
 
   /** A put, under a new random id if none is given. */
@@ -42,14 +42,7 @@ final class Writes {
    * one.
    */
   Write checked(Write write) {
-    try {
-      if (write.action() == Action.PUT) {
-        parser.validate(write.body());
-      }
-    } catch (InvalidValueException e) {
-      throw new ApiException(400, "mapper_parsing_exception", e.getMessage());
-    }
-    return write;
+    return validator.check(write);
   }
 
   /** A put that must not replace a document, which we can promise only of a new random id. */

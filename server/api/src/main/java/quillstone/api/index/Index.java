@@ -2,10 +2,10 @@ package quillstone.api.index;
 
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import quillstone.api.mapping.PutValidator;
 import quillstone.model.document.Documents;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
-import quillstone.model.schema.SourceParser;
 import quillstone.model.search.Searches;
 import quillstone.model.store.CollectionAccess;
 
@@ -13,14 +13,14 @@ import quillstone.model.store.CollectionAccess;
  * A collection, as some name leads to it.
  *
  * @param filter the JSON of the query that limits what the name shows, or empty
- * @param sources checks the documents that are put
+ * @param puts checks the documents that are put
  */
 public record Index(
     CollectionEntry entry,
     String filter,
     Documents documents,
     Searches searches,
-    Supplier<SourceParser> sources) {
+    Supplier<PutValidator> puts) {
   public String name() {
     return entry.name();
   }
@@ -31,19 +31,19 @@ public record Index(
 
   /** What all names of one collection share. */
   static Index of(CollectionEntry entry, CollectionAccess access) {
-    var parser = new AtomicReference<SourceParser>();
+    var validator = new AtomicReference<PutValidator>();
     return new Index(
         entry,
         "",
-        access.documentsOf(entry),
+        new DynamicDocuments(access.documentsOf(entry), access, entry),
         access.searchesOf(entry),
         () ->
-            parser.updateAndGet(
-                made -> made == null ? new SourceParser(entry.spec().mapping()) : made));
+            validator.updateAndGet(
+                made -> made == null ? new PutValidator(entry.spec().mapping()) : made));
   }
 
   Index limitedTo(String other) {
-    return new Index(entry, other, documents, searches, sources);
+    return new Index(entry, other, documents, searches, puts);
   }
 
   /** What this name and another show together. */

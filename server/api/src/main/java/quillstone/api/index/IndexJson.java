@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,7 +18,6 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
-import quillstone.model.schema.Mapping;
 
 /** An index's definition in OpenSearch's JSON, as far as that is more than its mapping. */
 public final class IndexJson {
@@ -46,7 +44,6 @@ public final class IndexJson {
         + HexFormat.of().toHexDigits(entry.createdMillis());
   }
 
-  /** An index that names no field gets the default ones. */
   static Definition parse(String name, byte[] body) {
     Options root = Options.parse("create index", body);
     ObjectNode settings = JsonNodeFactory.instance.objectNode();
@@ -61,17 +58,15 @@ public final class IndexJson {
     settings.remove(REPLICAS).remove(IDENTITY);
     ObjectNode rest = JsonNodeFactory.instance.objectNode().set("settings", settings);
     JsonNode mappings = root.node("mappings");
-    if (mappings == null || (mappings.isObject() && mappings.isEmpty())) {
-      rest.putRawValue(
-          "mappings", new RawValue(new String(MappingJson.format(Mapping.DEFAULT), UTF_8)));
-    } else {
+    if (mappings != null) {
       rest.set("mappings", mappings);
     }
     Options aliases = root.object("aliases");
     root.finish();
     try {
       return new Definition(
-          new CollectionSpec(name, shards, MappingJson.parse(rest.toString().getBytes(UTF_8))),
+          new CollectionSpec(
+              name, shards, MappingJson.parseCreated(rest.toString().getBytes(UTF_8))),
           aliases);
     } catch (IllegalArgumentException e) {
       throw new ApiException(400, "mapper_parsing_exception", String.valueOf(e.getMessage()));

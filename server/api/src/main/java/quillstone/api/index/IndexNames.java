@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
 import quillstone.http.Caller;
 import quillstone.model.schema.Alias;
@@ -52,7 +53,8 @@ public final class IndexNames {
 
   /** Whether a later catalog may give another answer. */
   public static boolean mayBeOutdated(ApiException refusal) {
-    return refusal.type().equals(NOT_FOUND) || refusal.type().equals(NOT_OPEN);
+    return List.of(NOT_FOUND, NOT_OPEN, UnmappedFields.IN_SEARCH, UnmappedFields.IN_PUT)
+        .contains(refusal.type());
   }
 
   public static ApiException notFound(String name) {

@@ -20,8 +20,8 @@ public final class Indices {
   /** A new try parses the request again, which no core's loop has time for. */
   public static final Executor OFF_LOOP = Thread::startVirtualThread;
 
-  /** Each further one takes another change to the same index. */
-  public static final int MAX_TRIES = 5;
+  /** Each further one takes another change to the same index, and a load can add many fields. */
+  public static final int MAX_TRIES = 100;
 
   private static final String CHANGED = "index_changed_exception";
 
@@ -41,6 +41,10 @@ public final class Indices {
   /** What a try throws if it has done nothing, and its index has changed. */
   public static ApiException changed() {
     return new ApiException(503, CHANGED, "the index has just changed: send the request again");
+  }
+
+  CollectionAccess access() {
+    return access;
   }
 
   public Gate gate() {

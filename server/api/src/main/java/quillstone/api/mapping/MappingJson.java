@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Set;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
+import quillstone.model.schema.FieldRules.Dynamic;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 
@@ -23,17 +24,34 @@ public final class MappingJson {
    * @throws IllegalArgumentException naming everything that is wrong or not supported
    */
   public static Mapping parse(byte[] json) {
-    return read(json, false);
+    return read(json, false, Dynamic.FALSE);
+  }
+
+  /** The same for an index that a request creates, which by default maps unknown fields. */
+  public static Mapping parseCreated(byte[] json) {
+    return read(json, false, Dynamic.TRUE);
   }
 
   /** The same for what a cluster says of an index, which has more in it, such as its shards. */
   public static Mapping parseDescribed(byte[] json) {
-    return read(json, true);
+    return read(json, true, Dynamic.FALSE);
   }
 
-  private static Mapping read(byte[] json, boolean described) {
+  /**
+   * The mapping with what the body of {@code PUT _mapping} adds. It throws an {@link ApiException}
+   * that names everything wrong, such as a change in how a field is indexed.
+   */
+  public static Mapping extend(Mapping base, Options addition) {
     try {
-      return new MappingReader(Options.parse("mapping", json)).read(described);
+      return MappingReader.extend(base, addition);
+    } catch (IllegalArgumentException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Mapping read(byte[] json, boolean described, Dynamic usual) {
+    try {
+      return new MappingReader(Options.parse("mapping", json)).read(described, usual);
     } catch (ApiException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -42,6 +60,7 @@ public final class MappingJson {
   /** The object with the properties, which {@link #parse} reads back. */
   public static byte[] format(Mapping mapping) {
     ObjectNode root = JsonNodeFactory.instance.objectNode().put("dynamic", "false");
+    root.setAll(FieldJson.objectOf(mapping.rules().options()));
     Set<String> paths = mapping.declared().stream().map(Field::path).collect(toSet());
     var leaves = new HashSet<>(paths);
     leaves.addAll(mapping.disabled());
@@ -52,12 +71,28 @@ public final class MappingJson {
         node = node.withObjectProperty("fields").withObjectProperty(subField);
       }
       FieldJson.write(field, node);
+      if (mapping.rules().ignoresMalformed() && !field.type().isTextual()) {
+        node.put("ignore_malformed", field.ignoreMalformed());
+      }
     }
     for (String path : mapping.disabled()) {
       if (!paths.contains(path)) {
         property(root, path, leaves).put("type", "object").put("enabled", false);
       }
     }
+    mapping
+        .rules()
+        .objects()
+        .forEach(
+            (path, rule) -> {
+              ObjectNode node = path.isEmpty() ? root : property(root, path, leaves);
+              if (rule != Dynamic.INHERITED) {
+                node.put("dynamic", FieldJson.lower(rule));
+              }
+              if (!path.isEmpty() && !node.has("properties")) {
+                node.put("type", "object");
+              }
+            });
     return root.toString().getBytes(UTF_8);
   }
 
@@ -73,6 +108,14 @@ public final class MappingJson {
     if (!mapping.analysisSettings().isEmpty()) {
       root.withObject("/index").set("analysis", FieldJson.objectOf(mapping.analysisSettings()));
     }
+    if (mapping.rules().ignoresMalformed()) {
+      root.withObject("/index/mapping").put("ignore_malformed", "true");
+    }
+    mapping
+        .added()
+        .forEach(
+            name ->
+                root.withObject("/index/mapping").withArrayProperty(MappingReader.ADDED).add(name));
     if (mapping.allowsUnmapped()) {
       root.withObject("/index/query/parse").put("allow_unmapped_fields", "true");
     }

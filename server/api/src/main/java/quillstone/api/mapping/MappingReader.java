@@ -3,21 +3,37 @@ package quillstone.api.mapping;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quillstone.api.input.Options;
+import quillstone.model.schema.FieldRules;
+import quillstone.model.schema.FieldRules.Dynamic;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 
-/** Reads one mapping with its settings, and finds all of its faults. */
+/**
+ * Reads one mapping with its settings, or one addition to a mapping, and finds all of its faults.
+ */
 final class MappingReader {
-  private static final int MAX_FIELDS = 1000;
+  static final int MAX_FIELDS = 1000;
+
+  /** The setting that keeps the order in which fields were added, for a backup. */
+  static final String ADDED = "added_fields";
+
+  /** Of {@code _meta} and the other options of the root, which every node holds. */
+  private static final int MAX_OPTION_CHARS = 100_000;
+
+  static final String TOO_MANY = "Limit of total fields [" + MAX_FIELDS + "] has been exceeded";
   private static final String SIMILARITY = "similarity.default.";
-  private static final Pattern NAME = Pattern.compile("[^_.*^][^.*^]*+(?:\\.[^.*^]++)*+");
 
   /**
    * Settings that tune OpenSearch's machinery, move its limits, or describe the index that they
@@ -40,7 +56,13 @@ final class MappingReader {
   private final Faults faults = new Faults();
   private final List<Field> fields = new ArrayList<>();
   private final List<Field> unindexed = new ArrayList<>();
-  private final List<String> disabled = new ArrayList<>();
+  private final Set<String> disabled = new LinkedHashSet<>();
+  private final List<String> added = new ArrayList<>();
+  private final Map<String, Dynamic> objects = new HashMap<>();
+  private final ObjectNode options = JsonNodeFactory.instance.objectNode();
+
+  /** By name, the fields of the mapping that is added to. */
+  private final Map<String, Field> earlier = new HashMap<>();
 
   /** Fields that could not be read, and that nothing else is to be blamed for. */
   private final Set<String> unreadable = new HashSet<>();
@@ -57,8 +79,34 @@ final class MappingReader {
     ignoresMalformed = flag(settings, "mapping.ignore_malformed", false);
   }
 
-  /** See {@link MappingJson#parse} and {@link MappingJson#parseDescribed}. */
-  Mapping read(boolean described) {
+  private MappingReader(Options addition, Mapping base) {
+    root = addition;
+    settings = Options.empty("settings");
+    analysis = AnalysisSettings.of(base);
+    ignoresMalformed = base.rules().ignoresMalformed();
+    fields.addAll(base.fields());
+    unindexed.addAll(base.unindexed());
+    disabled.addAll(base.disabled());
+    added.addAll(base.added());
+    objects.putAll(base.rules().objects());
+    options.setAll(FieldJson.objectOf(base.rules().options()));
+    base.declared().forEach(field -> earlier.put(field.name(), field));
+  }
+
+  /** See {@link MappingJson#extend}. */
+  static Mapping extend(Mapping base, Options addition) {
+    var reader = new MappingReader(addition, base);
+    reader.readMappings(addition);
+    return reader.finish(base.k1(), base.b(), base.allowsUnmapped());
+  }
+
+  /**
+   * See {@link MappingJson#parse} and {@link MappingJson#parseDescribed}.
+   *
+   * @param usual what becomes of unknown fields if the mapping does not say
+   */
+  Mapping read(boolean described, Dynamic usual) {
+    objects.put("", usual);
     analysis.check(faults);
     Options mappings = root.node("mappings") == null ? root : faults.object(root, "mappings");
     faults.requireOneOf(settings, SIMILARITY + "type", "bm25");
@@ -74,16 +122,48 @@ final class MappingReader {
               + " and every shard has three replicas");
     }
     SHARD_SETTINGS.forEach(settings::node);
-    addProperties(mappings, "");
-    readMetadata(mappings);
-    faults.finish(mappings);
+    readMappings(mappings);
+    restoreOrder(faults.orElse(List.of(), () -> settings.texts("mapping." + ADDED)));
     if (!described) {
       faults.finish(settings);
       faults.finish(root);
     }
+    if (fields.isEmpty()
+        && unreadable.isEmpty()
+        && usual == Dynamic.FALSE
+        && !described
+        && !objects.containsValue(Dynamic.TRUE)) {
+      faults.add("[properties] must name from 1 to " + MAX_FIELDS + " fields that are indexed");
+    }
+    return finish(k1, b, allowsUnmapped);
+  }
+
+  private Mapping finish(float k1, float b, boolean allowsUnmapped) {
     checkTogether();
     faults.throwIfAny();
-    return new Mapping(fields, k1, b, disabled, allowsUnmapped, unindexed, analysis.json());
+    objects.remove("", Dynamic.FALSE);
+    var rules =
+        new FieldRules(objects, options.isEmpty() ? "" : options.toString(), ignoresMalformed);
+    return new Mapping(
+        fields,
+        k1,
+        b,
+        List.copyOf(disabled),
+        allowsUnmapped,
+        unindexed,
+        analysis.json(),
+        added,
+        rules);
+  }
+
+  /** Only these fields count as added. A name may be left over from another index's settings. */
+  private void restoreOrder(List<String> names) {
+    var declared = new HashSet<>(added);
+    added.clear();
+    names.stream().distinct().filter(declared::contains).forEach(added::add);
+    Comparator<Field> byArrival = Comparator.comparingInt(field -> added.indexOf(field.name()));
+    fields.sort(byArrival);
+    unindexed.sort(byArrival);
   }
 
   /** The settings by their dotted names, which may or may not start with {@code index}. */
@@ -98,20 +178,46 @@ final class MappingReader {
     return Options.of("settings", named);
   }
 
-  private void readMetadata(Options mappings) {
-    // The last three only steer the mapping of unknown fields, which are not mapped.
-    List.of("_meta", "date_detection", "numeric_detection", "dynamic_date_formats")
-        .forEach(mappings::node);
+  private void readMappings(Options mappings) {
+    addProperties(mappings, "");
+    Stream.concat(Stream.of("_meta"), FieldGuesser.OPTIONS.stream())
+        .filter(key -> mappings.node(key) != null)
+        .forEach(key -> options.set(key, mappings.node(key)));
+    if (options.toString().length() > MAX_OPTION_CHARS) {
+      faults.add(
+          "[_meta] and [dynamic_templates] may have at most " + MAX_OPTION_CHARS + " characters");
+    } else if (FieldGuesser.OPTIONS.stream().anyMatch(key -> mappings.node(key) != null)) {
+      faults.check(() -> new FieldGuesser(options).samples().forEach(this::checkTemplate));
+    }
     Options source = faults.object(mappings, "_source");
     faults.requireOneOf(source, "enabled", "true");
     faults.finish(source);
+    faults.finish(mappings);
   }
 
-  private void addProperties(Options parent, String prefix) {
-    faults.requireOneOf(parent, "dynamic", "false");
+  /** A template's faults are named now, and not when the first document meets it. */
+  private void checkTemplate(String name, ObjectNode definition) {
+    ObjectNode addition = JsonNodeFactory.instance.objectNode();
+    addition.withObjectProperty("properties").set("sample", definition.without("copy_to"));
+    try {
+      var bare = new Mapping(List.of(), 0, 0, List.of(), false, List.of(), analysis.json());
+      var _ = extend(bare, Options.of(name, addition));
+    } catch (IllegalArgumentException e) {
+      faults.add("dynamic template [" + name + "]: " + e.getMessage());
+    }
+  }
+
+  private void addProperties(Options parent, String object) {
     Options properties = faults.object(parent, "properties");
+    if (parent.node("dynamic") != null) {
+      String rule =
+          faults.orElse("false", () -> parent.choice("dynamic", "true", "false", "strict"));
+      objects.put(object, Dynamic.valueOf(rule.toUpperCase(Locale.ROOT)));
+    } else if (!object.isEmpty() && properties.otherKeys().isEmpty()) {
+      objects.putIfAbsent(object, Dynamic.INHERITED);
+    }
     for (String key : properties.otherKeys()) {
-      String path = prefix + key;
+      String path = object.isEmpty() ? key : object + "." + key;
       unreadable.add(path);
       faults.check(() -> addProperty(Options.of(path, properties.requiredNode(key))));
     }
@@ -119,7 +225,8 @@ final class MappingReader {
 
   private void addProperty(Options property) {
     String path = property.name();
-    if (Stream.of("type", "properties", "enabled").allMatch(key -> property.node(key) == null)) {
+    if (Stream.of("type", "properties", "enabled", "dynamic")
+        .allMatch(key -> property.node(key) == null)) {
       faults.add("field [" + path + "] has no [type], such as text or keyword");
       return;
     }
@@ -134,10 +241,18 @@ final class MappingReader {
               faults.finish(subField);
             });
       }
-    } else if (flag(property, "enabled", true)) {
-      addProperties(property, path + ".");
+    } else if (path.isEmpty()) {
+      faults.add("an object must have a name");
+    } else if (flag(property, "enabled", !disabled.contains(path))) {
+      if (disabled.contains(path)) {
+        faults.add("[enabled] of [" + path + "] cannot be changed");
+      }
+      addProperties(property, path);
     } else {
-      disabled.add(path);
+      if (disabled.add(path)
+          && earlier.keySet().stream().anyMatch(name -> (name + ".").startsWith(path + "."))) {
+        faults.add("[enabled] of [" + path + "] cannot be changed");
+      }
       List.of("properties", "dynamic").forEach(property::node);
     }
     unreadable.remove(path);
@@ -147,13 +262,30 @@ final class MappingReader {
   private void addField(Options property, String path) {
     var json = new FieldJson(property, analysis, faults);
     Field field = json.read(path, ignoresMalformed);
-    (json.isIndexed(field) ? fields : unindexed).add(field);
+    List<Field> kind = json.isIndexed(field) ? fields : unindexed;
+    Field old = earlier.get(field.name());
+    int place = old == null ? -1 : kind.indexOf(old);
+    if (old == null) {
+      kind.add(field);
+      added.add(field.name());
+    } else if (old.type() != field.type()) {
+      faults.add(
+          "mapper [%s] cannot be changed from type [%s] to [%s]"
+              .formatted(field.name(), FieldJson.lower(old.type()), FieldJson.lower(field.type())));
+    } else if (place < 0 || !field.mayReplace(old)) {
+      ObjectNode shown = JsonNodeFactory.instance.objectNode();
+      FieldJson.write(old, shown);
+      faults.add(
+          "[%s] is indexed as %s, which only a reindex can change".formatted(field.name(), shown));
+    } else {
+      kind.set(place, field);
+    }
   }
 
   private void checkTogether() {
     List<Field> all = Stream.concat(fields.stream(), unindexed.stream()).toList();
-    if ((fields.isEmpty() && unreadable.isEmpty()) || all.size() > MAX_FIELDS) {
-      faults.add("[properties] must name from 1 to " + MAX_FIELDS + " fields that are indexed");
+    if (all.size() > MAX_FIELDS || objects.size() + disabled.size() > MAX_FIELDS) {
+      faults.add(TOO_MANY);
       return;
     }
     if (definitionChars(all) > AnalysisSettings.MAX_CHARS) {
@@ -163,9 +295,12 @@ final class MappingReader {
               + " characters");
     }
     Set<String> paths = all.stream().map(Field::path).collect(Collectors.toSet());
+    objects.keySet().stream()
+        .filter(paths::contains)
+        .forEach(path -> faults.add("[" + path + "] cannot be both a field and an object"));
     var names = new HashSet<String>();
     for (Field field : all) {
-      if (!NAME.matcher(field.name()).matches()) {
+      if (!Mapping.isFieldName(field.name())) {
         faults.add(
             "[" + field.name() + "] may not start with _, have an empty part, or hold * or ^");
       }

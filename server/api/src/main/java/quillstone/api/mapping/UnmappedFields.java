@@ -11,6 +11,12 @@ public final class UnmappedFields {
   /** The option by which a request lifts the refusal. */
   public static final String OPTION = "ignore_unmapped";
 
+  /** The type of its refusals. */
+  public static final String IN_SEARCH = "query_shard_exception";
+
+  /** The type of a strict mapping's refusal of a document with such a field. */
+  public static final String IN_PUT = "strict_dynamic_mapping_exception";
+
   private UnmappedFields() {}
 
   /** For a name or pattern that fits no field. Throws unless it is to be ignored. */
@@ -18,7 +24,7 @@ public final class UnmappedFields {
     if (!mapping.ignores(name)) {
       throw new ApiException(
           400,
-          "query_shard_exception",
+          IN_SEARCH,
           (mapping.unindexed().stream().anyMatch(field -> field.name().equals(name))
                   ? "field [%s] is not indexed: set [%s] to take it as empty in every document"
                   : "the mapping has no field [%s]: correct the name, or set [%s] to take it as empty in every document")

@@ -18,7 +18,6 @@ import quillstone.api.query.FieldExpansion;
 import quillstone.http.ApiException;
 import quillstone.http.Response;
 import quillstone.model.schema.DateFormat;
-import quillstone.model.schema.Json;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.schema.SourceFilter;
@@ -97,7 +96,7 @@ final class HitFields {
       Response.writeRawField(json, "_source", filter.apply(source));
     }
     var values = new Values();
-    parser.parse(Json.VALIDATED, source, values);
+    parser.parseStored(source, values);
     if (values.byField.isEmpty()) {
       return;
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Function;
 import quillstone.api.index.Index;
 import quillstone.http.ApiException;
+import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
 import quillstone.model.search.Gate;
@@ -88,12 +89,14 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
     var unindexed = new LinkedHashMap<String, Mapping.Field>();
     var disabled = new LinkedHashSet<String>();
     boolean allowsUnmapped = indices.isEmpty();
+    FieldRules rules = FieldRules.NONE;
     for (Index index : indices) {
       Mapping mapping = index.spec().mapping();
       mapping.fields().forEach(field -> fields.putIfAbsent(field.name(), field));
       mapping.unindexed().forEach(field -> unindexed.putIfAbsent(field.name(), field));
       disabled.addAll(mapping.disabled());
       allowsUnmapped |= mapping.allowsUnmapped();
+      rules = mapping.rules().at("") == FieldRules.Dynamic.TRUE ? mapping.rules() : rules;
     }
     unindexed.keySet().removeAll(fields.keySet());
     return new Mapping(
@@ -103,7 +106,9 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
         List.copyOf(disabled),
         allowsUnmapped,
         List.copyOf(unindexed.values()),
-        "");
+        "",
+        List.of(),
+        rules);
   }
 
   private static void requireComparable(

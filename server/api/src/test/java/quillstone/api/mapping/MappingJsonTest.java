@@ -78,7 +78,12 @@ class MappingJsonTest {
         .map(Field::ignoreMalformed)
         .containsExactly(false, false, true, false, true);
     assertThat(mapping.unindexed()).map(Field::name).containsExactly("f");
-    assertThat(MappingJson.parse(MappingJson.format(mapping))).isEqualTo(mapping);
+    String described =
+        "{'settings':%s,'mappings':%s}"
+            .formatted(
+                MappingJson.formatSettings(mapping),
+                new String(MappingJson.format(mapping), UTF_8));
+    assertThat(parse(described)).isEqualTo(mapping);
   }
 
   @Test
@@ -186,7 +191,8 @@ class MappingJsonTest {
           {'properties':{'a':{'type':'text'},'a.b':{'type':'text'}}} | clashes
           {'properties':{'a':{'type':'text'},'b':{}}} | field [b] has no [type]
           {'properties':{'a':{'type':'date','format':'yyyy-bb'}}} | [yyyy-bb]
-          {'dynamic':'strict','properties':{'a':{'type':'text'}}} | [strict]
+          {'dynamic':'runtime','properties':{'a':{'type':'text'}}} | [runtime]
+          {'dynamic':true,'dynamic_templates':[{'t':{'mapping':{'type':'ip'}}}]} | template [t]
           {'settings':{'number_of_shards':3}} | --shards
           """)
   void namesWhatItCannotIndex(String json, String cause) {

@@ -15,6 +15,7 @@ import quillstone.control.shards.ShardLifecycle;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.CollectionCommand.Create;
 import quillstone.control.state.CollectionCommand.Join;
+import quillstone.control.state.CollectionCommand.Remap;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.CollectionCommand.Settle;
 import quillstone.model.cluster.FeatureVersion;
@@ -83,6 +84,7 @@ final class CatalogTransition {
           case Rename rename -> rename(rename);
           case Join(List<Integer> ids) -> join(ids);
           case Settle settle -> settle(settle);
+          case Remap remap -> remap(remap);
         };
     Ledger after =
         changed.isEmpty()
@@ -106,7 +108,7 @@ final class CatalogTransition {
     if (before.featureVersion() < FeatureVersion.COLLECTIONS) {
       return "a listed node last ran an older release: start it with this one, or drain it";
     }
-    if (before.restoring()) {
+    if (before.restoring() && !(command instanceof Remap)) {
       return "this cluster was created with --restoring, and its indices cannot change until that restore has ended";
     }
     return switch (command) {
@@ -115,6 +117,10 @@ final class CatalogTransition {
       case Join(List<Integer> ids) ->
           entries.keySet().containsAll(ids) ? null : "an index has been deleted meanwhile";
       case Settle _ -> null;
+      case Remap remap ->
+          isOutdated(remap) || remap.mapping().continues(entry(remap.id()).spec().mapping())
+              ? null
+              : "a mapping can only gain fields";
     };
   }
 
@@ -217,6 +223,17 @@ final class CatalogTransition {
         .filter(CollectionEntry::isClosing)
         .forEach(entry -> unsettle(entry.lineage()));
     return changed;
+  }
+
+  private boolean isOutdated(Remap remap) {
+    return !entries.containsKey(remap.id()) || entry(remap.id()).revision() != remap.revision();
+  }
+
+  /** In the new view, a replica takes no write and no search before it knows the new fields. */
+  private ShardSet remap(Remap remap) {
+    return isOutdated(remap)
+        ? ShardSet.EMPTY
+        : renew(List.of(entry(remap.id()).with(remap.mapping())));
   }
 
   private ShardSet join(List<Integer> ids) {

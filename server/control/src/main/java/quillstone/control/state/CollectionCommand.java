@@ -4,6 +4,7 @@ import java.util.List;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Tag;
 
 /** A change to the {@link quillstone.model.schema.CollectionCatalog}. */
@@ -55,4 +56,11 @@ public sealed interface CollectionCommand {
    */
   @Tag(4)
   record Settle(int lineage, long revision, boolean anyTakedown) implements CollectionCommand {}
+
+  /**
+   * Gives a collection a mapping that continues its last, unless its entry has changed since the
+   * revision. So it is safe if it is applied late or twice.
+   */
+  @Tag(5)
+  record Remap(int id, long revision, Mapping mapping) implements CollectionCommand {}
 }

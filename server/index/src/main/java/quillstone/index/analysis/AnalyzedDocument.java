@@ -29,6 +29,6 @@ public final class AnalyzedDocument {
 
   /** Null if the document has no value there. */
   public @Nullable Field field(int number) {
-    return fields.length == 0 ? null : fields[number];
+    return number < fields.length ? fields[number] : null;
   }
 }

@@ -13,8 +13,9 @@ import quillstone.model.wire.Added;
  * @param external the caller's own version number, or 0 if none was ever given
  * @param ballot orders conditional writes, which keep the stamp of the version that they rest on.
  *     Any other write has none, and comes first
- * @param fields how many fields the mapping had that the write was validated against, or 0 for the
- *     collection's founding mapping. It is no part of the order, or of a version's identity
+ * @param fields how many fields had been added to the mapping that the write was validated against.
+ *     Every replica indexes it by that mapping. It is no part of the order, or of a version's
+ *     identity
  */
 public record Version(
     boolean takenDown,

@@ -75,6 +75,11 @@ public record CollectionEntry(
     return new CollectionEntry(spec, next, lineage, revision, createdMillis, aliases);
   }
 
+  public CollectionEntry with(Mapping mapping) {
+    return new CollectionEntry(
+        spec.with(mapping), phase, lineage, revision, createdMillis, aliases);
+  }
+
   public CollectionEntry at(int newLineage, long newRevision) {
     return new CollectionEntry(spec, phase, newLineage, newRevision, createdMillis, aliases);
   }

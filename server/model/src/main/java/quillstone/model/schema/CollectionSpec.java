@@ -32,6 +32,10 @@ public record CollectionSpec(
     return new CollectionSpec(name, shardCount, mapping, first);
   }
 
+  public CollectionSpec with(Mapping other) {
+    return new CollectionSpec(name, shardCount, other, firstShard);
+  }
+
   public ShardSet shards() {
     return ShardSet.range(firstShard, firstShard + shardCount);
   }

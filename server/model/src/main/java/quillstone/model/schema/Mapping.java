@@ -5,8 +5,12 @@ import static java.util.stream.Collectors.groupingBy;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.analysis.AnalyzerSpec;
@@ -25,6 +29,9 @@ import quillstone.model.wire.Tag;
  * @param allowsUnmapped whether a search may name any field that is not indexed
  * @param unindexed fields whose values are checked and copied, but which a search may not name
  * @param analysisSettings the JSON that defines analyzers and their parts by name, or empty
+ * @param added the names of the fields, indexed or not, that came after the collection's creation,
+ *     in order
+ * @param fieldRules null for {@link FieldRules#NONE}
  */
 public record Mapping(
     List<Field> fields,
@@ -33,12 +40,16 @@ public record Mapping(
     @Added(1) List<String> disabled,
     @Added(2) boolean allowsUnmapped,
     @Added(3) List<Field> unindexed,
-    @Added(4) String analysisSettings) {
+    @Added(4) String analysisSettings,
+    @Added(5) List<String> added,
+    @Added(6) @Nullable FieldRules fieldRules) {
   /** Archives write 19200105 for a day. No whole second has that form in epoch milliseconds. */
   private static final String PUBLISHED_FORMAT =
       "strict_date_optional_time||yyyyMMdd||yyyyMMddHHmmss||epoch_millis";
 
-  /** The fields of a collection that is created with no mapping. */
+  private static final Pattern FIELD_NAME = Pattern.compile("[^_.*^][^.*^]*+(?:\\.[^.*^]++)*+");
+
+  /** The fields of a cluster's first collection, if that is given no mapping. */
   public static final Mapping DEFAULT =
       new Mapping(
           List.of(
@@ -223,6 +234,13 @@ public record Mapping(
           null);
     }
 
+    /** Whether they differ at most in what bears on searches alone. */
+    public boolean mayReplace(Field other) {
+      return name.equals(other.name)
+          && copyTo.equals(other.copyTo)
+          && indexing().equals(other.indexing());
+    }
+
     /** How its dates are written, in documents and in requests that name no format. */
     public DateFormat dates() {
       return format.isEmpty() ? DateFormat.DEFAULT : FORMATS.get(format);
@@ -233,6 +251,20 @@ public record Mapping(
     fields = FieldList.of(fields);
     unindexed = List.copyOf(unindexed);
     disabled = List.copyOf(disabled);
+    added = List.copyOf(added);
+    fieldRules = FieldRules.NONE.equals(fieldRules) ? null : fieldRules;
+  }
+
+  /** One that has not grown, and only stores unknown fields. */
+  public Mapping(
+      List<Field> fields,
+      float k1,
+      float b,
+      List<String> disabled,
+      boolean allowsUnmapped,
+      List<Field> unindexed,
+      String analysisSettings) {
+    this(fields, k1, b, disabled, allowsUnmapped, unindexed, analysisSettings, List.of(), null);
   }
 
   public Mapping(List<Field> fields, float k1, float b) {
@@ -240,7 +272,52 @@ public record Mapping(
   }
 
   public Mapping allowingUnmapped() {
-    return new Mapping(fields, k1, b, disabled, true, unindexed, analysisSettings);
+    return new Mapping(
+        fields, k1, b, disabled, true, unindexed, analysisSettings, added, fieldRules);
+  }
+
+  public FieldRules rules() {
+    return fieldRules == null ? FieldRules.NONE : fieldRules;
+  }
+
+  /** Whether a field may have this name. */
+  public static boolean isFieldName(String name) {
+    return FIELD_NAME.matcher(name).matches();
+  }
+
+  /** With only so many of the fields that were added. */
+  public Mapping asOf(int addedCount) {
+    if (addedCount == added.size()) {
+      return this;
+    }
+    var later = new HashSet<>(added.subList(addedCount, added.size()));
+    Predicate<Field> earlier = field -> !later.contains(field.name());
+    return new Mapping(
+        fields.stream().filter(earlier).toList(),
+        k1,
+        b,
+        disabled,
+        allowsUnmapped,
+        unindexed.stream().filter(earlier).toList(),
+        analysisSettings,
+        added.subList(0, addedCount),
+        fieldRules);
+  }
+
+  /** Whether it indexes all that was written under the other one just as that did. */
+  public boolean continues(Mapping earlier) {
+    int count = earlier.added.size();
+    return count <= added.size()
+        && added.subList(0, count).equals(earlier.added)
+        && k1 == earlier.k1
+        && b == earlier.b
+        && indexAlike(asOf(count).fields, earlier.fields)
+        && indexAlike(asOf(count).unindexed, earlier.unindexed);
+  }
+
+  private static boolean indexAlike(List<Field> some, List<Field> others) {
+    return some.size() == others.size()
+        && IntStream.range(0, some.size()).allMatch(i -> some.get(i).mayReplace(others.get(i)));
   }
 
   /** The fields, indexed or not. */
@@ -265,7 +342,15 @@ public record Mapping(
 
   /** Whether a search may name this, though it is not indexed and so matches nothing. */
   public boolean ignores(String name) {
-    return allowsUnmapped || disables(name);
+    return allowsUnmapped || disables(name) || awaits(name);
+  }
+
+  /** Whether the first document with this field would add it, which shows that none has had it. */
+  public boolean awaits(String name) {
+    return rules().at(name) == FieldRules.Dynamic.TRUE
+        && isFieldName(name.replace('*', 'x'))
+        && Stream.concat(fields.stream(), unindexed.stream())
+            .noneMatch(field -> (name + ".").startsWith(field.path() + "."));
   }
 
   /** Whether this is, or is inside, an object that is declared and not indexed. */

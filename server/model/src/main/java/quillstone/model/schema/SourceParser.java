@@ -2,7 +2,6 @@ package quillstone.model.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -106,16 +105,20 @@ public final class SourceParser {
 
   /** Gives the sink every value of every mapped field. */
   public void parse(byte[] source, Sink sink) {
-    parse(Json.FACTORY, source, sink);
+    parse(source, sink, /* stored= */ false);
   }
 
-  /** The same with either of the factories of {@link Json}. */
-  public void parse(JsonFactory factory, byte[] source, Sink sink) {
-    try (JsonParser json = factory.createParser(source)) {
+  /** The same for a stored source. It passes over what does not fit a field that came later. */
+  public void parseStored(byte[] source, Sink sink) {
+    parse(source, sink, /* stored= */ true);
+  }
+
+  private void parse(byte[] source, Sink sink, boolean stored) {
+    try (JsonParser json = (stored ? Json.VALIDATED : Json.FACTORY).createParser(source)) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         throw new InvalidValueException("a document must be a JSON object");
       }
-      new Walk(json, sink).object("");
+      new Walk(json, sink, stored).object("");
       if (json.nextToken() != null) {
         throw new InvalidValueException("more JSON follows the end of the document");
       }
@@ -129,9 +132,11 @@ public final class SourceParser {
   private final class Walk {
     private final JsonParser json;
     private final Sink sink;
+    private final boolean lenient;
     private int values;
 
-    Walk(JsonParser json, Sink sink) {
+    Walk(JsonParser json, Sink sink, boolean lenient) {
+      this.lenient = lenient;
       this.json = json;
       this.sink = sink;
     }
@@ -159,7 +164,7 @@ public final class SourceParser {
       } else if (token == JsonToken.START_OBJECT) {
         if (fields.isEmpty()) {
           object(path + ".");
-        } else if (fields.stream().allMatch(Field::ignoreMalformed)) {
+        } else if (lenient || fields.stream().allMatch(Field::ignoreMalformed)) {
           json.skipChildren();
         } else {
           throw new InvalidValueException("field [" + path + "] takes a value, not an object");
@@ -171,7 +176,7 @@ public final class SourceParser {
           }
         }
       } else {
-        if (fields.isEmpty()) {
+        if (fields.isEmpty() && !lenient) {
           throw new InvalidValueException("field [" + path + "] takes an object, not a value");
         }
         String text = json.getText();
@@ -195,7 +200,7 @@ public final class SourceParser {
           sink.keyword(field, text, termOf(field, text));
         }
       } catch (InvalidValueException e) {
-        if (!field.ignoreMalformed()) {
+        if (!field.ignoreMalformed() && !lenient) {
           throw new InvalidValueException(
               "failed to parse field [" + field.name() + "]: " + e.getMessage());
         }

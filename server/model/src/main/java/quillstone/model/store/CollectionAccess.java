@@ -1,9 +1,11 @@
 package quillstone.model.store;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import quillstone.model.document.Documents;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 
@@ -26,6 +28,15 @@ public interface CollectionAccess {
    * after it.
    */
   Searches searchesOf(CollectionEntry collection);
+
+  /**
+   * Changes a collection's mapping, and completes once this node's catalog has the change. It fails
+   * as a call of {@link CollectionAdmin} does.
+   *
+   * @param edit gives a mapping that {@linkplain Mapping#continues continues} the latest. It may
+   *     run several times, on a thread that may block, and what it throws fails the call
+   */
+  CompletableFuture<Void> remap(int id, UnaryOperator<Mapping> edit, long timeoutNanos);
 
   /** One for all collections. */
   Gate gate();

@@ -35,6 +35,9 @@ public interface CollectionAdmin {
   /** Their aliases leave them, as by {@link #changeAliases}. */
   CompletableFuture<Boolean> delete(List<Integer> ids, boolean separate, Terms terms);
 
+  /** Waits until every coordinator goes by these collections as this node knows them. */
+  CompletableFuture<Boolean> publish(List<Integer> ids, Terms terms);
+
   /** Makes one lineage of those of these collections, for good. */
   CompletableFuture<Boolean> join(List<Integer> ids, Terms terms);
 

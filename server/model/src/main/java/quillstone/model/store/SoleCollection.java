@@ -1,10 +1,12 @@
 package quillstone.model.store;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import quillstone.model.document.Documents;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 
@@ -28,6 +30,12 @@ public record SoleCollection(CollectionCatalog catalog, Documents documents, Sea
   @Override
   public Searches searchesOf(CollectionEntry collection) {
     return searches;
+  }
+
+  @Override
+  public CompletableFuture<Void> remap(int id, UnaryOperator<Mapping> edit, long timeoutNanos) {
+    return CompletableFuture.failedFuture(
+        new IllegalArgumentException("this mapping cannot change"));
   }
 
   @Override

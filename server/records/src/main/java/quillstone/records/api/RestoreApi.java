@@ -3,6 +3,7 @@ package quillstone.records.api;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import quillstone.api.document.Receipt;
 import quillstone.api.document.Timeouts;
 import quillstone.api.document.WriteResult;
@@ -10,6 +11,7 @@ import quillstone.api.index.ControlFailures;
 import quillstone.api.index.Index;
 import quillstone.api.index.Indices;
 import quillstone.api.input.Names;
+import quillstone.api.mapping.PutValidator;
 import quillstone.control.ControlClient;
 import quillstone.control.RestoreProgress;
 import quillstone.control.state.Ledger;
@@ -29,7 +31,6 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.InvalidValueException;
-import quillstone.model.schema.SourceParser;
 import quillstone.model.wire.MalformedException;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleWriter;
@@ -59,7 +60,7 @@ public final class RestoreApi {
         Route.of("GET", "/{index}/_restore", Access.ADMIN, on(this::listUnbound))
             .taking(Paging.PARAMETERS),
         Route.of("POST", "/{index}/_restore", Access.ADMIN, on(this::restore))
-            .taking("timeout backup part bundle more")
+            .taking("timeout backup part bundle more other_mapping")
             .in(Lane.BULKS)
             .withBodyUpTo(BUNDLE_BYTES),
         Route.of(
@@ -147,7 +148,9 @@ public final class RestoreApi {
     if (!progress.known().running()) {
       throw ApiException.badRequest(Ledger.NOT_RESTORING);
     }
-    Bundle bundle = decode(request.body(), index.sources().get());
+    boolean sameMapping = !url.flag("other_mapping", false);
+    PutValidator puts = index.puts().get();
+    Bundle bundle = decode(request.body(), put -> puts.checkRestored(put, sameMapping));
     WriteTerms terms =
         WriteTerms.within(Timeouts.remainingNanos(request, bundle.writes().size()))
             .onBehalfOf(request.sender());
@@ -172,17 +175,17 @@ public final class RestoreApi {
     return (int) url.number(name, min, min, max);
   }
 
-  private static Bundle decode(byte[] body, SourceParser sources) {
+  private static Bundle decode(byte[] body, UnaryOperator<Write> checkPut) {
     try {
       Bundle sent = Bundle.decode(body);
       return new Bundle(
-          sent.writes().stream().map(write -> checked(write, sources)).toList(), sent.last());
+          sent.writes().stream().map(write -> checked(write, checkPut)).toList(), sent.last());
     } catch (MalformedException e) {
       throw ApiException.badRequest("the body is not a bundle of a backup: " + e.getMessage());
     }
   }
 
-  private static Write checked(Write write, SourceParser sources) {
+  private static Write checked(Write write, UnaryOperator<Write> checkPut) {
     String id = Names.requireId(write.id());
     if (write.externalVersion() < 0
         || (write.action() == Action.DELETE && write.body().length > 0)) {
@@ -190,14 +193,13 @@ public final class RestoreApi {
     }
     try {
       if (write.action() == Action.PUT) {
-        // It was acknowledged once, so only the heap that this node has can keep it out.
-        sources.validate(write.body(), Runtime.getRuntime().maxMemory());
+        return checkPut.apply(write).asRestored();
       }
       // That another cluster erased the text says nothing of this one's disks.
       return write.action() == Action.TAKEDOWN
           ? Receipt.parse(write.body()).withErased(null).takedown(id)
           : write.asRestored();
-    } catch (InvalidValueException e) {
+    } catch (InvalidValueException | ApiException e) {
       throw ApiException.badRequest("[" + id + "]: " + e.getMessage());
     }
   }

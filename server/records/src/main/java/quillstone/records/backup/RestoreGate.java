@@ -2,18 +2,14 @@ package quillstone.records.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import quillstone.control.Controllers;
 import quillstone.control.state.Restoration;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
+import quillstone.model.document.PartialWrites;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 
@@ -47,7 +43,14 @@ public record RestoreGate(Documents documents, Controllers controllers, int coll
         .read(halfNanos)
         .thenApply(state -> state.restorationOf(collection))
         .exceptionally(_ -> known)
-        .thenCompose(state -> writeAdmitted(state, writes, rest));
+        .thenCompose(
+            state ->
+                PartialWrites.write(
+                    documents,
+                    writes,
+                    rest,
+                    write -> admits(state, write),
+                    completedFuture(REFUSED)));
   }
 
   @Override
@@ -64,31 +67,5 @@ public record RestoreGate(Documents documents, Controllers controllers, int coll
     return !state.running()
         || write.restored()
         || (!write.isPlain() && (write.action() != Action.PUT || !state.mayLackTakedowns()));
-  }
-
-  private CompletableFuture<List<Outcome>> writeAdmitted(
-      Restoration state, List<Write> writes, WriteTerms terms) {
-    var admitted = new ArrayList<Write>();
-    var refused = new BitSet();
-    var refusedIds = new HashSet<String>();
-    for (int i = 0; i < writes.size(); i++) {
-      Write write = writes.get(i);
-      boolean inOrder = write.action() == Action.TAKEDOWN || !refusedIds.contains(write.id());
-      if (inOrder && admits(state, write)) {
-        admitted.add(write);
-      } else {
-        refused.set(i);
-        refusedIds.add(write.id());
-      }
-    }
-    CompletableFuture<List<Outcome>> written =
-        admitted.isEmpty() ? completedFuture(List.of()) : documents.write(admitted, terms);
-    return written.thenApply(
-        outcomes -> {
-          Iterator<Outcome> next = outcomes.iterator();
-          return IntStream.range(0, writes.size())
-              .mapToObj(i -> refused.get(i) ? REFUSED : next.next())
-              .toList();
-        });
   }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import quillstone.control.CollectionOrders;
 import quillstone.control.ControlClient;
@@ -26,6 +27,7 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 import quillstone.model.store.CollectionAccess;
@@ -55,19 +57,17 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   private final Loop loop;
   private final Means means;
   private final LineageSteward steward;
+  private final MappingEdits mappingEdits;
 
   /** Once the node has joined. */
   public CollectionService(Loop loop, NodeId self, Means means) {
     this.loop = loop;
     this.means = means;
+    var orders = new CollectionOrders(means.controllers, Requester.INSIDE);
+    mappingEdits = new MappingEdits(loop, orders);
     steward =
         LineageSteward.start(
-            loop,
-            self,
-            new LineageSteward.Means(
-                new CollectionOrders(means.controllers, Requester.INSIDE),
-                means.documents,
-                means.listings));
+            loop, self, new LineageSteward.Means(orders, means.documents, means.listings));
   }
 
   @Override
@@ -91,6 +91,16 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   @Override
   public Searches searchesOf(CollectionEntry collection) {
     return means.searches.apply(collection.shards());
+  }
+
+  @Override
+  public CompletableFuture<Void> remap(int id, UnaryOperator<Mapping> edit, long timeoutNanos) {
+    return mappingEdits.submit(id, edit, timeoutNanos);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> publish(List<Integer> ids, Terms terms) {
+    return new Call(terms).publish(ids);
   }
 
   @Override
@@ -184,18 +194,20 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       return orders
           .give(rename)
           .thenCompose(
-              changed -> {
-                List<Integer> ids =
-                    catalog().entries().stream()
-                        .map(CollectionEntry::id)
-                        .filter(changed::contains)
-                        .toList();
-                CompletableFuture<Boolean> done = await(ids, CollectionEntry::isClosing);
-                for (int id : ids) {
-                  done = done.thenCompose(soFar -> soFar ? fence(id) : completedFuture(false));
-                }
-                return done;
-              });
+              changed ->
+                  publish(
+                      catalog().entries().stream()
+                          .map(CollectionEntry::id)
+                          .filter(changed::contains)
+                          .toList()));
+    }
+
+    CompletableFuture<Boolean> publish(List<Integer> ids) {
+      CompletableFuture<Boolean> done = await(ids, CollectionEntry::isClosing);
+      for (int id : ids) {
+        done = done.thenCompose(soFar -> soFar ? fence(id) : completedFuture(false));
+      }
+      return done;
     }
 
     CompletableFuture<Boolean> awaitSettled(List<Integer> ids) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quillstone.model.schema.Json;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
 import quillstone.search.account.SearchAccount;
@@ -102,8 +101,7 @@ final class FieldReader {
     if (parser == null) {
       parser = new SourceParser(mapping, field::equals);
     }
-    parser.parse(
-        Json.VALIDATED,
+    parser.parseStored(
         source,
         new SourceParser.Sink() {
           @Override

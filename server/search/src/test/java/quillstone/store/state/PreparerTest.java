@@ -30,7 +30,7 @@ class PreparerTest {
   void aDocumentOnWhichTheBufferThrowsHalfWayCostsNoOther(boolean empty)
       throws IOException, InterruptedException {
     var unindexed = new Unindexed();
-    var preparer = new Preparer(COLLECTION.mapping(), unindexed);
+    var preparer = new Preparer(COLLECTION::mapping, unindexed);
     var held = new Catalog(ShardSet.of(0), List.of());
     var state = new IndexState(COLLECTION, held, new BufferLimits(1 << 20, 4, () -> false));
     if (!empty) {

@@ -15,6 +15,7 @@ import quillstone.index.io.CorruptSectionException;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Head;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
 
@@ -132,10 +133,12 @@ public record Manifest(
     folder.replace(NAME, file.array());
   }
 
-  /** Refuses a folder that was made for another archive. */
+  /** Refuses a folder that was made for another archive. Either may know of more added fields. */
   public static void requireSame(CollectionSpec stored, CollectionSpec wanted, IndexFolder folder)
       throws IOException {
-    if (!stored.equals(wanted)) {
+    Mapping own = stored.mapping();
+    if (!stored.equals(wanted.with(own))
+        || !(own.continues(wanted.mapping()) || wanted.mapping().continues(own))) {
       throw new IOException(
           "%s was made for %s, and cannot serve %s".formatted(folder.path(), stored, wanted));
     }

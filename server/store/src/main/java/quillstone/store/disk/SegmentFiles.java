@@ -38,7 +38,7 @@ public final class SegmentFiles implements AutoCloseable {
       Pattern.compile("(?:shard-([0-9]{1,5})-)?" + NAME);
 
   private final IndexFolder folder;
-  private final Mapping mapping;
+
   private final BlockPool pool;
   private final Executor janitor;
   private final AtomicLong lastNumber = new AtomicLong();
@@ -50,6 +50,7 @@ public final class SegmentFiles implements AutoCloseable {
    */
   private final Map<String, Integer> wanted = new ConcurrentHashMap<>();
 
+  private volatile Mapping mapping;
   private volatile boolean mayHaveStrays;
   private volatile boolean repairing;
 
@@ -81,8 +82,16 @@ public final class SegmentFiles implements AutoCloseable {
     return folder;
   }
 
+  /** The latest, which has the fields of every segment and write buffer. */
   public Mapping mapping() {
     return mapping;
+  }
+
+  /** Goes by this mapping from now on, if it continues the latest. */
+  public synchronized void extend(Mapping later) {
+    if (later.continues(mapping)) {
+      mapping = later;
+    }
   }
 
   public BlockPool pool() {

@@ -1,5 +1,6 @@
 package quillstone.store.state;
 
+import java.util.Arrays;
 import java.util.List;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.Segment;
@@ -45,7 +46,7 @@ public final class FieldTotals {
   Statistics.Field sum(int field, ShardSet shards) {
     long documents = 0;
     long terms = 0;
-    for (int start = shards.next(0), end; start >= 0; start = shards.next(end)) {
+    for (int start = shards.next(0), end; start >= 0 && field < fields; start = shards.next(end)) {
       end = shards.nextAbsent(start);
       for (int shard = start; shard < end; shard++) {
         documents += pages[shard / SHARDS_PER_PAGE][indexOf(shard, field)];
@@ -55,15 +56,28 @@ public final class FieldTotals {
     return new Statistics.Field(documents, terms);
   }
 
+  /** These totals, with room for so many fields at least. */
+  FieldTotals widened(int count) {
+    if (count <= fields) {
+      return this;
+    }
+    return new FieldTotals(
+        count,
+        Arrays.stream(pages)
+            .map(page -> Arrays.copyOf(page, 2 * SHARDS_PER_PAGE * count))
+            .toArray(long[][]::new));
+  }
+
   /** These totals, with the other's for some shards. */
   FieldTotals with(ShardSet shards, FieldTotals other) {
-    FieldTotals result = this;
+    FieldTotals result = widened(other.fields);
+    long[][] theirs = other.widened(fields).pages;
     for (int shard : shards) {
       result = result.copyOfPageOf(shard);
       int page = shard / SHARDS_PER_PAGE;
-      for (int field = 0; field < fields; field++) {
+      for (int field = 0; field < result.fields; field++) {
         int at = indexOf(shard, field);
-        System.arraycopy(other.pages[page], at, result.pages[page], at, 2);
+        System.arraycopy(theirs[page], at, result.pages[page], at, 2);
       }
     }
     return result;

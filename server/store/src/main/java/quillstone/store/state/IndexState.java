@@ -17,6 +17,7 @@ import quillstone.index.segment.Segment;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Version;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 import quillstone.store.disk.SegmentFile;
 import quillstone.store.disk.StoredVersion;
 import quillstone.store.disk.VersionSource;
@@ -39,7 +40,6 @@ public final class IndexState {
   /** Readers take no lock, so they wake nobody when they leave. */
   private static final long READERS_POLL_MILLIS = 20;
 
-  private final CollectionSpec collection;
   private final BufferLimits limits;
   private final List<FrozenBuffer> frozen = new ArrayList<>();
   private final LingeringBuffers lingering = new LingeringBuffers();
@@ -55,9 +55,11 @@ public final class IndexState {
   private VersionSource openSource;
   private Epoch epoch = new Epoch();
   private long openedInEpoch;
+  private int fieldsOfOpen;
   private long changeCount;
   private boolean closed;
   private volatile @Nullable AssertionError broken;
+  private volatile CollectionSpec collection;
   private volatile IndexSnapshot published;
   private volatile Buffered buffered = new Buffered(0, 0);
 
@@ -79,6 +81,12 @@ public final class IndexState {
   /** Names who is shown each rewrite before it is published. It is called under the lock. */
   public synchronized void onRewrite(Consumer<Rewrite> listener) {
     onRewrite = listener;
+  }
+
+  /** Later puts may have the fields that this mapping has gained. */
+  public void extend(Mapping later) {
+    CollectionSpec last = collection;
+    collection = last.with(later);
   }
 
   /** The latest snapshot, whose files stay readable until the caller closes it. */
@@ -106,6 +114,7 @@ public final class IndexState {
       return;
     }
     synchronized (indexing) {
+      widenIfDue();
       while (true) {
         freezeIfDue();
         awaitReaders();
@@ -254,6 +263,14 @@ public final class IndexState {
     }
   }
 
+  private synchronized void widenIfDue() {
+    int fields = collection.mapping().fields().size();
+    totals = totals.widened(fields);
+    if (fieldsOfOpen < fields) {
+      abandon(open);
+    }
+  }
+
   private synchronized void abandon(VersionBuffer buffer) {
     if (buffer.equals(open) && open.isEmpty()) {
       catalog = catalog.keeping(masked -> !masked.source().equals(openSource));
@@ -390,7 +407,9 @@ public final class IndexState {
   private void openBuffer(boolean forLoad) {
     Segment largest =
         catalog.sources().isEmpty() ? null : catalog.sources().getFirst().source().index();
-    open = new VersionBuffer(collection.mapping(), largest, forLoad);
+    Mapping mapping = collection.mapping();
+    fieldsOfOpen = mapping.fields().size();
+    open = new VersionBuffer(mapping, largest, forLoad);
     openedInEpoch = epoch.number();
     openSource = open.snapshot();
     ShardSet any = collection.shards();

@@ -3,11 +3,14 @@ package quillstone.store.state;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.index.analysis.AnalyzedDocument;
@@ -39,20 +42,46 @@ public final class Preparer {
     void add(List<PreparedChange> changes) throws E;
   }
 
-  private final DocumentAnalyzer analyzer;
+  /** A collection can have had a thousand mappings, and an analyzer knows every field of one. */
+  private static final int KEPT_ANALYZERS = 64;
+
+  /** The analysis of the puts that were validated against one mapping. */
+  private record Stage(DocumentAnalyzer analyzer, long mostFieldsOfAValue) {
+    Stage(Mapping mapping) {
+      this(
+          new DocumentAnalyzer(mapping),
+          mapping.fields().stream()
+              .collect(groupingBy(Mapping.Field::path, counting()))
+              .values()
+              .stream()
+              .reduce(1L, Math::max));
+    }
+  }
+
+  /** By the count of added fields. */
+  private final LoadingCache<Integer, Stage> stages;
+
   private final Unindexed unindexed;
-  private final long mostFieldsOfAValue;
+
   private final Object large = new Object();
 
-  public Preparer(Mapping mapping, Unindexed unindexed) {
-    this.analyzer = new DocumentAnalyzer(mapping);
+  /**
+   * Any call throws {@link FieldsUnknownException} for a put that is ahead of the latest mapping.
+   */
+  public Preparer(Supplier<Mapping> latest, Unindexed unindexed) {
     this.unindexed = unindexed;
-    mostFieldsOfAValue =
-        mapping.fields().stream()
-            .collect(groupingBy(Mapping.Field::path, counting()))
-            .values()
-            .stream()
-            .reduce(1L, Math::max);
+    stages =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(KEPT_ANALYZERS)
+            .build(
+                count -> {
+                  Mapping mapping = latest.get();
+                  if (count > mapping.added().size()) {
+                    throw new FieldsUnknownException();
+                  }
+                  return new Stage(mapping.asOf(count));
+                });
   }
 
   public Unindexed unindexed() {
@@ -61,7 +90,8 @@ public final class Preparer {
 
   /** The most bytes of text that its fields and sub-fields can have between them. */
   public long weightOf(Change change) {
-    return change.body().length * (change.action() == Action.PUT ? mostFieldsOfAValue : 1);
+    return change.body().length
+        * (change.action() == Action.PUT ? stageOf(change).mostFieldsOfAValue : 1);
   }
 
   /** Prepares and adds the changes, while no other large ones are if these are large. */
@@ -78,6 +108,7 @@ public final class Preparer {
   }
 
   public PreparedChange prepare(Change change) {
+    DocumentAnalyzer analyzer = stageOf(change).analyzer;
     try {
       return PreparedChange.of(change, analyzer);
     } catch (IOException | RuntimeException | AssertionError | StackOverflowError e) {
@@ -116,6 +147,10 @@ public final class Preparer {
       prepared.add(prepare(change));
     }
     addPrepared(prepared, target);
+  }
+
+  private Stage stageOf(Change change) {
+    return stages.get(change.action() == Action.PUT ? change.version().fields() : 0);
   }
 
   private PreparedChange withoutTerms(Change change, Throwable cause) {

@@ -101,7 +101,7 @@ public record CatalogLoader(CollectionSpec collection, SegmentFiles files, Durat
         file.verify();
       } else {
         // The index is about to read this much, and damage there must not stop every start.
-        var _ = FieldTotals.of(collection, List.of(masked));
+        var _ = FieldTotals.of(collection.with(files.mapping()), List.of(masked));
       }
       return masked;
     } catch (IOException | RuntimeException | Error e) {
@@ -128,6 +128,8 @@ public record CatalogLoader(CollectionSpec collection, SegmentFiles files, Durat
     }
     Manifest manifest = Manifest.of(frame);
     Manifest.requireSame(manifest.collection(), collection, files.folder());
+    // The state that a node joins with may be older than its folder.
+    files.extend(manifest.collection().mapping());
     return manifest;
   }
 

@@ -265,10 +265,14 @@ public final class Committer implements AutoCloseable {
   }
 
   private void edit(ShardSet dropped, Catalog added) {
-    state.replace(dropped, added, FieldTotals.of(collection, added.sources()));
+    state.replace(dropped, added, FieldTotals.of(latestSpec(), added.sources()));
     committed =
         committed.without(dropped, System.currentTimeMillis()).with(added.held(), added.sources());
     written = false;
+  }
+
+  private CollectionSpec latestSpec() {
+    return collection.with(files.mapping());
   }
 
   private void write() throws IOException {
@@ -277,7 +281,7 @@ public final class Committer implements AutoCloseable {
       var damage =
           new Manifest.Damage(
               committed.incomplete(), damaged.entries(), unaccounted.intersect(committed.held()));
-      new Manifest(collection, committed.whole(), entries, damage, unindexed.list())
+      new Manifest(latestSpec(), committed.whole(), entries, damage, unindexed.list())
           .write(files.folder());
       written = true;
     }

@@ -1,0 +1,29 @@
+# Mappings that grow
+
+## The problem
+
+No client's first tutorial names all its fields, and an archive gains fields for years. But a replica analyzes a document again whenever it
+replays its log, catches up or salvages a file. With the mapping of the day, two replicas would index one version differently, and a value such as
+`"pages": "many"`, stored before `pages` became a number, would stop the shard's searches.
+
+## The design
+
+- **A version records how many fields had been added** when it was validated, and is always indexed by `Mapping.asOf` that count. Counting all fields was the
+  first plan. It costs bytes in every version, and misses a field with `index: false`, which has no number and can still feed others through `copy_to`.
+- **A change moves the shards to a new view**, as an alias does. So a replica knows the fields before a coordinator's write or search reaches it. A put that comes
+  from a peer first fails with `FieldsUnknownException` and is tried again. It must not be kept without its terms, as other failures are.
+- **Dynamic mapping is the same change, followed by the retry that aliases have.** `DynamicDocuments` commits the fields, and answers that the index has changed.
+  The caller checks the put again, so of two that race with different types the loser gets an ordinary 400. The other writes of a bulk do not wait, since takedowns may be among them.
+- **The command holds the whole mapping, and the revision that it rests on.** A command of additions would need the merging rules in the controllers, where they
+  could never change again. `MappingEdits` gives all the edits that wait on a coordinator one command.
+
+## What was not obvious
+
+| guess | what is so |
+| --- | --- |
+| Only indexing reads old sources. | Snippets and `fields` parse them with the latest mapping, and must pass over what does not fit (`SourceParser.parseStored`). |
+| A node's catalog is at least as new as its folder. | The state that it joins with may be older. The store takes the later of that and its manifest's. |
+| A backup can note the mapping at its start. | Documents that it meets later may have more fields. It notes it at its end, with their order. |
+| A coordinator's refusal needs no fresh catalog. | A 400 for an unknown field, just after another coordinator added it, would be wrong. Such a refusal now reads the controllers first. |
+
+In a dynamic index, a search on an unknown field matches nothing, where others give a 400. There the empty answer is true, since the first document with the field would have added it.

@@ -1,0 +1,62 @@
+package quillstone.api.index;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import quillstone.api.mapping.PutValidator;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.PartialWrites;
+import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.store.CollectionAccess;
+
+/**
+ * A collection's writes and reads, where the mapping first gains the fields that a put awaits. Such
+ * a put is not written: its caller finds that the index has changed, and checks it again.
+ */
+record DynamicDocuments(Documents documents, CollectionAccess access, CollectionEntry collection)
+    implements Documents {
+  private static final Outcome CHANGED =
+      new Outcome.Refused(
+          Outcome.Reason.INDEX_CHANGED, "the index is gaining fields: send it again");
+
+  /** A call that waits as long as there is progress gives the controllers no more than this. */
+  private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  @Override
+  public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+    if (writes.stream().noneMatch(PutValidator::awaitsFields)) {
+      return documents.write(writes, terms);
+    }
+    List<Write> awaiting = writes.stream().filter(PutValidator::awaitsFields).toList();
+    CompletableFuture<Outcome> refusal =
+        access
+            .remap(
+                collection.id(),
+                mapping -> PutValidator.extendedFor(mapping, awaiting),
+                Math.min(terms.timeoutNanos(), LONGEST_WAIT_NANOS))
+            .handle(
+                (_, failure) ->
+                    failure == null || !access.catalog().isCurrent(collection)
+                        ? CHANGED
+                        : new Outcome.Refused(
+                            Outcome.Reason.NO_MAJORITY,
+                            "the document's new fields could not be added: "
+                                + failure.getMessage()));
+    // The others need no controller, and there may be takedowns among them.
+    return PartialWrites.write(
+        documents, writes, terms, write -> !PutValidator.awaitsFields(write), refusal);
+  }
+
+  @Override
+  public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
+    return documents.get(ids, timeoutNanos);
+  }
+
+  @Override
+  public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
+    return documents.getWithoutSources(ids, timeoutNanos);
+  }
+}

@@ -1,0 +1,122 @@
+package quillstone.api.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.benmanes.caffeine.cache.CacheLoader;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.input.Options;
+import quillstone.http.ApiException;
+import quillstone.model.document.Action;
+import quillstone.model.document.Write;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.SourceParser;
+
+/**
+ * Checks puts against one mapping, and notes in each the fields that are to index it. Thread-safe.
+ */
+public final class PutValidator {
+  /** In place of a count: the mapping must gain fields before the put can be written. */
+  private static final int AWAITS_FIELDS = -1;
+
+  /** The documents of a bulk mostly lack the same few sets of fields. */
+  private static final int KEPT_EXTENSIONS = 16;
+
+  private final Mapping mapping;
+  private final SourceParser parser;
+  private final @Nullable UnknownFields unknown;
+  private final LoadingCache<ObjectNode, PutValidator> extensions = cacheOf(this::with);
+  private final LoadingCache<Integer, SourceParser> earlierParsers;
+
+  public PutValidator(Mapping mapping) {
+    this.mapping = mapping;
+    parser = new SourceParser(mapping);
+    unknown = mapping.rules().heedsUnknown() ? new UnknownFields(mapping) : null;
+    earlierParsers = cacheOf(count -> new SourceParser(mapping.asOf(count)));
+  }
+
+  /** Whether a write that was checked has fields which the mapping has yet to gain. */
+  public static boolean awaitsFields(Write write) {
+    return write.fields() == AWAITS_FIELDS;
+  }
+
+  /**
+   * The mapping with the fields of these puts. One that does not fit what those before it have
+   * added adds nothing, and is refused when it is checked again.
+   */
+  public static Mapping extendedFor(Mapping mapping, List<Write> puts) {
+    var validator = new PutValidator(mapping);
+    for (Write put : puts) {
+      try {
+        validator =
+            validator.fitted(
+                put.body(), each -> each.validate(put.body(), Runtime.getRuntime().maxMemory()));
+      } catch (ApiException _) {
+        // The next check tells its sender.
+      }
+    }
+    return validator.mapping;
+  }
+
+  /** The write as it may be sent to this index. Throws unless its document fits. */
+  public Write check(Write write) {
+    return write.action() == Action.PUT ? check(write, each -> each.validate(write.body())) : write;
+  }
+
+  /**
+   * The same for a backup's put, which was acknowledged once, so that only the heap that this node
+   * has can keep it out. In the mapping that it comes from, it keeps the fields that indexed it.
+   */
+  public Write checkRestored(Write put, boolean sameMapping) {
+    Consumer<SourceParser> validation =
+        each -> each.validate(put.body(), Runtime.getRuntime().maxMemory());
+
+    if (!sameMapping || put.fields() < 0 || put.fields() > mapping.added().size()) {
+      return check(put, validation);
+    }
+    validate(earlierParsers.get(put.fields()), validation);
+    return put;
+  }
+
+  private Write check(Write put, Consumer<SourceParser> validation) {
+    return put.withFields(
+        equals(fitted(put.body(), validation)) ? mapping.added().size() : AWAITS_FIELDS);
+  }
+
+  /** This one, or that of the mapping with the source's unknown fields. */
+  private PutValidator fitted(byte[] source, Consumer<SourceParser> validation) {
+    validate(parser, validation);
+    ObjectNode lacking = unknown == null ? null : unknown.of(source);
+    return lacking == null || lacking.isEmpty()
+        ? this
+        : extensions.get(lacking).fitted(source, validation);
+  }
+
+  private PutValidator with(ObjectNode properties) {
+    JsonNode addition = JsonNodeFactory.instance.objectNode().set("properties", properties);
+    Mapping extended = MappingJson.extend(mapping, Options.of("mapping", addition));
+    if (extended.equals(mapping)) {
+      throw ApiException.badRequest(
+          "[%s] cannot be mapped as its dynamic template says"
+              .formatted(properties.fieldNames().next()));
+    }
+    return new PutValidator(extended);
+  }
+
+  private static void validate(SourceParser parser, Consumer<SourceParser> validation) {
+    try {
+      validation.accept(parser);
+    } catch (InvalidValueException e) {
+      throw new ApiException(400, "mapper_parsing_exception", e.getMessage());
+    }
+  }
+
+  private static <K, V> LoadingCache<K, V> cacheOf(CacheLoader<K, V> loader) {
+    return Caffeine.newBuilder().executor(Runnable::run).maximumSize(KEPT_EXTENSIONS).build(loader);
+  }
+}

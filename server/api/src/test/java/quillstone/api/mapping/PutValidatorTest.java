@@ -1,0 +1,109 @@
+package quillstone.api.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.api.input.Options;
+import quillstone.http.ApiException;
+import quillstone.model.document.Action;
+import quillstone.model.document.Write;
+import quillstone.model.schema.Mapping;
+
+class PutValidatorTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {} | {'a':'x','b':[null,1],'c':{'d':1.5,'e.f':true}} | a:TEXT a.keyword:KEYWORD b:LONG c.d:DOUBLE c.e.f:BOOLEAN
+          {} | {'a':'2020-01-02','b':'2020/01/02','c':'2020'} | a:DATE b:DATE c:TEXT c.keyword:KEYWORD
+          {} | {'_a':1,'b*':1,'':{'c':1},'d':null,'e':[],'f':{},'g':1} | g:LONG
+          {'numeric_detection':true} | {'a':'7','b':'7.5'} | a:LONG b:DOUBLE
+          {'properties':{'a':{'dynamic':false},'b':{'enabled':false}}} | {'a':{'x':1},'b.x':1,'c':1} | c:LONG
+          {'dynamic':'strict','properties':{'a':{'dynamic':true}}} | {'a':[{'x':1},{'y':{'z':1}}]} | a.x:LONG a.y.z:LONG
+          {'dynamic_templates':[{'t':{'match':'*_id','mapping':{'type':'keyword'}}}]} | {'a':{'b_id':1,'c':1}} | a.b_id:KEYWORD a.c:LONG
+          {'dynamic_templates':[{'t':{'match_mapping_type':'object','mapping':{'enabled':false}}}]} | {'a':{'b':1},'c':1} | c:LONG
+          {'dynamic_templates':[{'t':{'match_mapping_type':'object','mapping':{}}}]} | {'a':{'b':{'c':1}}} | a.b.c:LONG
+          """)
+  void addsTheFieldsThatADocumentCallsFor(String json, String source, String fields) {
+    Mapping before = mapping(json);
+    assertThat(new PutValidator(before).check(put(source))).matches(PutValidator::awaitsFields);
+
+    Mapping after = PutValidator.extendedFor(before, List.of(put(source)));
+
+    assertThat(after.fields())
+        .map(field -> field.name() + ":" + field.type())
+        .containsExactly(fields.split(" "));
+    assertThat(after.continues(before)).isTrue();
+    assertThat(new PutValidator(after).check(put(source)).fields()).isEqualTo(after.added().size());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'dynamic':'strict','properties':{'a':{'type':'object'}}} | {'a':{'b':null}} | of [b] within [a]
+          {} | {'a':[1,'x']} | failed to parse field [a]
+          {} | {'a':[1,{'b':1}]} | takes a value
+          {} | {'a':[{'b':1},1]} | clashes
+          {'properties':{'a':{'type':'text'}}} | {'a.b':1} | clashes
+          {'dynamic_templates':[{'t':{'mapping':{'type':'object'}}}]} | {'a':1} | cannot be mapped
+          {} | {'a.b.c.d.e.f.g.h.i.j.k.l.m.n.o.p.q.r.s.t.u':1} | depth [20]
+          """)
+  void refusesADocumentWithTheCause(String json, String source, String cause) {
+    Mapping mapping = mapping(json);
+    assertThatThrownBy(() -> new PutValidator(mapping).check(put(source)))
+        .isInstanceOf(ApiException.class)
+        .hasMessageContaining(cause);
+    assertThat(PutValidator.extendedFor(mapping, List.of(put(source)))).isEqualTo(mapping);
+  }
+
+  @Test
+  void stopsAtTheLimitOfFields() {
+    List<Write> puts =
+        IntStream.rangeClosed(0, 1000).mapToObj(i -> put("{'f" + i + "':1}")).toList();
+    Mapping full = PutValidator.extendedFor(mapping("{}"), puts);
+
+    assertThat(full.fields()).hasSize(1000);
+    assertThatThrownBy(() -> new PutValidator(full).check(puts.getLast()))
+        .hasMessageContaining("total fields [1000]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'type':'keyword'",
+        "'type':'text','analyzer':'english'",
+        "'type':'text','index':false",
+        "'type':'text','copy_to':'b'",
+        "'enabled':false",
+        "'type':'object'"
+      })
+  void noAdditionChangesHowAFieldIsIndexed(String definition) {
+    Mapping mapping = mapping("{'properties':{'a':{'type':'text'},'b':{'type':'text'}}}");
+    var addition = Options.parse("mapping", bytes("{'properties':{'a':{" + definition + "}}}"));
+    assertThatThrownBy(() -> MappingJson.extend(mapping, addition)).hasMessageContaining("[a]");
+  }
+
+  private static Mapping mapping(String json) {
+    return MappingJson.parseCreated(bytes(json));
+  }
+
+  private static Write put(String source) {
+    return new Write(Action.PUT, "1", 0, bytes(source));
+  }
+
+  private static byte[] bytes(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
+  }
+}

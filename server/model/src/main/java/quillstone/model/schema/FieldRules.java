@@ -1,0 +1,56 @@
+package quillstone.model.schema;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import quillstone.model.wire.Tag;
+
+/**
+ * How a mapping treats the fields that it lacks. None of this bears on how a stored document is
+ * indexed.
+ *
+ * @param objects by path, which is empty for the root: those that say what becomes of their unknown
+ *     fields, and those that are declared with no field at all
+ * @param options the JSON of the root's other options, such as {@code date_detection}, or empty
+ * @param ignoresMalformed the default of new fields
+ */
+public record FieldRules(Map<String, Dynamic> objects, String options, boolean ignoresMalformed) {
+  /** Unknown fields are only stored. */
+  public static final FieldRules NONE = new FieldRules(Map.of(), "", false);
+
+  /** What becomes of a document with an unknown field. */
+  public enum Dynamic {
+    /** The field is only stored. */
+    @Tag(0)
+    FALSE,
+    /** The field is added to the mapping first. */
+    @Tag(1)
+    TRUE,
+    /** The document is refused. */
+    @Tag(2)
+    STRICT,
+    /** As in the enclosing object. */
+    @Tag(3)
+    INHERITED
+  }
+
+  public FieldRules {
+    objects = Collections.unmodifiableMap(new TreeMap<>(objects));
+  }
+
+  /** The rule for an unknown field of this path, which is never {@link Dynamic#INHERITED}. */
+  public Dynamic at(String path) {
+    for (int dot = path.lastIndexOf('.'); dot > 0; dot = path.lastIndexOf('.', dot - 1)) {
+      Dynamic own = objects.getOrDefault(path.substring(0, dot), Dynamic.INHERITED);
+      if (own != Dynamic.INHERITED) {
+        return own;
+      }
+    }
+    return objects.getOrDefault("", Dynamic.FALSE);
+  }
+
+  /** Whether an unknown field is anywhere more than stored. */
+  public boolean heedsUnknown() {
+    return objects.containsValue(Dynamic.TRUE) || objects.containsValue(Dynamic.STRICT);
+  }
+}
