@@ -2,7 +2,7 @@
 
 import sys
 
-from opensearchpy import OpenSearch, helpers
+from opensearchpy import DateHistogramFacet, FacetedSearch, OpenSearch, RangeFacet, TermsFacet, helpers
 
 client = OpenSearch(sys.argv[1], http_compress=True, timeout=60)
 index = "archive"
@@ -26,3 +26,26 @@ assert {hit["_id"] for hit in found["hits"]["hits"]} == {f"python-{i}" for i in 
 for options in ({}, {"preserve_order": True}):
     scanned = helpers.scan(client, index=index, query={"query": query}, size=30, **options)
     assert [hit["_id"] for hit in scanned] == sorted(f"python-{i}" for i in range(1, 200))
+
+
+class Dockets(FacetedSearch):
+    using = client
+    index = "archive"
+    fields = ["title", "body"]
+    facets = {
+        "sources": TermsFacet(field="source"),
+        "months": DateHistogramFacet(field="published", interval="month"),
+        "age": RangeFacet(field="published", ranges=[("old", (None, "2020-02-01"))]),
+    }
+
+    def search(self):
+        return super().search().extra(**patient)
+
+
+dockets = [("east", "2020-01-05"), ("east", "2020-03-05"), ("west", "2020-03-06")]
+helpers.bulk(client, ({"_index": index, "title": "Replevin", "source": s, "published": p} for s, p in dockets))
+page = Dockets("replevin", {"sources": "east"}).execute()
+assert [hit.meta.highlight.title[0] for hit in page] == ["<em>Replevin</em>"] * 2
+assert list(page.facets.sources) == [("east", 2, True), ("west", 1, False)]
+assert [(day.month, count) for day, count, _ in page.facets.months] == [(1, 1), (2, 0), (3, 1)]
+assert list(page.facets.age) == [("old", 1, False)]

@@ -28,7 +28,7 @@ public record DateMath(DateFormat format, ZoneId zone, long nowMillis, boolean p
   private static final Pattern SHORT_NUMBER = Pattern.compile("\\d{1,8}");
   private static final Pattern STEP = Pattern.compile("(?:([+-])(\\d{0,9})|/)([yMwdhHms])");
 
-  static DateMath of(DateFormat format, @Nullable String timeZone, long nowMillis) {
+  public static DateMath of(DateFormat format, @Nullable String timeZone, long nowMillis) {
     try {
       return new DateMath(
           format, timeZone == null ? ZoneOffset.UTC : ZoneId.of(timeZone), nowMillis, false);
@@ -57,8 +57,17 @@ public record DateMath(DateFormat format, ZoneId zone, long nowMillis, boolean p
     }
   }
 
+  /** A moment that the format cannot show is a 400. */
+  public static String printed(DateFormat dates, Instant moment, ZoneId zone) {
+    try {
+      return dates.print(moment, zone);
+    } catch (InvalidValueException e) {
+      throw ApiException.badRequest(e.getMessage());
+    }
+  }
+
   /** The field's first value that the text stands for or, rounding up, the last. */
-  long parse(Mapping.Field field, String text, boolean roundUp) {
+  public long parse(Mapping.Field field, String text, boolean roundUp) {
     try {
       Instant moment =
           momentOf(format.equals(DateFormat.DEFAULT) ? field.dates() : format, text, roundUp);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -120,8 +121,11 @@ final class HitFields {
       json.writeString(text);
     } else if (value instanceof Value.Numeric(long number)) {
       switch (type) {
-        case DATE -> json.writeString(Bucket.printed(dates, Instant.ofEpochMilli(number)));
-        case DATE_NANOS -> json.writeString(Bucket.printed(dates, Instant.EPOCH.plusNanos(number)));
+        case DATE ->
+            json.writeString(DateMath.printed(dates, Instant.ofEpochMilli(number), ZoneOffset.UTC));
+        case DATE_NANOS ->
+            json.writeString(
+                DateMath.printed(dates, Instant.EPOCH.plusNanos(number), ZoneOffset.UTC));
         case BOOLEAN -> json.writeBoolean(number != 0);
         case TEXT, KEYWORD, LONG, DOUBLE -> Sorting.writeNumber(json, type, number);
       }

@@ -1,6 +1,5 @@
 package quillstone.api.search;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quillstone.api.index.Index;
@@ -8,8 +7,6 @@ import quillstone.api.index.Indices;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
-import quillstone.model.search.Facet;
-import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Search;
@@ -22,9 +19,7 @@ import quillstone.model.search.Task;
  * answers.
  */
 record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
-  /**
-   * The request as one index's mapping reads it. It lacks the facets of fields which that has not.
-   */
+  /** The request as one index's mapping reads it. */
   record Part(Index index, Search search) {}
 
   @Override
@@ -51,9 +46,7 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
       if (!(answers.get(i) instanceof Answer.Found found)) {
         return answers.get(i);
       }
-      all =
-          Finding.merge(
-              task, all, withFacetsOf(whole, parts.get(i).search, found.ranked().shifted(shards)));
+      all = Finding.merge(task, all, found.ranked().shifted(shards));
       covered = covered.union(found.coverage().covered().shifted(shards));
       shards += found.coverage().shardCount();
       cutTerms += found.cutTerms();
@@ -62,16 +55,5 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
         ? new Answer.Rejected(reason)
         : new Answer.Found(
             (Finding.Ranked) all, new Coverage(shards, covered), Statistics.NONE, cutTerms);
-  }
-
-  private static Finding withFacetsOf(Search whole, Search own, Finding.Ranked found) {
-    var counts = new ArrayList<FacetCounts>();
-    int next = 0;
-    for (Facet facet : whole.facets()) {
-      boolean counted =
-          next < own.facets().size() && own.facets().get(next).field().equals(facet.field());
-      counts.add(counted ? found.facets().get(next++) : FacetCounts.EMPTY);
-    }
-    return new Finding.Ranked(found.hits(), found.total(), found.totalExact(), counts);
   }
 }

@@ -1,9 +1,9 @@
 package quillstone.api.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.aggregation.SearchAggregations;
 import quillstone.api.input.Options;
 import quillstone.api.input.SourceChoice;
 import quillstone.api.mapping.UnmappedFields;
@@ -13,7 +13,6 @@ import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.http.Values;
 import quillstone.model.schema.Mapping;
-import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Refinement;
@@ -69,7 +68,10 @@ record SearchParser(Mapping declared, String filter) {
     }
     PitId pit = PitId.of(body);
     long nowMillis = pit == null ? System.currentTimeMillis() : pit.nowMillis();
-    List<Aggregation> aggregations = Aggregation.parseAll(mapping, body);
+    nowMillis = scroll == null ? nowMillis : scroll.nowMillis();
+    var parser = new QueryParser(mapping, nowMillis);
+    var aggregations =
+        SearchAggregations.parse(mapping, parser, nowMillis, url.flag("typed_keys", false), body);
     long countUpTo = countUpTo(url, countUpTo(body, scroll == null ? DEFAULT_COUNT : COUNT_ALL));
     boolean showTotal = countUpTo != NO_TOTAL;
     if (scroll != null) {
@@ -78,20 +80,17 @@ record SearchParser(Mapping declared, String filter) {
             "[scroll] cannot go with [from], a [size] of 0, [search_after] or [pit]");
       }
       sorting = sorting.forScroll(scroll.after());
-      nowMillis = scroll.nowMillis();
       if (!scroll.isOpening()) {
-        aggregations = List.of();
+        aggregations = SearchAggregations.NONE;
         countUpTo = 0;
       }
       if (scroll.isLastCounted()) {
         size = MAX_WINDOW;
       }
     }
-    var facets = new ArrayList<Facet>();
-    aggregations.forEach(aggregation -> aggregation.facet().ifPresent(facets::add));
     SourceChoice source = source(url, body);
     HitFields fields = HitFields.parse(mapping, body, source);
-    var parser = new QueryParser(mapping, nowMillis);
+
     boolean isWalk = scroll != null || pit != null;
     var search =
         new Search(
@@ -100,7 +99,7 @@ record SearchParser(Mapping declared, String filter) {
                 sorting.indexedKeys(),
                 sorting.after(),
                 Math.max(0, countUpTo),
-                facets,
+                aggregations.facets(),
                 fetch(mapping, fields == null ? source : fields.fetched(), body))
             .shownFrom(from)
             .refinedBy(refinement(parser, body))
@@ -119,7 +118,6 @@ record SearchParser(Mapping declared, String filter) {
         showTotal,
         sorting,
         aggregations,
-        url.flag("typed_keys", false),
         policy,
         parser.refusalIfNoMatch(),
         fields,
@@ -180,8 +178,7 @@ record SearchParser(Mapping declared, String filter) {
         0,
         true,
         Sorting.NONE,
-        List.of(),
-        false,
+        SearchAggregations.NONE,
         policy,
         parser.refusalIfNoMatch(),
         null,

@@ -11,7 +11,6 @@ import quillstone.api.index.Index;
 import quillstone.http.ApiException;
 import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.Mapping;
-import quillstone.model.search.Facet;
 import quillstone.model.search.Gate;
 import quillstone.model.search.SearchWeight;
 import quillstone.model.search.Searches;
@@ -118,12 +117,12 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
           "[%s] lacks a field of the [sort], or has it with another type than the other indices"
               .formatted(index.name()));
     }
-    for (Facet facet : own.search().facets()) {
-      if (requireNonNull(index.spec().mapping().field(facet.field())).type()
-          != requireNonNull(all.field(facet.field())).type()) {
+    for (String field : own.aggregations().fields()) {
+      if (requireNonNull(index.spec().mapping().field(field)).type()
+          != requireNonNull(all.field(field)).type()) {
         throw ApiException.badRequest(
             "cannot aggregate [%s]: [%s] has it with another type than the other indices"
-                .formatted(facet.field(), index.name()));
+                .formatted(field, index.name()));
       }
     }
   }

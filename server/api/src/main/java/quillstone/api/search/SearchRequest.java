@@ -1,7 +1,7 @@
 package quillstone.api.search;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.aggregation.SearchAggregations;
 import quillstone.http.ApiException;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Search;
@@ -9,7 +9,6 @@ import quillstone.model.search.Search;
 /**
  * A parsed search: what the shards are asked, and how the answer is shown.
  *
- * @param aggregations those that have a facet have it in the same order in the search
  * @param scroll the id that this page of a scroll was asked for with
  */
 record SearchRequest(
@@ -17,8 +16,7 @@ record SearchRequest(
     int from,
     boolean showTotal,
     Sorting sorting,
-    List<Aggregation> aggregations,
-    boolean typedKeys,
+    SearchAggregations aggregations,
     SearchPolicy policy,
     @Nullable ApiException refusalIfNoMatch,
     @Nullable HitFields fields,

@@ -6,31 +6,28 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongSupplier;
-import quillstone.http.ApiException;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.aggregation.SearchAggregations;
 import quillstone.http.Response;
 import quillstone.model.schema.Json;
 import quillstone.model.search.Answer;
-import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 
 /**
  * Writes what a search found, in OpenSearch's form.
  *
- * @param found has only the buckets that will be shown, so it is cheap to keep and to write
+ * @param found has no buckets, so it is cheap to keep
  */
 record SearchResult(
     SearchPlan plan,
     SearchRequest request,
     Answer.Found found,
-    List<Aggregation.Choice> choices,
+    SearchAggregations.@Nullable Chosen aggregations,
     LongSupplier tookMillis) {
   private static final int HIT_FRAME_BYTES = 120;
-  private static final int BUCKET_BYTES = 80;
 
   // Encoded once, since they are written for every hit.
   private static final SerializableString INDEX = new SerializedString("_index");
@@ -43,36 +40,22 @@ record SearchResult(
   static SearchResult of(SearchPlan plan, Answer.Found found, LongSupplier tookMillis) {
     SearchRequest request = plan.request();
     TermsCursor.requireSame(request, found);
-    if (request.aggregations().isEmpty()) {
-      return new SearchResult(plan, request, found, List.of(), tookMillis);
-    }
-    var choices = new ArrayList<Aggregation.Choice>();
     Finding.Ranked all = found.ranked();
-    Iterator<FacetCounts> facets = all.facets().iterator();
-    long buckets = 0;
-    for (Aggregation aggregation : request.aggregations()) {
-      choices.add(
-          aggregation.choose(aggregation.facet().isPresent() ? facets.next() : FacetCounts.EMPTY));
-      buckets += choices.getLast().shown();
-      if (buckets > Aggregation.MAX_BUCKETS) {
-        throw tooManyBuckets(aggregation);
-      }
+    SearchAggregations.Chosen chosen = request.aggregations().choose(all.facets());
+    if (chosen == null) {
+      return new SearchResult(plan, request, found, null, tookMillis);
     }
-    List<FacetCounts> kept = choices.stream().map(Aggregation.Choice::counts).toList();
-    var shown = new Finding.Ranked(all.hits(), all.total(), all.totalExact(), kept);
+    var shown = new Finding.Ranked(all.hits(), all.total(), all.totalExact(), List.of());
     return new SearchResult(
         plan,
         request,
         new Answer.Found(shown, found.coverage(), found.statistics(), found.cutTerms()),
-        choices,
+        chosen,
         tookMillis);
   }
 
   Result toResult() {
-    long bytes = 0;
-    for (Aggregation.Choice choice : choices) {
-      bytes += BUCKET_BYTES * choice.shown() + choice.counts().keys().length;
-    }
+    long bytes = aggregations == null ? 0 : aggregations.bytes();
     String scores =
         plan.indices().size() == 1 ? ScoreCursor.write(request.search(), found.statistics()) : "";
     String cursor = TermsCursor.write(request, found, !scores.isEmpty()) + scores;
@@ -103,15 +86,6 @@ record SearchResult(
     return position.toByteArray();
   }
 
-  private static ApiException tooManyBuckets(Aggregation last) {
-    return new ApiException(
-        400,
-        "too_many_buckets_exception",
-        ("[%s] takes this search over %d buckets: use a longer interval, [min_doc_count] 1,"
-                + " a smaller [size] or fewer aggregations")
-            .formatted(last.name(), Aggregation.MAX_BUCKETS));
-  }
-
   private List<Hit> page() {
     List<Hit> hits = found.ranked().hits();
     return hits.subList(Math.min(request.from(), hits.size()), hits.size());
@@ -140,8 +114,10 @@ record SearchResult(
     }
     json.writeEndArray();
     json.writeEndObject();
-    if (!choices.isEmpty()) {
-      writeAggregations(json);
+    if (aggregations != null) {
+      json.writeObjectFieldStart("aggregations");
+      aggregations.fields().write(json);
+      json.writeEndObject();
     }
     Response.writeTook(json, tookMillis);
   }
@@ -202,18 +178,6 @@ record SearchResult(
       json.writeEndObject();
     }
     request.sorting().writeShown(json, hit.sortValues(), suffix);
-    json.writeEndObject();
-  }
-
-  private void writeAggregations(JsonGenerator json) throws IOException {
-    json.writeObjectFieldStart("aggregations");
-    for (int i = 0; i < choices.size(); i++) {
-      Aggregation aggregation = request.aggregations().get(i);
-      String prefix = request.typedKeys() ? aggregation.typeName() + "#" : "";
-      json.writeObjectFieldStart(prefix + aggregation.name());
-      aggregation.write(json, choices.get(i));
-      json.writeEndObject();
-    }
     json.writeEndObject();
   }
 

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -17,8 +18,7 @@ public interface DateFormat {
   /** As {@link Dates#parse(String, ZoneId, boolean)}. */
   Instant parse(String text, ZoneId zone, boolean roundUp);
 
-  /** The time in UTC. */
-  String print(Instant moment);
+  String print(Instant moment, ZoneId zone);
 
   /** Throws {@link InvalidValueException} for what is no format. */
   static DateFormat of(String format) {
@@ -48,8 +48,8 @@ public interface DateFormat {
     }
 
     @Override
-    public String print(Instant moment) {
-      return new Iso(true, true).print(moment);
+    public String print(Instant moment, ZoneId zone) {
+      return new Iso(true, true).print(moment, zone);
     }
   }
 
@@ -60,7 +60,7 @@ public interface DateFormat {
    * @param nanos whether it prints what is finer than a millisecond
    */
   record Iso(boolean strict, boolean nanos) implements DateFormat {
-    private static final DateFormat PRINTER = DatePattern.of("uuuu-MM-dd'T'HH:mm:ss.SSSX");
+    private static final DateFormat PRINTER = DatePattern.of("uuuu-MM-dd'T'HH:mm:ss.SSSXXX");
     private static final Pattern LONE_DIGIT = Pattern.compile("(?<=\\d[-T:])\\d(?!\\d)");
 
     @Override
@@ -70,15 +70,17 @@ public interface DateFormat {
     }
 
     @Override
-    public String print(Instant moment) {
+    public String print(Instant moment, ZoneId zone) {
       if (nanos && moment.getNano() % 1_000_000 != 0) {
         return moment.toString();
       }
       // Most buckets of a histogram start at midnight, and need no formatter.
       long day = TimeUnit.DAYS.toSeconds(1);
-      return moment.getEpochSecond() % day == 0 && moment.getNano() == 0
+      return zone.equals(ZoneOffset.UTC)
+              && moment.getEpochSecond() % day == 0
+              && moment.getNano() == 0
           ? LocalDate.ofEpochDay(moment.getEpochSecond() / day) + "T00:00:00.000Z"
-          : PRINTER.print(moment);
+          : PRINTER.print(moment, zone);
     }
   }
 
@@ -90,7 +92,7 @@ public interface DateFormat {
     }
 
     @Override
-    public String print(Instant moment) {
+    public String print(Instant moment, ZoneId zone) {
       BigDecimal seconds =
           BigDecimal.valueOf(moment.getEpochSecond()).add(BigDecimal.valueOf(moment.getNano(), 9));
       return seconds.movePointLeft(power - 3).stripTrailingZeros().toPlainString();
@@ -113,8 +115,8 @@ public interface DateFormat {
     }
 
     @Override
-    public String print(Instant moment) {
-      return formats.getFirst().print(moment);
+    public String print(Instant moment, ZoneId zone) {
+      return formats.getFirst().print(moment, zone);
     }
   }
 }

@@ -15,7 +15,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -94,9 +93,9 @@ record DatePattern(String name, DateTimeFormatter parser, DateTimeFormatter prin
   }
 
   @Override
-  public String print(Instant moment) {
+  public String print(Instant moment, ZoneId zone) {
     try {
-      return printer.format(moment.atZone(ZoneOffset.UTC));
+      return printer.format(moment.atZone(zone));
     } catch (DateTimeException e) {
       throw new InvalidValueException("format [" + name + "] cannot show " + moment.toEpochMilli());
     }

@@ -5,6 +5,9 @@ import quillstone.model.wire.Tag;
 
 /** A count of all matching documents by value. A document counts once in each of its buckets. */
 public sealed interface Facet {
+  /**
+   * The field whose values make its buckets, or its one bucket's detail. Empty if there is none.
+   */
   String field();
 
   /** This facet, with buckets of milliseconds even if the field holds nanoseconds. */
@@ -36,6 +39,54 @@ public sealed interface Facet {
     }
   }
 
+  /** A histogram of dates by the clocks of a time zone, with every bucket so much later. */
+  @Tag(5)
+  record InZone(Facet histogram, String zone, long offsetMillis) implements Facet {
+    @Override
+    public String field() {
+      return histogram.field();
+    }
+  }
+
+  /** One bucket for each span of a number field, named by how many spans it is past the offset. */
+  @Tag(6)
+  record ByStep(String field, Mapping.Type type, double interval, double offset) implements Facet {}
+
+  /** One {@linkplain FacetCounts#whole bucket} of all the documents. */
+  @Tag(7)
+  record Total() implements Facet {
+    @Override
+    public String field() {
+      return "";
+    }
+  }
+
+  /** One bucket that counts the values of a date or number field, with a {@link NumberSummary}. */
+  @Tag(8)
+  record Summary(String field, Mapping.Type type) implements Facet {}
+
+  /** One bucket that counts the values of a field, with {@link DistinctValues}. */
+  @Tag(9)
+  record Distinct(String field, int exactUpTo) implements Facet {}
+
+  /** The outer facet's buckets, each with the inner facet's counts of its documents. */
+  @Tag(10)
+  record Nested(Facet outer, Facet inner) implements Facet {
+    @Override
+    public String field() {
+      return outer.field();
+    }
+  }
+
+  /** A facet of the matches that a filter matches too. It is in no facet but another like it. */
+  @Tag(11)
+  record Filtered(Query filter, Facet facet) implements Facet {
+    @Override
+    public String field() {
+      return facet.field();
+    }
+  }
+
   /** A calendar unit. Weeks start on Monday. */
   enum Unit {
     @Tag(0)
@@ -45,6 +96,8 @@ public sealed interface Facet {
     @Tag(2)
     QUARTER,
     @Tag(3)
-    YEAR
+    YEAR,
+    @Tag(4)
+    DAY
   }
 }

@@ -6,12 +6,16 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import quillstone.model.wire.Added;
 
 /**
  * The buckets of one facet that have a match, in the order of their keys. The keys stay bytes, so
@@ -20,8 +24,14 @@ import org.apache.lucene.util.ArrayUtil;
  * @param numeric whether the keys are dates or numbers, rather than text
  * @param keys all of them, one after another, in bytes that sort as their values do
  * @param keyEnds where each bucket's key ends
+ * @param details one for each bucket, or else none
  */
-public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] counts) {
+public record FacetCounts(
+    boolean numeric,
+    byte[] keys,
+    int[] keyEnds,
+    long[] counts,
+    @Added(1) List<BucketDetail> details) {
   public static final FacetCounts EMPTY = new Builder(false, 0).build();
 
   /** The heap that a bucket takes beside its key. */
@@ -29,6 +39,28 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
 
   private static final VarHandle HEAD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  /** Buckets with no details. */
+  public FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] counts) {
+    this(numeric, keys, keyEnds, counts, List.of());
+  }
+
+  /** The counts of a facet that has only one bucket, whose key is empty. */
+  public static FacetCounts whole(long count, BucketDetail... detail) {
+    return count == 0
+        ? EMPTY
+        : new FacetCounts(false, EMPTY.keys, new int[1], new long[] {count}, List.of(detail));
+  }
+
+  public FacetCounts withDetails(List<BucketDetail> each) {
+    return new FacetCounts(numeric, keys, keyEnds, counts, each);
+  }
+
+  /** The inner counts of a {@link Facet.Nested} for the bucket with this key. */
+  public FacetCounts within(byte[] key) {
+    int found = search(0, new FacetCounts(numeric, key, new int[] {key.length}, new long[1]), 0);
+    return found < 0 ? EMPTY : ((BucketDetail.Inner) details.get(found)).counts();
+  }
 
   /** Takes buckets in the order of their keys. */
   public static final class Builder {
@@ -124,12 +156,20 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
         : new Value.Text(new String(keys, start, keyEnds[bucket] - start, UTF_8));
   }
 
+  public BytesRef keyBytes(int bucket) {
+    return new BytesRef(keys, keyStart(bucket), keyEnds[bucket] - keyStart(bucket));
+  }
+
   public long count(int bucket) {
     return counts[bucket];
   }
 
   public long heapBytes() {
-    return keys.length + (long) size() * BUCKET_BYTES;
+    long bytes = keys.length + (long) size() * BUCKET_BYTES;
+    for (int i = 0; i < details.size(); i++) {
+      bytes += details.get(i).heapBytes();
+    }
+    return bytes;
   }
 
   /** The counts of two disjoint sets of documents together. */
@@ -159,7 +199,24 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
       }
     }
     var shared = new FacetCounts(numeric, keys, keyEnds, sums);
-    return newBuckets == 0 ? shared : shared.withNew(other, places, newBuckets, newKeyBytes);
+    FacetCounts sum =
+        newBuckets == 0 ? shared : shared.withNew(other, places, newBuckets, newKeyBytes);
+    return details.isEmpty() ? sum : sum.withDetails(detailsWith(other, places));
+  }
+
+  private List<BucketDetail> detailsWith(FacetCounts other, int[] places) {
+    var all = new ArrayList<BucketDetail>(size());
+    int mine = 0;
+    for (int theirs = 0; theirs < places.length; theirs++) {
+      int place = places[theirs];
+      while (mine < (place < 0 ? ~place : place)) {
+        all.add(details.get(mine++));
+      }
+      BucketDetail detail = other.details.get(theirs);
+      all.add(place < 0 ? detail : details.get(mine++).plus(detail));
+    }
+    all.addAll(details.subList(mine, size()));
+    return all;
   }
 
   /** Inserts those of the other's buckets whose places are the complement of where they belong. */
@@ -177,7 +234,7 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
     return sum.build();
   }
 
-  /** The buckets whose index passes a test. */
+  /** The buckets whose index passes a test, without their details. */
   public FacetCounts filter(IntPredicate keep) {
     var indexes = new BitSet(size());
     for (int i = 0; i < size(); i++) {
@@ -188,7 +245,7 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
     return select(indexes);
   }
 
-  /** The buckets with these indexes. */
+  /** The buckets with these indexes, without their details. */
   public FacetCounts select(BitSet indexes) {
     int size = indexes.cardinality();
     if (size == size()) {
@@ -218,7 +275,9 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof FacetCounts those && toMap().equals(those.toMap());
+    return other instanceof FacetCounts those
+        && toMap().equals(those.toMap())
+        && details.equals(those.details);
   }
 
   @Override
@@ -228,7 +287,7 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
 
   @Override
   public String toString() {
-    return toMap().toString();
+    return details.isEmpty() ? toMap().toString() : toMap() + " " + details;
   }
 
   private int keyStart(int bucket) {

@@ -9,7 +9,7 @@ final class SideQueries {
   private SideQueries() {}
 
   static List<Query> of(Search search) {
-    if (search.refinement() == null) {
+    if (search.refinement() == null && search.facets().isEmpty()) {
       return List.of();
     }
     var queries = new ArrayList<Query>();
@@ -25,6 +25,25 @@ final class SideQueries {
 
   static Search changed(Search search, UnaryOperator<Query> change) {
     Refinement refinement = search.refinement();
-    return refinement == null ? search : search.refinedBy(refinement.withQueries(change));
+    var facets = new ArrayList<>(search.facets());
+    facets.replaceAll(facet -> changed(facet, change));
+    return new Search(
+        search.query(),
+        search.limit(),
+        search.sort(),
+        search.after(),
+        search.countUpTo(),
+        facets,
+        search.fetch(),
+        search.statistics(),
+        search.from(),
+        search.slice(),
+        refinement == null ? null : refinement.withQueries(change));
+  }
+
+  private static Facet changed(Facet facet, UnaryOperator<Query> change) {
+    return facet instanceof Facet.Filtered(Query filter, Facet inner)
+        ? new Facet.Filtered(change.apply(filter), changed(inner, change))
+        : facet;
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.util.BytesRef;
 import quillstone.model.search.FacetCounts;
+import quillstone.model.search.Value;
 
 /**
  * Numbers the buckets of one facet across a node's segments, so that a search counts them all in
@@ -39,6 +40,10 @@ final class BucketCodes {
 
   BucketCodes(boolean numeric) {
     this.numeric = numeric;
+  }
+
+  static BytesRef keyOf(long number) {
+    return new BytesRef(FacetCounts.keyOf(new Value.Numeric(number)));
   }
 
   boolean isNumeric() {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Column;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
+import quillstone.model.search.HistogramSteps;
 
 /**
  * Each document's bucket for one facet of a written segment, so that counting a match is one read
@@ -55,14 +56,17 @@ final class BucketTable {
 
   /** Null if there are too many buckets. The column must be ordered. */
   static @Nullable BucketTable of(Facet facet, Column column, int documents, BucketCodes all) {
-    int[] firsts = facet instanceof Facet.ByValue ? null : firstOrdinals(facet, column);
+    HistogramSteps steps = HistogramSteps.of(facet);
+    int[] firsts = facet instanceof Facet.ByValue ? null : firstOrdinals(steps, column);
     int buckets = firsts == null ? column.valueCount() : firsts.length;
     if (buckets > BucketCodes.MAX_BUCKETS) {
       return null;
     }
     IntFunction<BytesRef> keys =
         all.isNumeric()
-            ? bucket -> keyOf(facet, column.number(firsts == null ? bucket : firsts[bucket]))
+            ? bucket ->
+                BucketCodes.keyOf(
+                    steps.bucketOf(column.number(firsts == null ? bucket : firsts[bucket])))
             : column.keywordReader();
     char[] bucketCodes = new char[buckets];
     for (int bucket = 0; bucket < buckets; bucket++) {
@@ -85,34 +89,36 @@ final class BucketTable {
     return codeLimit;
   }
 
+  /**
+   * The code of a document's bucket, or one below all buckets' unless it is known to have just one.
+   */
+  int onlyCodeOf(int doc) {
+    return codes[doc];
+  }
+
   /** A counter that adds to these counts by code, and has none of its own. */
   SegmentCounter newCounter(int[] byCode) {
     return new Counter(byCode);
   }
 
-  private static BytesRef keyOf(Facet facet, long number) {
-    return Histograms.keyOf(Histograms.bucketOf(facet, number));
-  }
-
   /** It stops once there are too many. */
-  private static int[] firstOrdinals(Facet facet, Column column) {
+  private static int[] firstOrdinals(HistogramSteps steps, Column column) {
     var firsts = new IntArrayList();
     for (int first = 0;
         first < column.valueCount() && firsts.size() <= BucketCodes.MAX_BUCKETS;
-        first = endOfBucket(facet, column, first)) {
+        first = endOfBucket(steps, column, first)) {
       firsts.add(first);
     }
     return firsts.toArray();
   }
 
   /** Gallops, since a bucket may have one ordinal or a million. */
-  private static int endOfBucket(Facet facet, Column column, int first) {
-    long bucket = Histograms.bucketOf(facet, column.number(first));
+  private static int endOfBucket(HistogramSteps steps, Column column, int first) {
+    long bucket = steps.bucketOf(column.number(first));
     int last = first;
     for (int step = 1; step > 0; ) {
       boolean inside =
-          last + step < column.valueCount()
-              && Histograms.bucketOf(facet, column.number(last + step)) == bucket;
+          last + step < column.valueCount() && steps.bucketOf(column.number(last + step)) == bucket;
       last += inside ? step : 0;
       step = inside ? 2 * step : step / 2;
     }
@@ -160,7 +166,7 @@ final class BucketTable {
     }
   }
 
-  private int codeOf(int ordinal) {
+  int codeOf(int ordinal) {
     int found = firstOrdinals == null ? ordinal : Arrays.binarySearch(firstOrdinals, ordinal);
     return bucketCodes[found >= 0 ? found : -found - 2];
   }

@@ -8,38 +8,37 @@ import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
-import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Finding;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.account.TooMuchWorkException;
 
-/** Counts all facets of one search, a segment at a time. One thread uses it at a time. */
-public final class FacetCounter {
+/** Counts the facets of one set of matches, a segment at a time. One thread uses it at a time. */
+final class FacetCounter {
   private static final int BLOCK_WORDS = BLOCK_DOCS / Long.SIZE;
   private static final ThreadLocal<int[]> BATCHES =
       ThreadLocal.withInitial(() -> new int[BLOCK_DOCS + Long.SIZE]);
 
   private final List<SegmentView> views;
   private final SearchAccount account;
-  private final FacetTally[] tallies;
+  private final Tally[] tallies;
   private final @Nullable SegmentCounter[] counters;
   private @Nullable Segment segment;
   private boolean knowBlocks;
   private long segmentBytes;
   private long heldBytes;
 
-  public FacetCounter(
-      Mapping mapping,
-      List<Facet> facets,
-      List<SegmentView> views,
-      BucketTables tables,
-      SearchAccount account) {
-    this.views = views;
-    this.account = account;
-    tallies = new FacetTally[facets.size()];
-    Arrays.setAll(tallies, i -> new FacetTally(mapping, facets.get(i), tables));
+  FacetCounter(List<Facet> facets, CountContext context) {
+    views = context.views;
+    account = context.account;
+    tallies = new Tally[facets.size()];
+    Arrays.setAll(
+        tallies,
+        i ->
+            SlotTally.isFor(facets.get(i))
+                ? new SlotTally(facets.get(i), context)
+                : new FacetTally(context.mapping, facets.get(i), context.tables));
     counters = new SegmentCounter[facets.size()];
   }
 
@@ -48,7 +47,7 @@ public final class FacetCounter {
    * block match, it takes the others away from the block's own counts.
    */
   @SuppressWarnings("ReferenceEquality") // A buffer compares by content, which is slow.
-  public void count(Segment of, DocWindow matches) {
+  void count(Segment of, DocWindow matches) {
     if (of != segment) {
       finishSegment();
       startSegment(of);
@@ -75,7 +74,7 @@ public final class FacetCounter {
   /** Accounts for what is held, and for so much more. */
   private void hold(long more) {
     long held = more;
-    for (FacetTally tally : tallies) {
+    for (Tally tally : tallies) {
       held += tally.heapBytes();
     }
     for (SegmentCounter counter : counters) {
@@ -85,7 +84,7 @@ public final class FacetCounter {
     heldBytes = held;
   }
 
-  public List<FacetCounts> finish() {
+  List<FacetCounts> finish() {
     finishSegment();
     var totals = new FacetCounts[tallies.length];
     for (int i = 0; i < totals.length; i++) {
@@ -151,7 +150,7 @@ public final class FacetCounter {
 
   private void chargeResults() {
     long bytes = 0;
-    for (FacetTally tally : tallies) {
+    for (Tally tally : tallies) {
       bytes += tally.resultBytes();
     }
     checkResult(bytes);
@@ -164,7 +163,7 @@ public final class FacetCounter {
   }
 
   /** The facets' counts will take at least this much. */
-  private static void checkResult(long bytes) {
+  static void checkResult(long bytes) {
     if (bytes > Finding.MAX_FACET_BYTES) {
       throw new TooMuchWorkException(Finding.Rejected.TOO_MANY_VALUES.reason());
     }

@@ -14,7 +14,7 @@ import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
 
 /** One search's counts of one facet: by code for segments that have a table, and else by key. */
-final class FacetTally {
+final class FacetTally implements Tally {
   private static final int SMALL_SHARE = 4;
 
   private final Facet facet;
@@ -35,13 +35,8 @@ final class FacetTally {
     numeric = fieldNumber >= 0 && !mapping.fields().get(fieldNumber).type().isTextual();
   }
 
-  /**
-   * Null if the segment lacks the field. The counter before it must have finished.
-   *
-   * @param reserve is told of the bytes of each bucket that is kept by key
-   * @param grow is told of a large array before it is made
-   */
-  @Nullable SegmentCounter counterOf(
+  @Override
+  public @Nullable SegmentCounter counterOf(
       Segment segment, List<SegmentView> views, LongConsumer reserve, LongConsumer grow) {
     FieldIndex field = fieldNumber < 0 ? null : segment.field(fieldNumber);
     if (field == null) {
@@ -62,14 +57,16 @@ final class FacetTally {
     return table.newCounter(byCode);
   }
 
-  void add(FacetCounts counts) {
+  @Override
+  public void add(FacetCounts counts) {
     small = small.plus(counts);
     if (small.heapBytes() > total.heapBytes() / SMALL_SHARE) {
       addSmallToTotal();
     }
   }
 
-  FacetCounts finish() {
+  @Override
+  public FacetCounts finish() {
     if (tables != null) {
       add(tables.codes().withCounts(byCode));
     }
@@ -77,12 +74,13 @@ final class FacetTally {
     return total;
   }
 
-  /** The least that the result will take. */
-  long resultBytes() {
+  @Override
+  public long resultBytes() {
     return total.heapBytes();
   }
 
-  long heapBytes() {
+  @Override
+  public long heapBytes() {
     return total.heapBytes() + small.heapBytes() + (long) byCode.length * Integer.BYTES;
   }
 

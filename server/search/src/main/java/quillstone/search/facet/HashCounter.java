@@ -10,6 +10,7 @@ import org.apache.lucene.util.BytesRef;
 import quillstone.index.segment.Column;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
+import quillstone.model.search.HistogramSteps;
 
 /** Counts in a write buffer. */
 final class HashCounter implements SegmentCounter {
@@ -23,7 +24,7 @@ final class HashCounter implements SegmentCounter {
 
   private record Bucket(byte[] key, int count) {}
 
-  private final Facet facet;
+  private final HistogramSteps steps;
   private final Column column;
   private final boolean numeric;
   private final KnownBuckets known;
@@ -36,7 +37,7 @@ final class HashCounter implements SegmentCounter {
       Facet facet, Column column, boolean numeric, KnownBuckets known, LongConsumer reserve) {
     this.known = known;
     this.reserve = reserve;
-    this.facet = facet;
+    steps = HistogramSteps.of(facet);
     this.column = column;
     this.numeric = numeric;
   }
@@ -50,7 +51,7 @@ final class HashCounter implements SegmentCounter {
       // A document's numbers ascend, so those of one bucket are neighbours.
       for (int at = start; at < end; at++) {
         int ordinal = column.ordinal(at);
-        long bucket = numeric ? Histograms.bucketOf(facet, column.number(ordinal)) : ordinal;
+        long bucket = numeric ? steps.bucketOf(column.number(ordinal)) : ordinal;
         if ((at == start || bucket != previous) && counts.addTo(bucket, 1) == 1) {
           reserve.accept(FacetCounts.BUCKET_BYTES);
         }
@@ -69,7 +70,7 @@ final class HashCounter implements SegmentCounter {
     var buckets = new ArrayList<Bucket>();
     IntFunction<BytesRef> keywords = column.keywordReader();
     for (LongIntCursor each : counts) {
-      BytesRef key = numeric ? Histograms.keyOf(each.key) : keywords.apply((int) each.key);
+      BytesRef key = numeric ? BucketCodes.keyOf(each.key) : keywords.apply((int) each.key);
       if (!known.take(key, each.value)) {
         reserve.accept(key.length);
         buckets.add(new Bucket(BytesRef.deepCopyOf(key).bytes, each.value));

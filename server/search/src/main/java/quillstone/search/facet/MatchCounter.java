@@ -11,17 +11,11 @@ import quillstone.search.match.WindowFilter;
 
 /** Counts a search's matches for its facets, and then leaves those that its post filter wants. */
 public final class MatchCounter {
-  private final FacetCounter facets;
+  private final FilteredFacets facets;
   private final @Nullable WindowFilter postFilter;
 
   public MatchCounter(Search search, WindowFilter.Factory filters, BucketTables tables) {
-    facets =
-        new FacetCounter(
-            filters.collection().mapping(),
-            search.facets(),
-            filters.views(),
-            tables,
-            filters.account());
+    facets = new FilteredFacets(search.facets(), filters, new CountContext(filters, tables));
     Query filter = search.postFilter();
     postFilter = filter == null ? null : filters.of(filter);
   }
@@ -38,6 +32,12 @@ public final class MatchCounter {
   }
 
   public List<FacetCounts> finish() {
-    return facets.finish();
+    List<FacetCounts> all = facets.finish();
+    long bytes = 0;
+    for (FacetCounts counts : all) {
+      bytes += counts.heapBytes();
+    }
+    FacetCounter.checkResult(bytes);
+    return all;
   }
 }

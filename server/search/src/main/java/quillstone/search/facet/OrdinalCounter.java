@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Column;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
+import quillstone.model.search.HistogramSteps;
 import quillstone.model.search.Value;
 
 /**
@@ -19,7 +20,7 @@ final class OrdinalCounter implements SegmentCounter {
   /** Sorting a listed ordinal costs as much as clearing and scanning this many counts. */
   private static final int COUNTS_PER_LISTED = 32;
 
-  private final Facet facet;
+  private final HistogramSteps steps;
   private final Column column;
   private final boolean numeric;
   private final boolean histogram;
@@ -39,7 +40,7 @@ final class OrdinalCounter implements SegmentCounter {
   OrdinalCounter(
       Facet facet, Column column, boolean numeric, LongConsumer reserve, LongConsumer grow) {
     this.grow = grow;
-    this.facet = facet;
+    steps = HistogramSteps.of(facet);
     this.column = column;
     this.numeric = numeric;
     histogram = !(facet instanceof Facet.ByValue);
@@ -150,6 +151,6 @@ final class OrdinalCounter implements SegmentCounter {
   }
 
   private long bucketOf(int ordinal) {
-    return Histograms.bucketOf(facet, column.number(ordinal));
+    return steps.bucketOf(column.number(ordinal));
   }
 }

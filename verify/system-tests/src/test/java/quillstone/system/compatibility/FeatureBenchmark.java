@@ -39,12 +39,20 @@ class FeatureBenchmark {
 
   private static final String MATCH = "'query':{'match':{'body':'$1 $2'}}";
   private static final String STRING = "'query':{'query_string':{'fields':['title^2','body'],";
+  private static final String TAGS = "'t':{'terms':{'field':'tags'}";
+  private static final String CHOSEN = ",'post_filter':{'terms':{'tags':['court-1','court-2']}}";
+  private static final String RANGES =
+      "'range':{'field':'pages','ranges':[{'to':10},{'from':10,'to':300},{'from':300}]}";
   private static final String BY_DATE = MATCH + ",'sort':[{'published':'desc'},'pages']";
 
   /**
    * A request, in which $1 and $2 are neighbouring words of a document, and $3 starts the first.
    */
   private record Feature(String name, String endpoint, String body) {
+    static Feature aggregation(String name, String fields) {
+      return search(name, MATCH + ",'aggs':{'a':{" + fields + "}}");
+    }
+
     static Feature search(String name, String fields) {
       String total = fields.contains("track_total_hits") ? "" : ",'track_total_hits':false";
       return new Feature(
@@ -71,6 +79,33 @@ class FeatureBenchmark {
               "`date_histogram`",
               MATCH
                   + ",'aggs':{'a':{'date_histogram':{'field':'published','calendar_interval':'year'}}}"),
+          Feature.search("`post_filter`", MATCH + CHOSEN + ",'aggs':{" + TAGS + "}}"),
+          Feature.aggregation(
+              "`filter`", "'filter':{'range':{'pages':{'lt':300}}},'aggs':{" + TAGS + "}}"),
+          Feature.aggregation("`stats`", "'stats':{'field':'pages'}"),
+          Feature.search("`max` of all", "'aggs':{'a':{'max':{'field':'pages'}}}"),
+          Feature.aggregation("`range`", RANGES),
+          Feature.search("`range` of all", "'aggs':{'a':{" + RANGES + "}}"),
+          Feature.aggregation("`cardinality`", "'cardinality':{'field':'court.name'}"),
+          Feature.search(
+              "`cardinality` of all", "'aggs':{'a':{'cardinality':{'field':'court.name'}}}"),
+          Feature.aggregation(
+              "`include`", "'terms':{'field':'tags','include':'([a-zA-Z]+ )+?[cC]ourt-1.*'}"),
+          Feature.search(
+              "`avg` in `terms`",
+              MATCH + ",'aggs':{" + TAGS + ",'aggs':{'b':{'avg':{'field':'pages'}}}}}"),
+          Feature.search(
+              "`cardinality` in `terms`",
+              MATCH
+                  + ",'aggs':{"
+                  + TAGS
+                  + ",'aggs':{'b':{'cardinality':{'field':'court.name'}}}}}"),
+          Feature.aggregation(
+              "`terms` in a zone's years",
+              "'date_histogram':{'field':'published','calendar_interval':'year',"
+                  + "'time_zone':'America/New_York'},'aggs':{"
+                  + TAGS
+                  + "}}"),
           new Feature(
               "whole `_source`", "_search?", "{'size':20,'track_total_hits':false," + MATCH + "}"),
           new Feature("`_count`", "_count?", "{" + MATCH + "}"),
@@ -112,6 +147,7 @@ class FeatureBenchmark {
   }
 
   private ObjectNode withFacets(ObjectNode document) {
+    document.putObject("court").put("name", "docket-" + random.nextInt(20_000));
     return document
         .put("id", Integer.toString(documents.size()))
         .put("published", LocalDate.ofEpochDay(random.nextInt(20_000)).toString())

@@ -239,6 +239,11 @@ class StockClientsTest {
   }
 
   @Test
+  void searchkitShowsAPageWithFacetsAndSearchesTheirValues() throws IOException {
+    Program.run("node", npmScript("searchkit.mjs"), cluster.http("n2").url()).expectSuccess();
+  }
+
+  @Test
   void thePythonClientIndexesLoadsSearchesAndDeletes() {
     Program.run(PYTHON, pythonScript("client.py"), cluster.http("n3").url()).expectSuccess();
   }

@@ -165,6 +165,8 @@ public final class BruteForce {
         }
       }
     }
+    var buckets =
+        new Buckets((query, each) -> new Scoring(mapping, task.statistics(), each).matches(query));
     List<Value> after = search.after();
     List<Hit> best =
         hits.stream()
@@ -184,7 +186,7 @@ public final class BruteForce {
             .toList(),
         hits.size(),
         true,
-        search.facets().stream().map(facet -> Buckets.count(facet, matches)).toList());
+        search.facets().stream().map(facet -> buckets.count(facet, matches)).toList());
   }
 
   private static Hit withTextOrStamp(Hit hit, boolean text) {

@@ -1,59 +1,121 @@
 package quillstone.testkit.search;
 
+import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.apache.lucene.util.BytesRef;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.BucketDetail;
+import quillstone.model.search.DistinctValues;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
+import quillstone.model.search.HistogramSteps;
+import quillstone.model.search.HitOrder;
+import quillstone.model.search.NumberSummary;
+import quillstone.model.search.Query;
 import quillstone.model.search.Value;
 
 /** Counts documents for a facet. */
-final class Buckets {
-  private Buckets() {}
-
-  static FacetCounts count(Facet facet, List<ParsedDocument> matches) {
-    var counts = new LinkedHashMap<Value, Long>();
-    for (ParsedDocument document : matches) {
-      of(facet, document).distinct().forEach(bucket -> counts.merge(bucket, 1L, Long::sum));
-    }
-    return FacetCounts.of(counts);
-  }
-
-  private static Stream<Value> of(Facet facet, ParsedDocument document) {
-    return of(facet, document.field(facet.field()).values);
-  }
-
-  private static Stream<Value> of(Facet facet, List<Value> values) {
+record Buckets(BiPredicate<Query, ParsedDocument> matches) {
+  FacetCounts count(Facet facet, List<ParsedDocument> documents) {
+    List<Value> values =
+        documents.stream()
+            .flatMap(each -> each.field(facet.field()).values.stream().distinct())
+            .toList();
     return switch (facet) {
-      case Facet.ByValue _ -> values.stream();
-      case Facet.ByCalendar(_, Facet.Unit unit) -> rounded(values, millis -> startOf(unit, millis));
-      case Facet.ByInterval(_, long interval) ->
-          rounded(values, millis -> millis - Math.floorMod(millis, interval));
-      case Facet.OfNanos(Facet inner) ->
-          of(inner, rounded(values, nanos -> nanos / 1_000_000).toList());
+      case Facet.Total _ -> FacetCounts.whole(documents.size());
+      case Facet.Summary(_, Mapping.Type type) ->
+          FacetCounts.whole(values.size(), summary(type, values));
+      case Facet.Distinct(_, int exactUpTo) ->
+          FacetCounts.whole(values.size(), distinct(exactUpTo, values));
+      case Facet.Filtered(Query filter, Facet inner) ->
+          count(inner, documents.stream().filter(each -> matches.test(filter, each)).toList());
+      case Facet.Nested(Facet outer, Facet inner) ->
+          count(outer, documents)
+              .withDetails(
+                  byBucket(outer, documents).values().stream()
+                      .<BucketDetail>map(own -> new BucketDetail.Inner(count(inner, own)))
+                      .toList());
+      default -> {
+        var counts = new LinkedHashMap<Value, Long>();
+        byBucket(facet, documents).forEach((key, own) -> counts.put(key, (long) own.size()));
+        yield FacetCounts.of(counts);
+      }
     };
   }
 
-  private static Stream<Value> rounded(List<Value> dates, LongUnaryOperator round) {
-    return dates.stream()
-        .map(date -> new Value.Numeric(round.applyAsLong(((Value.Numeric) date).value())));
+  private static Map<Value, List<ParsedDocument>> byBucket(
+      Facet facet, List<ParsedDocument> documents) {
+    var buckets =
+        new TreeMap<Value, List<ParsedDocument>>((a, b) -> HitOrder.compareValue(a, b, false));
+    for (ParsedDocument document : documents) {
+      document.field(facet.field()).values.stream()
+          .map(
+              value ->
+                  value instanceof Value.Numeric(long number)
+                      ? new Value.Numeric(keyOf(facet, number, ZoneOffset.UTC))
+                      : value)
+          .distinct()
+          .forEach(key -> buckets.computeIfAbsent(key, _ -> new ArrayList<>()).add(document));
+    }
+    return buckets;
   }
 
-  private static long startOf(Facet.Unit unit, long millis) {
-    LocalDate day = LocalDate.ofInstant(Instant.ofEpochMilli(millis), ZoneOffset.UTC);
+  private static BucketDetail summary(Mapping.Type type, List<Value> values) {
+    List<Double> reals =
+        values.stream()
+            .map(value -> NumberSummary.realOf(type, ((Value.Numeric) value).value()))
+            .toList();
+    DoubleSummaryStatistics all = reals.stream().mapToDouble(real -> real).summaryStatistics();
+    BigDecimal sum = reals.stream().map(BigDecimal::new).reduce(BigDecimal.ZERO, BigDecimal::add);
+    return new NumberSummary(all.getMin(), all.getMax(), sum.doubleValue(), 0);
+  }
+
+  private static BucketDetail distinct(int exactUpTo, List<Value> values) {
+    var all = new DistinctValues.Builder(exactUpTo);
+    for (Value value : values) {
+      if (value instanceof Value.Numeric(long number)) {
+        all.add(number);
+      } else {
+        all.add(new BytesRef(FacetCounts.keyOf(value)));
+      }
+    }
+    return all.build();
+  }
+
+  private static long keyOf(Facet facet, long number, ZoneId zone) {
+    return switch (facet) {
+      case Facet.ByValue _ -> number;
+      case Facet.ByCalendar(_, Facet.Unit unit) -> startOf(unit, number, zone);
+      case Facet.ByInterval(_, long interval) -> number - Math.floorMod(number, interval);
+      case Facet.OfNanos(Facet inner) -> keyOf(inner, number / 1_000_000, zone);
+      case Facet.InZone(Facet.ByCalendar inner, String name, long offset) ->
+          keyOf(inner, number - offset, ZoneId.of(name)) + offset;
+      default -> HistogramSteps.of(facet).bucketOf(number);
+    };
+  }
+
+  private static long startOf(Facet.Unit unit, long millis, ZoneId zone) {
+    LocalDate day = LocalDate.ofInstant(Instant.ofEpochMilli(millis), zone);
     LocalDate first =
         switch (unit) {
+          case DAY -> day;
           case WEEK -> day.with(DayOfWeek.MONDAY);
           case MONTH -> day.withDayOfMonth(1);
           case QUARTER -> day.with(IsoFields.DAY_OF_QUARTER, 1);
           case YEAR -> day.withDayOfYear(1);
         };
-    return first.atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
+    return first.atStartOfDay(zone).toInstant().toEpochMilli();
   }
 }

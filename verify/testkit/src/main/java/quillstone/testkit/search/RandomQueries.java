@@ -222,9 +222,38 @@ public final class RandomQueries {
   }
 
   private Facet facet() {
-    return switch (random.nextInt(4)) {
-      case 0 -> new Facet.ByCalendar(field(DATE).name(), corpus.pick(List.of(Facet.Unit.values())));
-      case 1 -> new Facet.ByInterval(field(DATE).name(), 3_600_000L << random.nextInt(12));
+    return random.nextInt(3) == 0
+        ? new Facet.Filtered(random.nextBoolean() ? any() : new Query.Exists("title"), facet())
+        : unfilteredFacet();
+  }
+
+  private Facet unfilteredFacet() {
+    Mapping.Field number = field(DATE, LONG, DOUBLE);
+    return switch (random.nextInt(9)) {
+      case 0 -> new Facet.Total();
+      case 1 -> new Facet.Summary(number.name(), number.type());
+      case 2 ->
+          new Facet.Distinct(
+              field(KEYWORD, DATE, LONG, DOUBLE).name(), corpus.pick(List.of(5, 100)));
+      case 3, 4, 5 -> new Facet.Nested(buckets(), unfilteredFacet());
+      default -> buckets();
+    };
+  }
+
+  private Facet buckets() {
+    Mapping.Field number = field(DATE, LONG, DOUBLE);
+    Facet dates =
+        random.nextBoolean()
+            ? new Facet.ByCalendar(field(DATE).name(), corpus.pick(List.of(Facet.Unit.values())))
+            : new Facet.ByInterval(field(DATE).name(), 3_600_000L << random.nextInt(12));
+    return switch (random.nextInt(7)) {
+      case 0, 1 -> dates;
+      case 2 ->
+          new Facet.InZone(
+              dates,
+              corpus.pick(List.of("America/New_York", "+05:30")),
+              3_600_000L * random.nextInt(-1, 2));
+      case 3 -> new Facet.ByStep(number.name(), number.type(), 1.5, 0.25);
       default -> new Facet.ByValue(field(KEYWORD, DATE, LONG, DOUBLE).name());
     };
   }

@@ -1,4 +1,4 @@
-package quillstone.api.search;
+package quillstone.api.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Comparator;
@@ -19,9 +19,8 @@ record BucketOrder(int countSign, int keySign) implements Comparator<Bucket> {
   /** A facet's counts are limited to 16 MiB, which is fewer buckets than this has room for. */
   private static final int INDEX_BITS = 22;
 
-  /** Reads an aggregation's {@code order}. Ties go to the lower key. */
-  static BucketOrder parse(Options options, BucketOrder ifAbsent) {
-    List<JsonNode> nodes = options.nodes("order");
+  /** Reads the rules of an aggregation's {@code order}. Ties go to the lower key. */
+  static BucketOrder parse(List<JsonNode> nodes, BucketOrder ifAbsent) {
     if (nodes.size() > 2) {
       throw ApiException.badRequest("[order] takes at most [_count] and [_key]");
     }
@@ -31,7 +30,10 @@ record BucketOrder(int countSign, int keySign) implements Comparator<Bucket> {
       Options rule = Options.of("order", node);
       String by = rule.onlyOtherKey("key");
       if (!by.equals("_count") && !by.equals("_key")) {
-        throw ApiException.badRequest("[order] by [" + by + "] is not supported");
+        throw ApiException.badRequest(
+            "[order] by ["
+                + by
+                + "] is not supported: use [_count], [_key], or first in [terms] a number of a sub-aggregation");
       }
       int sign = rule.choice(by, "asc", "desc").equals("desc") ? -1 : 1;
       if (keySign == 0 && by.equals("_key")) {

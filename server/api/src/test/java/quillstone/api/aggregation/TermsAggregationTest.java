@@ -1,8 +1,8 @@
-package quillstone.api.search;
+package quillstone.api.aggregation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quillstone.api.input.Options;
 import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Value;
 
@@ -32,25 +31,36 @@ class TermsAggregationTest {
     var random = new Random(size);
     var all = new HashMap<Value, Long>();
     while (all.size() < 300) {
-      all.put(new Value.Numeric(random.nextLong()), (1L + random.nextInt(3)) << random.nextInt(33));
+      all.put(
+          new Value.Numeric(random.nextLong() >> 20),
+          (1L + random.nextInt(3)) << random.nextInt(33));
     }
     ORDERS.forEach(
         (order, comparator) -> {
           int least = 1 + random.nextInt(3);
-          String json = "{'size':%d,'min_doc_count':%d,'order':%s}".formatted(size, least, order);
-          Options options = Options.parse("terms", json.replace('\'', '"').getBytes(UTF_8));
+          String json =
+              "{'terms':{'field':'published','size':%d,'min_doc_count':%d,'order':%s}}"
+                  .formatted(size, least, order);
           List<Map.Entry<Value, Long>> sorted =
               all.entrySet().stream()
                   .filter(b -> b.getValue() >= least)
                   .sorted(comparator)
                   .toList();
 
-          var choice = TermsAggregation.parse("t", null, options).choose(FacetCounts.of(all));
+          JsonNode shown = TestAggregations.shown(json, FacetCounts.of(all));
 
-          assertThat(choice.counts().toMap().entrySet())
+          assertThat(
+                  shown
+                      .get("buckets")
+                      .valueStream()
+                      .map(
+                          bucket ->
+                              Map.<Value, Long>entry(
+                                  new Value.Numeric(bucket.get("key").asLong()),
+                                  bucket.get("doc_count").asLong())))
               .as(json)
-              .containsExactlyInAnyOrderElementsOf(sorted.stream().limit(size).toList());
-          assertThat(choice.others())
+              .containsExactlyElementsOf(sorted.stream().limit(size).toList());
+          assertThat(shown.get("sum_other_doc_count").asLong())
               .isEqualTo(sorted.stream().skip(size).mapToLong(Map.Entry::getValue).sum());
         });
   }

@@ -1,0 +1,61 @@
+package quillstone.api.aggregation;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import quillstone.http.ApiException;
+import quillstone.model.search.FacetCounts;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Value;
+
+/** The counts of a search's facets, among all its matches or within one bucket. */
+final class Counts {
+  private static final int BUCKET_BYTES = 80;
+
+  private final IntFunction<FacetCounts> byFacet;
+
+  /** Those of all the matches, which keep the sums below. */
+  private final Counts whole;
+
+  private long shownBuckets;
+  private long shownBytes;
+
+  Counts(List<FacetCounts> facets) {
+    byFacet = facets::get;
+    whole = this;
+  }
+
+  private Counts(Counts outer, byte[] key) {
+    byFacet = facet -> outer.of(facet).within(key);
+    whole = outer.whole;
+  }
+
+  /** Those of the facet with this place in the search. */
+  FacetCounts of(int facet) {
+    return byFacet.apply(facet);
+  }
+
+  Counts within(Value key) {
+    return new Counts(this, FacetCounts.keyOf(key));
+  }
+
+  /** Notes that so many more buckets will be written, and throws if they are then too many. */
+  void show(String aggregation, long buckets, long otherBytes) {
+    whole.shownBuckets += buckets;
+    whole.shownBytes += BUCKET_BYTES * buckets + otherBytes;
+    if (whole.shownBuckets > Aggregation.MAX_BUCKETS
+        || whole.shownBytes > 2 * Finding.MAX_FACET_BYTES) {
+      throw new ApiException(
+          400,
+          "too_many_buckets_exception",
+          ("[%s] takes this search over %d buckets, or %d MiB of them: use a longer interval,"
+                  + " [min_doc_count] 1, a smaller [size] or fewer aggregations")
+              .formatted(
+                  aggregation, Aggregation.MAX_BUCKETS, 2 * (Finding.MAX_FACET_BYTES >> 20)));
+    }
+  }
+
+  /** About the length of what will be written. */
+  long shownBytes() {
+    return whole.shownBytes;
+  }
+}

@@ -1,0 +1,119 @@
+package quillstone.api.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.DoubleToLongFunction;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.input.Options;
+import quillstone.http.ApiException;
+import quillstone.http.Response;
+import quillstone.model.search.Facet;
+import quillstone.model.search.FacetCounts;
+import quillstone.model.search.HistogramSteps;
+import quillstone.model.search.Value;
+
+/**
+ * Buckets that follow one another, of dates or of numbers.
+ *
+ * @param extended the keys that empty buckets must reach; none if its least is above its greatest
+ * @param hard the only keys that may have a match
+ */
+record Histogram(
+    String name,
+    String typeName,
+    int facet,
+    HistogramSteps steps,
+    Bucket.KeyWriter keys,
+    Bounds extended,
+    Bounds hard,
+    long minCount,
+    BucketOrder order,
+    Siblings inner)
+    implements Aggregation {
+  /** The keys from one to another, both included. */
+  record Bounds(long min, long max) {
+    static final Bounds NONE = new Bounds(Long.MAX_VALUE, Long.MIN_VALUE);
+    static final Bounds ALL = new Bounds(Long.MIN_VALUE, Long.MAX_VALUE);
+
+    /** These bounds, with each end that the options name instead. */
+    Bounds or(
+        Options options,
+        KeyFormat format,
+        DoubleToLongFunction keyOfMin,
+        DoubleToLongFunction keyOfMax) {
+      double from = format.read(options, "min");
+      double to = format.read(options, "max");
+      options.finish();
+      if (from > to) {
+        throw ApiException.badRequest(options.describe("min") + " is above its [max]");
+      }
+      return new Bounds(
+          Double.isNaN(from) ? min : keyOfMin.applyAsLong(from),
+          Double.isNaN(to) ? max : keyOfMax.applyAsLong(to));
+    }
+  }
+
+  /** Reads the options that both kinds have. */
+  static Histogram of(
+      AggregationScope scope,
+      String name,
+      Options options,
+      @Nullable JsonNode inner,
+      Facet facet,
+      Bucket.KeyWriter keys,
+      Bounds extended,
+      Bounds hard) {
+    var _ = options.choice("keyed", "false");
+    return new Histogram(
+        name,
+        options.name(),
+        scope.count(facet),
+        HistogramSteps.of(facet),
+        keys,
+        extended,
+        hard,
+        options.number("min_doc_count", 0, 0, Long.MAX_VALUE),
+        BucketOrder.parse(options.nodes("order"), BucketOrder.BY_KEY),
+        inner == null ? Siblings.NONE : Siblings.parse(scope.within(facet), inner));
+  }
+
+  @Override
+  public Response.JsonWriter choose(Counts counts) {
+    FacetCounts found = counts.of(facet);
+    var buckets = new ArrayList<Bucket>();
+    for (int i = 0; i < found.size(); i++) {
+      long key = ((Value.Numeric) found.key(i)).value();
+      if (found.count(i) >= minCount && hard.min <= key && key <= hard.max) {
+        if (key > Long.MIN_VALUE) {
+          fill(buckets, key - 1, counts);
+        }
+        buckets.add(bucket(key, found.count(i), counts));
+      }
+    }
+    fill(buckets, extended.max, counts);
+    return json ->
+        Bucket.writeAll(
+            json,
+            order.equals(BucketOrder.BY_KEY) ? buckets : buckets.stream().sorted(order).toList(),
+            keys);
+  }
+
+  /** Adds empty buckets up to this key, if those are wanted. */
+  private void fill(List<Bucket> buckets, long last, Counts counts) {
+    while (minCount == 0) {
+      long key = buckets.isEmpty() ? extended.min : steps.next(buckets.getLast().rank());
+      // The key after the greatest overflows.
+      if (key > last || (!buckets.isEmpty() && key <= buckets.getLast().rank())) {
+        return;
+      }
+      buckets.add(bucket(key, 0, counts));
+    }
+  }
+
+  private Bucket bucket(long number, long count, Counts counts) {
+    counts.show(name, 1, Long.BYTES);
+    var key = new Value.Numeric(number);
+    return new Bucket(number, key, count, inner.chooseWithin(counts, key));
+  }
+}

@@ -1,0 +1,118 @@
+package quillstone.api.aggregation;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashSet;
+import java.util.function.Predicate;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.CharacterRunAutomaton;
+import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.RegExp;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.input.Options;
+import quillstone.api.query.DateMath;
+import quillstone.http.ApiException;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Numbers;
+import quillstone.model.search.FacetCounts;
+import quillstone.model.search.NumberSummary;
+import quillstone.model.search.Value;
+
+/** Reads the {@code include} and {@code exclude} of {@code terms}, as a test of a bucket's key. */
+final class IncludedTerms {
+  private static final int MAX_PATTERN_CHARS = 1000;
+
+  /** About the states of a pattern's automaton, which is built on an event loop. */
+  private static final int MAX_PATTERN_SIZE = 1000;
+
+  private IncludedTerms() {}
+
+  /** Null if there is neither. */
+  static @Nullable Predicate<BytesRef> parse(
+      AggregationScope scope, Options options, Mapping.Field field) {
+    Predicate<BytesRef> included = parse(scope, options, "include", field);
+    Predicate<BytesRef> excluded = parse(scope, options, "exclude", field);
+    if (excluded == null) {
+      return included;
+    }
+    return included == null ? excluded.negate() : included.and(excluded.negate());
+  }
+
+  private static @Nullable Predicate<BytesRef> parse(
+      AggregationScope scope, Options options, String key, Mapping.Field field) {
+    JsonNode node = options.node(key);
+    if (node == null) {
+      return null;
+    }
+    if (node.isTextual() && field.type().isTextual()) {
+      CharacterRunAutomaton pattern = pattern(options.describe(key), options.required(key));
+      return term -> pattern.run(term.utf8ToString());
+    }
+    if (!node.isArray()) {
+      throw ApiException.badRequest(
+          options.describe(key)
+              + " takes an array of values, or for a keyword a regular expression");
+    }
+    var keys = new HashSet<BytesRef>();
+    DateMath dates = field.type().isDate() ? scope.dates(options, field) : null;
+    try {
+      for (String text : options.texts(key)) {
+        keys.add(new BytesRef(FacetCounts.keyOf(valueOf(text, field, dates))));
+      }
+    } catch (InvalidValueException e) {
+      throw ApiException.badRequest(options.describe(key) + ": " + e.getMessage());
+    }
+    return keys::contains;
+  }
+
+  private static Value valueOf(String text, Mapping.Field field, @Nullable DateMath dates) {
+    return switch (field.type()) {
+      case TEXT, KEYWORD -> new Value.Text(text);
+      case LONG -> new Value.Numeric(Numbers.whole(text));
+      case DOUBLE -> new Value.Numeric(Numbers.sortable(text));
+      case BOOLEAN -> new Value.Numeric(Numbers.truth(text));
+      case DATE, DATE_NANOS ->
+          new Value.Numeric(
+              (long)
+                  NumberSummary.realOf(
+                      field.type(), requireNonNull(dates).parse(field, text, false)));
+    };
+  }
+
+  private static CharacterRunAutomaton pattern(String place, String text) {
+    try {
+      if (text.length() <= MAX_PATTERN_CHARS) {
+        var pattern = new RegExp(text);
+        if (sizeOf(pattern) <= MAX_PATTERN_SIZE) {
+          return new CharacterRunAutomaton(
+              Operations.determinize(
+                  pattern.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+        }
+      }
+    } catch (IllegalArgumentException e) {
+      throw ApiException.badRequest(place + " is no regular expression: " + e.getMessage());
+    } catch (TooComplexToDeterminizeException _) {
+      // Refused below.
+    }
+    throw ApiException.badRequest(place + " is too long or too complex a regular expression");
+  }
+
+  /** Counted repeats are spelled out, and an intersection pairs all the states of its sides. */
+  private static double sizeOf(@Nullable RegExp pattern) {
+    if (pattern == null) {
+      return 0;
+    }
+    return Math.max(
+        1,
+        switch (pattern.kind) {
+          case REGEXP_REPEAT_MIN, REGEXP_REPEAT_MINMAX ->
+              sizeOf(pattern.exp1) * Math.max(pattern.min + 1.0, pattern.max);
+          case REGEXP_INTERSECTION -> (1 + sizeOf(pattern.exp1)) * (1 + sizeOf(pattern.exp2));
+          case REGEXP_STRING -> pattern.s.length();
+          default -> sizeOf(pattern.exp1) + sizeOf(pattern.exp2);
+        });
+  }
+}

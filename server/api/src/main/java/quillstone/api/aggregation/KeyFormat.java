@@ -1,0 +1,72 @@
+package quillstone.api.aggregation;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneId;
+import quillstone.api.input.Options;
+import quillstone.api.query.DateMath;
+import quillstone.api.query.SignedOptions;
+import quillstone.http.ApiException;
+import quillstone.model.schema.DateFormat;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.NumberSummary;
+import quillstone.model.search.Value;
+
+/** How an aggregation reads and writes the values of its field. A date is its millisecond. */
+record KeyFormat(Mapping.Field field, DateFormat dates, ZoneId zone, long nowMillis) {
+  static KeyFormat parse(AggregationScope scope, Options options, Mapping.Field field) {
+    boolean isDate = field.type().isDate() || scope.mapping().field(field.name()) == null;
+    DateMath math = scope.dates(isDate ? options : Options.empty(options.name()), field);
+    return new KeyFormat(field, math.format(), math.zone().normalized(), math.nowMillis());
+  }
+
+  /** Reads a date or a number, which is NaN if it is absent. */
+  double read(Options options, String key) {
+    String text = options.text(key);
+    if (text == null || !field.type().isDate()) {
+      return SignedOptions.real(options, key, Double.NaN);
+    }
+    try {
+      return NumberSummary.realOf(
+          field.type(), new DateMath(dates, zone, nowMillis, false).parse(field, text, false));
+    } catch (InvalidValueException e) {
+      throw ApiException.badRequest(options.describe(key) + ": " + e.getMessage());
+    }
+  }
+
+  String print(double number) {
+    if (field.type() == Mapping.Type.BOOLEAN) {
+      return Boolean.toString(number != 0);
+    }
+    return field.type().isDate() ? printDate((long) number) : Double.toString(number);
+  }
+
+  /** Writes a number that may have a fraction, and its text too if it stands for something else. */
+  void writeReal(JsonGenerator json, String name, double number) throws IOException {
+    json.writeNumberField(name, number);
+    if (field.type().isDate() || field.type() == Mapping.Type.BOOLEAN) {
+      json.writeStringField(name + "_as_string", print(number));
+    }
+  }
+
+  /** Writes a bucket's key. */
+  void writeKey(JsonGenerator json, Value key) throws IOException {
+    if (!(key instanceof Value.Numeric(long number))) {
+      json.writeStringField("key", ((Value.Text) key).value());
+    } else if (field.type() == Mapping.Type.DOUBLE) {
+      json.writeNumberField("key", NumberSummary.realOf(field.type(), number));
+    } else {
+      if (field.type() != Mapping.Type.LONG) {
+        json.writeStringField(
+            "key_as_string", field.type().isDate() ? printDate(number) : print((double) number));
+      }
+      json.writeNumberField("key", number);
+    }
+  }
+
+  private String printDate(long millis) {
+    return DateMath.printed(dates, Instant.ofEpochMilli(millis), zone);
+  }
+}

@@ -1,0 +1,108 @@
+package quillstone.api.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.input.Options;
+import quillstone.http.ApiException;
+import quillstone.http.Response;
+import quillstone.model.search.Value;
+
+/** The named aggregations of a search, or those within one aggregation. */
+record Siblings(Map<String, Aggregation> byName, boolean typedKeys) {
+  static final Siblings NONE = new Siblings(Map.of(), false);
+
+  private static final Response.JsonWriter NOTHING = _ -> {};
+
+  /** About the length of a result without its name and its buckets. */
+  private static final int FRAME_BYTES = 100;
+
+  static @Nullable JsonNode nodeIn(Options owner) {
+    JsonNode node = owner.node("aggs");
+    return node == null ? owner.node("aggregations") : node;
+  }
+
+  static Siblings parse(AggregationScope scope, @Nullable JsonNode node) {
+    if (node == null) {
+      return NONE;
+    }
+    Options all = Options.of("aggs", node);
+    var byName = new LinkedHashMap<String, Aggregation>();
+    for (String name : all.otherKeys()) {
+      byName.put(name, parse(scope, name, all.object(name)));
+    }
+    return new Siblings(byName, scope.typedKeys());
+  }
+
+  private static Aggregation parse(AggregationScope scope, String name, Options wrapper) {
+    JsonNode inner = nodeIn(wrapper);
+    String type = wrapper.onlyOtherKey("aggregation type");
+    if (type.equals("filter")) {
+      return FilterAggregation.of(
+          scope, scope.queries().parseUnscored(type, wrapper.requiredNode(type)), inner);
+    }
+    Options options = wrapper.object(type);
+    Aggregation aggregation =
+        switch (type) {
+          case "terms" -> TermsAggregation.parse(scope, name, options, inner);
+          case "date_histogram" -> DateHistogram.parse(scope, name, options, inner);
+          case "histogram" -> NumberHistogram.parse(scope, name, options, inner);
+          case "range", "date_range" -> RangeAggregation.parse(scope, name, options, inner);
+          case "min", "max", "sum", "avg", "stats", "cardinality" -> {
+            if (inner != null && !inner.isEmpty()) {
+              throw ApiException.malformed(
+                  "[" + name + "] has no buckets, and so no sub-aggregations");
+            }
+            yield type.equals("cardinality")
+                ? CardinalityAggregation.parse(scope, options)
+                : MetricAggregation.parse(scope, options);
+          }
+          default ->
+              throw ApiException.malformed("unknown or unsupported aggregation [" + type + "]");
+        };
+    options.finish();
+    return aggregation;
+  }
+
+  boolean isEmpty() {
+    return byName.isEmpty();
+  }
+
+  /** What writes a field for each of them. */
+  Response.JsonWriter choose(Counts counts) {
+    var chosen = new ArrayList<Response.JsonWriter>(byName.size());
+    byName.forEach(
+        (name, aggregation) -> {
+          counts.show(name, 0, (long) FRAME_BYTES + name.length());
+          chosen.add(aggregation.choose(counts));
+        });
+    return json -> {
+      Iterator<Response.JsonWriter> fields = chosen.iterator();
+      for (var named : byName.entrySet()) {
+        json.writeObjectFieldStart(
+            typedKeys ? named.getValue().typeName() + "#" + named.getKey() : named.getKey());
+        fields.next().write(json);
+        json.writeEndObject();
+      }
+    };
+  }
+
+  /** The same within one bucket. */
+  Response.JsonWriter chooseWithin(Counts counts, Value key) {
+    return isEmpty() ? NOTHING : choose(counts.within(key));
+  }
+
+  /** The number at a path such as {@code fees}, {@code fees.max} or {@code recent>fees.max}. */
+  @Nullable ToDoubleFunction<Counts> measure(String path) {
+    int end =
+        byName.containsKey(path)
+            ? -1
+            : path.contains(">") ? path.indexOf('>') : path.lastIndexOf('.');
+    Aggregation first = byName.get(end < 0 ? path : path.substring(0, end));
+    return first == null ? null : first.measure(end < 0 ? "" : path.substring(end + 1));
+  }
+}

@@ -1,0 +1,116 @@
+package quillstone.search.facet;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.Column;
+import quillstone.index.segment.Segment;
+import quillstone.model.search.Facet;
+import quillstone.model.search.HistogramSteps;
+
+/**
+ * Numbers the buckets of one facet from 0, as one search meets them in one segment after another.
+ */
+final class BucketIds {
+  static final int UNKNOWN = -1;
+
+  /** An entry of a hash table of two ints, which may have just doubled. */
+  private static final int ORDINAL_BYTES = 32;
+
+  /** A key's objects, and its entry in a map. */
+  private static final int KEY_BYTES = 112;
+
+  final boolean numeric;
+  private final Facet facet;
+  private final HistogramSteps steps;
+  private final CountContext context;
+  private final Map<BytesRef, Integer> ids = new HashMap<>();
+  private final List<BytesRef> keys = new ArrayList<>();
+  private @Nullable FacetTables tables;
+
+  /** One more than the id of each code that has been met. */
+  private int[] byCode = new int[0];
+
+  // Of the segment at hand. Ordinals are remembered only where it has no table.
+  private @Nullable BucketTable table;
+  private IntIntHashMap byOrdinal = new IntIntHashMap();
+  private IntFunction<BytesRef> keyOfOrdinal = _ -> new BytesRef();
+
+  BucketIds(Facet facet, CountContext context) {
+    this.facet = facet;
+    this.context = context;
+    steps = HistogramSteps.of(facet);
+    numeric = context.isNumeric(facet.field());
+  }
+
+  /** Returns the segment's column, or null if it lacks the field. */
+  @Nullable Column startSegment(Segment segment) {
+    context.account.refund((long) ORDINAL_BYTES * byOrdinal.size());
+    byOrdinal = new IntIntHashMap();
+    table = null;
+    Column column = context.columnOf(segment, facet.field());
+    if (column == null) {
+      return null;
+    }
+    keyOfOrdinal =
+        numeric
+            ? ordinal -> BucketCodes.keyOf(steps.bucketOf(column.number(ordinal)))
+            : column.keywordReader();
+    if (column.isOrdered()) {
+      tables = tables == null ? context.tables.of(facet, numeric) : tables;
+      table = tables.tableOf(segment, column, context.views);
+    }
+    if (table != null && byCode.length < table.codeLimit()) {
+      context.account.charge((long) Integer.BYTES * (table.codeLimit() - byCode.length));
+      byCode = Arrays.copyOf(byCode, table.codeLimit());
+    }
+    return column;
+  }
+
+  /**
+   * The id of a document's only bucket if two reads can tell it, and otherwise {@link #UNKNOWN}.
+   */
+  int onlyOf(int doc) {
+    return table == null ? UNKNOWN : byCode[table.onlyCodeOf(doc)] - 1;
+  }
+
+  int ofOrdinal(int ordinal) {
+    if (table != null) {
+      int code = table.codeOf(ordinal);
+      if (byCode[code] == 0) {
+        byCode[code] = 1 + byKey(ordinal);
+      }
+      return byCode[code] - 1;
+    }
+    int id = byOrdinal.getOrDefault(ordinal, UNKNOWN);
+    if (id == UNKNOWN) {
+      context.account.charge(ORDINAL_BYTES);
+      id = byKey(ordinal);
+      byOrdinal.put(ordinal, id);
+    }
+    return id;
+  }
+
+  BytesRef keyOf(int id) {
+    return keys.get(id);
+  }
+
+  private int byKey(int ordinal) {
+    BytesRef key = keyOfOrdinal.apply(ordinal);
+    context.account.poll((long) KEY_BYTES + key.length);
+    Integer id = ids.get(key);
+    if (id != null) {
+      return id;
+    }
+    context.account.charge((long) KEY_BYTES + key.length);
+    keys.add(BytesRef.deepCopyOf(key));
+    ids.put(keys.getLast(), keys.size() - 1);
+    return keys.size() - 1;
+  }
+}
