@@ -12,8 +12,8 @@ import quillstone.index.io.ByteSource.Route;
 
 /**
  * Holds all of a node's {@link Section}s to one budget of memory. While there is room, nothing is
- * evicted. Beyond it, whoever has read a block turns a clock's hand, which frees the blocks that
- * are asked for least. Thread-safe.
+ * evicted. Beyond it, whoever has read a block turns a clock's hand, which frees idle blocks but
+ * for the most {@linkplain BlockPopularity popular}. Thread-safe.
  *
  * <p>Invariant: a block is freed only after every {@link Lease} under which it was checked has
  * ended. A block that was freed under a reader would read as zeros, in silence.
@@ -22,7 +22,7 @@ public final class BlockPool {
   /** What is left for blocks that come and go, however many are pinned. */
   private static final long MIN_ROOM_BYTES = 32 << 20;
 
-  /** Old leases may keep it this far over its budget, or a 32nd, until they are recalled. */
+  /** Old leases may keep it this far over its budget, or a 64th, until they are recalled. */
   private static final long MIN_SLACK_BYTES = 8 << 20;
 
   /** An ordinary search ends by itself sooner. */
@@ -35,6 +35,20 @@ public final class BlockPool {
   private static final long TURN_BYTES = 256 << 10;
 
   private static final int TURN_WORDS = 256;
+  private static final long GROWTH_BYTES = 16 << 20;
+
+  /** This part of the room is for the blocks that are not favoured, while they are in use. */
+  private static final int PASSING_PART = 24;
+
+  /**
+   * A period of popularity lasts for one miss in so many absent blocks. A block on the border of
+   * favour is then asked for in about one period of four, which tells it from its neighbours
+   * soonest.
+   */
+  private static final int ABSENT_PER_PERIOD_MISS = 8;
+
+  /** And for one in so many of all blocks, since its end costs about 0.1 µs for each of those. */
+  private static final int BLOCKS_PER_PERIOD_MISS = 32;
 
   /** It must be closed exactly once. */
   public interface Hold extends AutoCloseable {
@@ -51,11 +65,16 @@ public final class BlockPool {
   private final LongAdder misses = new LongAdder();
   private final SpareMemory spare = new SpareMemory(this);
   private volatile long budgetBytes;
+  private volatile long usedAtBudget;
   private volatile Runnable onChange = () -> {};
+  private volatile Runnable onGrowth = () -> {};
 
   private final ReentrantLock hand = new ReentrantLock();
   private int handSection;
   private int handWord;
+
+  // Guarded by this object's lock.
+  private long periodEndsAtMisses;
 
   public BlockPool(long budgetBytes) {
     this(budgetBytes, MIN_ROOM_BYTES, new AnonymousPages());
@@ -125,26 +144,29 @@ public final class BlockPool {
   }
 
   /** Evicts down to the budget, as far as leases allow. Says whether it got there. */
-  public boolean shrink() {
-    hand.lock();
-    try {
-      long words = sections.stream().mapToLong(OwnedBlocks::words).sum();
-      for (long passed = 0; passed < words && !hasRoomFor(0); passed += TURN_WORDS) {
-        turnHand();
-      }
-      return hasRoomFor(0);
-    } finally {
-      hand.unlock();
+  public synchronized boolean shrink() {
+    if (misses() > periodEndsAtMisses) {
+      endPeriod();
+      favourBest();
+    } else if (!goRound()) {
+      favourBest();
     }
+    return goRound();
   }
 
   void setBudget(long bytes) {
     budgetBytes = bytes;
+    usedAtBudget = usedBytes();
   }
 
   /** Names who is told that a section has come or has been retired. It must not block. */
   void onChange(Runnable listener) {
     onChange = listener;
+  }
+
+  /** Likewise each time that it has grown by 16 MB, which its budget may no longer allow. */
+  void onGrowth(Runnable listener) {
+    onGrowth = listener;
   }
 
   void noteChange() {
@@ -166,7 +188,9 @@ public final class BlockPool {
   }
 
   void charge(long bytes) {
-    usedBytes.addAndGet(bytes);
+    if (usedBytes.addAndGet(bytes) - usedAtBudget > GROWTH_BYTES) {
+      onGrowth.run();
+    }
   }
 
   void chargePinned(long bytes) {
@@ -212,17 +236,64 @@ public final class BlockPool {
 
   /** Takes the hand once over a whole section, whatever the budget. */
   void sweep(OwnedBlocks section) {
+    pass(section, (word, now) -> section.sweep(word, false, now, generations.oldest()));
+  }
+
+  /** What it has taken from the system, which is less than it has used while sections fill. */
+  long residentBytes() {
+    return usedBytes() - sections.stream().mapToLong(OwnedBlocks::reservedBytes).sum();
+  }
+
+  private interface WordVisitor {
+    void visit(int word, long generation);
+  }
+
+  private void pass(OwnedBlocks section, WordVisitor visitor) {
     for (int from = 0; from < section.words(); from += TURN_WORDS) {
       hand.lock();
       try {
         long now = generations.advance();
         for (int word = from; word < Math.min(section.words(), from + TURN_WORDS); word++) {
-          section.sweep(word, now, generations.oldest());
+          visitor.visit(word, now);
         }
       } finally {
         hand.unlock();
       }
     }
+  }
+
+  private boolean goRound() {
+    hand.lock();
+    try {
+      for (long left = words(); left > 0 && !hasRoomFor(0); left -= TURN_WORDS) {
+        turnHand();
+      }
+      return hasRoomFor(0);
+    } finally {
+      hand.unlock();
+    }
+  }
+
+  private void endPeriod() {
+    for (OwnedBlocks each : sections) {
+      pass(each, (word, now) -> each.popularity.noteAsked(word, each.table.endPeriod(word, now)));
+      each.popularity.endPeriod();
+    }
+    long bytes =
+        Math.max(lackingBytes() / ABSENT_PER_PERIOD_MISS, usedBytes() / BLOCKS_PER_PERIOD_MISS);
+    periodEndsAtMisses = misses() + bytes / Section.BLOCK_BYTES;
+  }
+
+  private void favourBest() {
+    long room = targetBytes() - pinnedBytes() - spare.lentBytes();
+    BlockPopularity.favourBest(
+        sections.stream().filter(each -> !each.isRetired()).map(each -> each.popularity).toList(),
+        (room - Math.max(room / PASSING_PART, Math.min(room / 2, MIN_SLACK_BYTES)))
+            / Section.BLOCK_BYTES);
+  }
+
+  private long words() {
+    return sections.stream().mapToLong(OwnedBlocks::words).sum();
   }
 
   private long targetBytes() {
@@ -232,12 +303,13 @@ public final class BlockPool {
   /** Whether it has passed its budget by so many times the slack. */
   private boolean isOver(int slacks) {
     long target = Math.max(MIN_ROOM_BYTES + pinnedBytes.get() + spare.lentBytes(), budgetBytes);
-    return usedBytes.get() - target > slacks * Math.max(MIN_SLACK_BYTES, target / 32);
+    return usedBytes.get() - target > slacks * Math.max(MIN_SLACK_BYTES, target / 64);
   }
 
   /** It passes no word twice, or a block would have no time to be asked for again. */
   private void turnHand() {
-    if (isOver(1)) {
+    boolean pressed = isOver(1);
+    if (pressed) {
       generations.recallOldest(RECALL_AGE_NANOS);
     }
     long now = generations.advance();
@@ -249,7 +321,7 @@ public final class BlockPool {
         handSection = (handSection + 1) % all.size();
         handWord = 0;
       }
-      all.get(handSection).sweep(handWord++, now, oldest);
+      all.get(handSection).sweep(handWord++, !pressed, now, oldest);
     }
   }
 }

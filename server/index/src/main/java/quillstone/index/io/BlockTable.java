@@ -7,6 +7,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 
 /**
@@ -25,18 +27,12 @@ final class BlockTable {
   private static final int WORDS_PER_HUGE_PAGE = (int) (Pages.HUGE_BYTES / WORD_BYTES);
   private static final int MAX_LOCKS = 32;
 
-  /** A block that was asked for in so many rounds of the hand outlasts as many without. */
-  private static final int MAX_HEAT = 4;
-
   final MemorySegment memory;
 
   /** Those that were asked for since the hand last passed, or are pinned. Read without a lock. */
   final long[] ready;
 
   private final BlockPool pool;
-
-  /** The pool's hand does not pass it, so all its blocks count as pinned there. */
-  private final boolean exclusive;
 
   private final Object[] locks;
   private final long[] present;
@@ -51,12 +47,17 @@ final class BlockTable {
   /** The generation in which the hand last found the block ready. */
   private final long[] idleSince;
 
-  private final byte[] heat;
+  /** Those that have become ready in this period of their {@link BlockPopularity}. */
+  private final long[] asked;
+
+  /** The bits of each of its {@link HeldBlocks}. */
+  private final List<long[]> holders = new CopyOnWriteArrayList<>();
+
   private volatile boolean closed;
 
-  BlockTable(int blocks, BlockPool pool, boolean exclusive, Arena arena) {
+  BlockTable(int blocks, BlockPool pool, Arena arena) {
     this.pool = pool;
-    this.exclusive = exclusive;
+
     int words = blocks / Long.SIZE + 1;
     memory = pool.pages().reserve(words * WORD_BYTES, arena);
     ready = new long[words];
@@ -65,7 +66,7 @@ final class BlockTable {
     charged = new long[words];
     huge = new boolean[words];
     idleSince = new long[blocks];
-    heat = new byte[blocks];
+    asked = new long[words];
     locks = new Object[Math.min(MAX_LOCKS, words)];
     Arrays.setAll(locks, _ -> new Object());
   }
@@ -110,9 +111,9 @@ final class BlockTable {
   /**
    * Copies in sound blocks of one word, unless another thread has been quicker.
    *
-   * @param used those of them that become ready
+   * @param claim runs before any of them can be evicted
    */
-  void install(int first, MemorySegment bytes, long used, boolean pin) {
+  void install(int first, MemorySegment bytes, Runnable claim) {
     int word = first / Long.SIZE;
     long all = mask(word, first, first + (int) Math.ceilDiv(bytes.byteSize(), BLOCK_BYTES));
     synchronized (lockOf(word)) {
@@ -128,7 +129,41 @@ final class BlockTable {
       }
       charge(word, all);
       WORDS.setRelease(present, word, present[word] | all);
-      markReady(word, all & used, pin);
+      claim.run();
+    }
+  }
+
+  long[] addHolder() {
+    long[] held = new long[words()];
+    holders.add(held);
+    return held;
+  }
+
+  void removeHolder(long[] held) {
+    holders.remove(held);
+  }
+
+  /** Like {@link #use}, for a holder. */
+  long hold(int word, long wanted, long[] held) {
+    synchronized (lockOf(word)) {
+      held[word] |= wanted & present[word];
+      return wanted & ~present[word];
+    }
+  }
+
+  void letGo(int word, long[] held) {
+    synchronized (lockOf(word)) {
+      held[word] = 0;
+    }
+  }
+
+  /** Returns the blocks that were asked for in it. Each must be made ready anew in the next. */
+  long endPeriod(int word, long generation) {
+    synchronized (lockOf(word)) {
+      markIdle(word, ~pinned[word], generation);
+      long blocks = asked[word];
+      asked[word] = 0;
+      return blocks;
     }
   }
 
@@ -173,27 +208,21 @@ final class BlockTable {
   }
 
   /**
-   * The hand passes a word. It frees the blocks that have grown cold, if no lease is left under
-   * which they were last ready.
-   *
-   * @param warm whether a block that was often asked for gets more time
+   * The hand passes a word. Of the candidates it frees those that have not been asked for since it
+   * last did, if no lease is left under which they were last ready.
    */
-  void sweep(int word, long generation, long oldestLease, boolean warm) {
+  void sweep(int word, long candidates, long generation, long oldestLease) {
     synchronized (lockOf(word)) {
-      long asked = (long) WORDS.getAndBitwiseAnd(ready, word, pinned[word]);
-      long freed = charged[word] & ~present[word];
-      for (long left = present[word] & ~pinned[word]; left != 0; left &= left - 1) {
-        int block = word * Long.SIZE + Long.numberOfTrailingZeros(left);
-        if ((asked & 1L << block) != 0) {
-          idleSince[block] = generation;
-          heat[block] = (byte) Math.min(MAX_HEAT, heat[block] + 1);
-        } else if (warm && heat[block] > 1) {
-          heat[block]--;
-        } else if (idleSince[block] < oldestLease) {
-          heat[block] = 0;
-          freed |= 1L << block;
-        }
+      long evictable = candidates & present[word] & ~pinned[word];
+      for (long[] held : holders) {
+        evictable &= ~held[word];
       }
+      long freed = charged[word] & ~present[word];
+      for (long left = evictable & ~ready[word]; left != 0; left &= left - 1) {
+        int block = word * Long.SIZE + Long.numberOfTrailingZeros(left);
+        freed |= idleSince[block] < oldestLease ? 1L << block : 0;
+      }
+      markIdle(word, evictable, generation);
       if (freed != 0 && !closed) {
         free(word, freed);
       }
@@ -205,8 +234,8 @@ final class BlockTable {
     closed = true;
     for (int word = 0; word < words(); word++) {
       synchronized (lockOf(word)) {
-        account(-bytesOf(charged[word]));
-        pool.chargePinned(exclusive ? 0 : -bytesOf(pinned[word]));
+        pool.charge(-bytesOf(charged[word]));
+        pool.chargePinned(-bytesOf(pinned[word]));
         charged[word] = pinned[word] = present[word] = 0;
         WORDS.setVolatile(ready, word, 0L);
       }
@@ -219,14 +248,15 @@ final class BlockTable {
 
   private void markReady(int word, long blocks, boolean pin) {
     WORDS.getAndBitwiseOr(ready, word, blocks);
+    asked[word] |= blocks;
     if (pin) {
-      pool.chargePinned(exclusive ? 0 : bytesOf(blocks & ~pinned[word]));
+      pool.chargePinned(bytesOf(blocks & ~pinned[word]));
       pinned[word] |= blocks;
     }
   }
 
   private void charge(int word, long blocks) {
-    account(bytesOf(blocks & ~charged[word]));
+    pool.charge(bytesOf(blocks & ~charged[word]));
     charged[word] |= blocks;
   }
 
@@ -245,13 +275,13 @@ final class BlockTable {
         pool.pages().release(firstRun(word, left));
       }
     }
-    account(-bytesOf(freed));
+    pool.charge(-bytesOf(freed));
   }
 
-  private void account(long bytes) {
-    pool.charge(bytes);
-    if (exclusive) {
-      pool.chargePinned(bytes);
+  private void markIdle(int word, long blocks, long generation) {
+    long were = blocks & (long) WORDS.getAndBitwiseAnd(ready, word, ~blocks);
+    for (long left = were; left != 0; left &= left - 1) {
+      idleSince[word * Long.SIZE + Long.numberOfTrailingZeros(left)] = generation;
     }
   }
 

@@ -15,25 +15,23 @@ import quillstone.index.io.ByteSource.Route;
 
 /**
  * Fills a {@link BlockTable} from a {@link SectionFile}. A read holds no lock, so two threads that
- * miss one block both read it, and neither can hold up the other. Thread-safe, unless exclusive.
+ * miss one block both read it, and neither can hold up the other. Thread-safe.
  */
 final class OwnedBlocks {
   private static final Logger LOG = LoggerFactory.getLogger(OwnedBlocks.class);
 
-  /** The one reader of an exclusive section mostly goes from front to back. */
-  private static final int READ_AHEAD_BLOCKS = 4;
-
-  /** An exclusive section keeps about twice so many blocks besides those that its reader needs. */
-  private static final int TRIM_BLOCKS = 64;
+  /** A long reader mostly goes from front to back. */
+  private static final int READ_AHEAD_BLOCKS = 8;
 
   /** A new section of up to this part of the budget is read whole, even if others must yield. */
   private static final int SMALL_PART = 32;
 
   final SectionFile file;
   final BlockTable table;
+  final BlockPopularity popularity;
 
   private final BlockPool pool;
-  private final boolean exclusive;
+
   private final int blocks;
 
   /** The first of the blocks that are worth reading before they are asked for. */
@@ -41,15 +39,15 @@ final class OwnedBlocks {
 
   private volatile boolean retired;
   private volatile boolean preloaded;
-  private int readSinceTrim;
 
-  OwnedBlocks(SectionFile file, BlockPool pool, boolean exclusive, Arena arena) {
+  OwnedBlocks(SectionFile file, BlockPool pool, Arena arena) {
     this.file = file;
     this.pool = pool;
-    this.exclusive = exclusive;
+
     blocks = file.blockCount();
     wantedFrom = blocks;
-    table = new BlockTable(blocks, pool, exclusive, arena);
+    table = new BlockTable(blocks, pool, arena);
+    popularity = new BlockPopularity(table, blocks);
   }
 
   int words() {
@@ -58,21 +56,27 @@ final class OwnedBlocks {
 
   /** Makes a range of blocks ready. */
   void use(int from, int to, boolean pin) {
-    try {
-      for (int word = from / Long.SIZE; word * Long.SIZE < to; word++) {
-        for (long absent = table.use(word, mask(word, from, to), pin); absent != 0; ) {
-          if (!pin && !exclusive) {
-            pool.admitMisses(1);
-          } else {
-            var _ = pool.awaitRoom();
-          }
-          long ahead = exclusive && !pin ? lowestBits(absent, READ_AHEAD_BLOCKS) : 0;
-          long wanted = absent | (ahead & mask(word, 0, blocks) & ~table.present(word));
-          absent &= ~readRun(word, wanted, pool.route(), wanted, pin);
+    for (int each = from / Long.SIZE; each * Long.SIZE < to; each++) {
+      int word = each;
+      long wanted = mask(word, from, to);
+      for (long absent = table.use(word, wanted, pin); absent != 0; ) {
+        if (pin) {
+          var _ = pool.awaitRoom();
+        } else {
+          pool.admitMisses(1);
         }
+        absent &= ~readRun(word, absent, pool.route(), () -> table.use(word, wanted, pin));
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Sets a holder's bits for some blocks of a word. */
+  void hold(int word, long wanted, long[] held) {
+    for (long absent = table.hold(word, wanted, held); absent != 0; ) {
+      var _ = pool.awaitRoom();
+      long ahead =
+          lowestBits(absent, READ_AHEAD_BLOCKS) & mask(word, 0, blocks) & ~table.present(word);
+      absent &= ~readRun(word, absent | ahead, pool.route(), () -> table.hold(word, wanted, held));
     }
   }
 
@@ -90,7 +94,13 @@ final class OwnedBlocks {
     if (found > 1) {
       int[] batch = Arrays.stream(absent, 0, found).distinct().toArray();
       pool.admitMisses(batch.length);
-      file.readBatch(batch, (i, bytes) -> table.install(batch[i], bytes, -1, /* pin= */ false));
+      file.readBatch(
+          batch,
+          (i, bytes) ->
+              table.install(
+                  batch[i],
+                  bytes,
+                  () -> table.use(batch[i] / Long.SIZE, 1L << batch[i], /* pin= */ false)));
       pool.makeRoom();
     }
   }
@@ -107,7 +117,11 @@ final class OwnedBlocks {
    * Like {@link #preload}, for a file that was just written, and is still in the system's cache.
    */
   void preloadNew() {
-    preload(lackingBytes() <= pool.budgetBytes() / SMALL_PART);
+    boolean small = lackingBytes() <= pool.budgetBytes() / SMALL_PART;
+    if (small) {
+      popularity.presume(wantedFrom);
+    }
+    preload(small);
   }
 
   /** Reads the wanted blocks, as far as there is room. */
@@ -118,6 +132,11 @@ final class OwnedBlocks {
   /** What the wanted blocks need beyond the room that they have. */
   long lackingBytes() {
     return sum(word -> mask(word, wantedFrom, blocks) & ~table.charged(word));
+  }
+
+  /** The room that it has taken, and not filled yet. */
+  long reservedBytes() {
+    return preloaded ? 0 : sum(word -> table.charged(word) & ~table.present(word));
   }
 
   long pinnedBytes() {
@@ -146,20 +165,9 @@ final class OwnedBlocks {
     return retired;
   }
 
-  void sweep(int word, long generation, long oldestLease) {
-    table.sweep(word, generation, oldestLease, !retired);
-  }
-
-  /** See {@link Section#trim}. */
-  boolean trim() {
-    if (!exclusive || readSinceTrim < TRIM_BLOCKS) {
-      return false;
-    }
-    readSinceTrim = 0;
-    for (int word = 0; word < words(); word++) {
-      table.sweep(word, 0, Long.MAX_VALUE, false);
-    }
-    return true;
+  void sweep(int word, boolean favouring, long generation, long oldestLease) {
+    long candidates = favouring && !retired ? ~popularity.favoured(word) : -1;
+    table.sweep(word, candidates, generation, oldestLease);
   }
 
   /** See {@link Section#mend}. */
@@ -191,26 +199,26 @@ final class OwnedBlocks {
               : pool.hasRoomFor(bytesOf(absent & ~table.charged(word))))) {
             return;
           }
-          absent &= ~readRun(word, absent, Route.CACHED, 0, false);
+          absent &= ~readRun(word, absent, Route.CACHED, () -> {});
         }
       }
       table.join();
       preloaded = true;
-    } catch (IOException | CorruptSectionException _) {
+    } catch (UncheckedIOException | CorruptSectionException _) {
       // A search or the scrubber meets it too, and reports it.
       wantedFrom = blocks;
     }
   }
 
   /** Reads the first of some blocks of a word with those that adjoin it, and returns which. */
-  private long readRun(int word, long wanted, Route route, long used, boolean pin)
-      throws IOException {
+  private long readRun(int word, long wanted, Route route, Runnable claim) {
     int first = word * Long.SIZE + Long.numberOfTrailingZeros(wanted);
     int count =
         Math.min(SectionFile.MAX_READ_BLOCKS, Long.numberOfTrailingZeros(~(wanted >>> first)));
-    file.readBlocks(first, first + count, route, bytes -> table.install(first, bytes, used, pin));
-    if (exclusive) {
-      readSinceTrim += count;
+    try {
+      file.readBlocks(first, first + count, route, bytes -> table.install(first, bytes, claim));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     pool.makeRoom();
     return mask(word, first, first + count);

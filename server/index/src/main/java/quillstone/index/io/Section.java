@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link SectionFile} at one range of addresses, in memory that the node has filled and verified
@@ -38,11 +39,15 @@ public final class Section {
   private final long[] ready;
   private final int blockCount;
 
-  Section(OwnedBlocks blocks, BlockPool pool) {
+  /** Null unless this is a long reader's view. */
+  private final @Nullable HeldBlocks held;
+
+  Section(OwnedBlocks blocks, BlockPool pool, @Nullable HeldBlocks held) {
+    this.held = held;
     this.blocks = blocks;
     this.pool = pool;
     memory = blocks.table.memory.asSlice(0, blocks.file.size());
-    ready = blocks.table.ready;
+    ready = held == null ? blocks.table.ready : held.bits;
     blockCount = blocks.file.blockCount();
   }
 
@@ -52,7 +57,7 @@ public final class Section {
     try {
       var file =
           SectionFile.read(ByteSource.of(written), 0, written.byteSize(), ByteSource.Route.CACHED);
-      return new Section(new OwnedBlocks(file, pool, false, Arena.ofAuto()), pool);
+      return new Section(new OwnedBlocks(file, pool, Arena.ofAuto()), pool, null);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -88,7 +93,7 @@ public final class Section {
       long word = (long) BlockTable.WORDS.getAcquire(ready, block >> 6);
       int sound = Long.numberOfTrailingZeros(~(word >>> block));
       if (sound == 0) {
-        blocks.use(block, end, /* pin= */ false);
+        makeReady(block, end);
         return;
       }
       block += sound;
@@ -139,11 +144,11 @@ public final class Section {
   }
 
   /**
-   * Lets an exclusive section free blocks. If it says that it did, its reader must check again all
-   * that it still needs. Any other section does nothing.
+   * Lets a {@linkplain OwnedSections#forLongReader long reader's} blocks go. If it says that it
+   * did, the reader must check again all that it still needs. Any other section does nothing.
    */
   public boolean trim() {
-    return blocks.trim();
+    return held != null && held.trim();
   }
 
   /** Checks the copy in memory of a range of blocks, and reads again any that has changed there. */
@@ -212,6 +217,18 @@ public final class Section {
       }
     }
     return length - otherLength;
+  }
+
+  OwnedBlocks blocks() {
+    return blocks;
+  }
+
+  private void makeReady(int from, int to) {
+    if (held == null) {
+      blocks.use(from, to, /* pin= */ false);
+    } else {
+      held.hold(from, to);
+    }
   }
 
   /** The block after the last that a load from before this offset can reach. */

@@ -41,7 +41,7 @@ class BlockPoolTest {
   void whatFitsIsReadInTheBackgroundAndNeverMissed() throws IOException {
     Section section = sections.shared(fileOf(3));
     section.wantFrom(0);
-    var _ = keeper.tend();
+    var _ = tend();
 
     IntStream.range(0, 3 * BLOCKS_PER_MB).forEach(block -> read(section, block));
 
@@ -93,7 +93,7 @@ class BlockPoolTest {
     try (Lease lease = pool.lease()) {
       section.check(0, section.size());
       lease.pause();
-      while (keeper.tend()) {}
+      while (tend()) {}
 
       assertThat(pool.usedBytes()).isLessThanOrEqualTo(budget.get());
       assertThat(lease.resume()).isFalse();
@@ -143,7 +143,7 @@ class BlockPoolTest {
     try {
       pool.setBudget(96 * MB);
       IntStream.range(0, 80 * BLOCKS_PER_MB).forEach(block -> read(section, block));
-      while (keeper.tend()) {}
+      while (tend()) {}
       assertThat(pool.usedBytes()).isLessThanOrEqualTo(budget.get());
     } finally {
       released.complete(null);
@@ -158,7 +158,7 @@ class BlockPoolTest {
     Section result = sections.shared(fileOf(3));
     source.wantFrom(0);
     result.wantFrom(0);
-    var _ = keeper.tend();
+    var _ = tend();
     assertThat(result.isCrowdedOut()).isTrue();
 
     source.retire();
@@ -228,7 +228,7 @@ class BlockPoolTest {
                       var random = new SplittableRandom(seed);
                       for (int i = 0; i < 5000 || pool.misses() <= 5000; i++) {
                         read(section, random.nextInt(8 * BLOCKS_PER_MB));
-                        var _ = seed == 0 && keeper.tend();
+                        var _ = seed == 0 && tend();
                       }
                       return true;
                     })
@@ -267,9 +267,53 @@ class BlockPoolTest {
     }
   }
 
+  @Test
+  void aLongReaderSharesWhatIsInMemoryAndKeepsWhatItHasChecked() throws IOException {
+    Section shared = sections.shared(fileOf(3));
+    shared.pin(0, MB / 2);
+    long pinned = pool.usedBytes();
+    Section view = sections.forLongReader(shared);
+    view.pin(0, MB / 2);
+    assertThat(pool.usedBytes()).isEqualTo(pinned);
+
+    view.check(MB, 2 * MB);
+    budget.set(0);
+    tendOften();
+    assertThat(view.getLong(MB)).isEqualTo(MB + 1);
+
+    assertThat(view.trim()).isTrue();
+    tendOften();
+    assertThat(pool.usedBytes()).isEqualTo(pinned);
+  }
+
+  /** Between two uses of a popular block, more others pass than the pool has room for. */
+  @Test
+  void whatIsAskedForMostStaysThoughItIsNotTheLatest() throws IOException {
+    Section section = sections.shared(fileOf(64));
+    section.wantFrom(0);
+    int popular = BLOCKS_PER_MB;
+    long popularMisses = 0;
+    for (int step = 0; step < 40 * popular; step++) {
+      for (int other = 0; other < 5; other++) {
+        read(section, popular + (5 * step + other) % (63 * BLOCKS_PER_MB));
+      }
+      long before = pool.misses();
+      read(section, step % popular);
+      popularMisses += step < 30 * popular ? 0 : pool.misses() - before;
+      var _ = keeper.followBudget();
+    }
+
+    assertThat(popularMisses).isZero();
+  }
+
+  private boolean tend() {
+    boolean over = keeper.followBudget();
+    return keeper.fill() || over;
+  }
+
   private void tendOften() {
     for (int round = 0; round < 10; round++) {
-      var _ = keeper.tend();
+      var _ = tend();
     }
   }
 

@@ -1,9 +1,7 @@
 package quillstone.model.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 
@@ -20,27 +18,40 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
   /** Compiled code, classes and stacks. */
   private static final long FIXED_BYTES = 256L << 20;
 
-  /**
-   * The compiler's arenas, or unwritten pages of files, can grow by this before the index yields.
-   */
-  private static final long MIN_MARGIN_BYTES = 128L << 20;
+  private static final OptionalLong MACHINE_BYTES = bytesIn(MEMINFO, "MemTotal");
+  private static final MemoryGroups GROUPS = new MemoryGroups(Path.of("/"));
+
+  /** What others may take between two looks at the memory, and room for files' unwritten pages. */
+  private static final long MIN_MARGIN_BYTES = 64L << 20;
+
+  /** This part of a large memory is left to the system's cache, through which sources are read. */
+  private static final int CACHE_PART = 16;
 
   /** The collector's tables and the sockets' buffers take this part of the heap's size again. */
   private static final int HEAP_PER_OVERHEAD = 8;
 
   /** The system property {@code quillstone.nodesOnMachine} says how many nodes share the limit. */
   public static MemoryPlan ofThisProcess() {
+    return within(totalBytes());
+  }
+
+  private static MemoryPlan within(long total) {
     int nodes = Math.max(1, Integer.getInteger("quillstone.nodesOnMachine", 1));
-    long total = totalBytes();
     return new MemoryPlan(
         total / nodes,
         Runtime.getRuntime().maxMemory(),
-        nodes > 1 && total >= bytesIn(MEMINFO, "MemTotal").orElse(0));
+        nodes > 1 && total >= MACHINE_BYTES.orElse(0));
   }
 
   /** The container's limit, or else the machine's memory. */
   public static long totalBytes() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return totalBytes(GROUPS.room());
+  }
+
+  private static long totalBytes(MemoryGroups.Room room) {
+    return GROUPS.areFound() && MACHINE_BYTES.isPresent()
+        ? Math.min(room.limitBytes(), MACHINE_BYTES.getAsLong())
+        : ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   /** Whether a full heap leaves the node within its limit, or it may go beyond. */
@@ -48,21 +59,24 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
     return mayOvercommit || spareBytes() >= 0;
   }
 
-  /** The budget of the index's own memory. The rest is a margin, and the system's cache. */
+  /** The most that the index's own memory may take. The JVM's share has a margin in it. */
   public long indexBytes() {
-    return Math.max(mayOvercommit ? limitBytes / 4 : 0, indexShareOf(spareBytes()));
+    return Math.max(mayOvercommit ? limitBytes / 4 : 0, spareBytes());
   }
 
   /**
-   * Like {@link #indexBytes()}, but less if this process or others take more than was planned.
+   * This process's {@link #indexBytes()}, or less if that would leave no margin beside what it and
+   * others have in fact taken.
    *
    * @param ownedBytes what the index has now
    */
-  public long indexBytesNow(long ownedBytes) {
-    return indexBytes(
+  public static long indexBytesNow(long ownedBytes) {
+    MemoryGroups.Room room = GROUPS.room();
+    MemoryPlan plan = within(totalBytes(room));
+    return plan.indexBytes(
         ownedBytes,
         bytesIn("/proc/self/status", "RssAnon").orElse(0),
-        bytesIn(MEMINFO, "MemAvailable").orElse(limitBytes));
+        Math.min(room.availableBytes(), bytesIn(MEMINFO, "MemAvailable").orElse(plan.limitBytes)));
   }
 
   /**
@@ -82,7 +96,7 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
   }
 
   private static long indexShareOf(long bytes) {
-    return Math.max(0, bytes - Math.max(bytes / 8, MIN_MARGIN_BYTES));
+    return Math.max(0, bytes - Math.max(bytes / CACHE_PART, MIN_MARGIN_BYTES));
   }
 
   private long spareBytes() {
@@ -91,13 +105,11 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
 
   /** From one of Linux's lines such as "MemTotal: N kB". */
   private static OptionalLong bytesIn(String file, String name) {
-    try {
-      return Files.readAllLines(Path.of(file)).stream()
-          .filter(line -> line.startsWith(name + ":"))
-          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
-          .findFirst();
-    } catch (IOException _) {
-      return OptionalLong.empty();
-    }
+    String start = name + ":";
+    return MemoryGroups.linesOf(Path.of(file)).stream()
+        .filter(line -> line.startsWith(start))
+        .mapToLong(
+            line -> 1024 * Long.parseLong(line.substring(start.length()).replace("kB", "").strip()))
+        .findFirst();
   }
 }

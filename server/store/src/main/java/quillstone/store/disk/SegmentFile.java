@@ -129,9 +129,9 @@ public final class SegmentFile implements VersionSource {
     return index;
   }
 
-  /** Its index for one merge, which reads it from the file again. */
+  /** Its index for one merge, which needs no lease. It shares the memory that searches read. */
   public WrittenSegment copyOfIndex(OwnedSections copies) {
-    return new WrittenSegment(mapping, copies.exclusive(requireNonNull(index).section().file()));
+    return new WrittenSegment(mapping, copies.forLongReader(requireNonNull(index).section()));
   }
 
   @Override
