@@ -24,6 +24,7 @@ import quillstone.model.runtime.HeapShare;
  *     and takedowns have as much again.
  * @param recentChanges how many of the latest changes a node knows without asking its index
  * @param historyBytes the memory for the log's ids and versions, which peers follow
+ * @param historyFileBytes the disk for the same, which reaches much further back
  * @param checkpointBytes the size of a log segment, at which the index is checkpointed
  * @param checkpointNanos the longest that a change stays in the log before a checkpoint begins
  * @param followNanos how often a node follows its peers' logs while many writes arrive
@@ -42,6 +43,7 @@ public record ReplicationSettings(
     long intakeBytes,
     int recentChanges,
     long historyBytes,
+    long historyFileBytes,
     long checkpointBytes,
     long checkpointNanos,
     long followNanos,
@@ -62,6 +64,7 @@ public record ReplicationSettings(
           /* intakeBytes= */ 48L * MIB,
           /* recentChanges= */ 32_768,
           /* historyBytes= */ 64L * MIB,
+          /* historyFileBytes= */ 2048L * MIB,
           /* checkpointBytes= */ 256L * MIB,
           /* checkpointNanos= */ SECONDS.toNanos(60),
           /* followNanos= */ MILLISECONDS.toNanos(100),
@@ -109,6 +112,7 @@ public record ReplicationSettings(
         intakeBytes,
         recentChanges,
         historyBytes,
+        historyFileBytes,
         checkpointBytes,
         checkpointNanos,
         followNanos,

@@ -127,6 +127,7 @@ class KeptLogTest {
     trio.mustWrite(put("padding", "y".repeat(8000)), takedown("d1"));
     isBadBlock = block -> block >= firstBad;
     readableBytes = (int) firstBad * 4096;
+    List.of(A, B).forEach(node -> trio.drive(node).loseAllSinceCheckpoint());
     restartWithUnreadableLogs(A, B);
     cut.lift();
     trio.world.runFor(60 * SECONDS);
@@ -300,7 +301,10 @@ class KeptLogTest {
   }
 
   private long logBytes(NodeId node) {
-    return trio.drive(node).files().stream().mapToLong(Disk.FileInfo::bytes).sum();
+    return trio.drive(node).files().stream()
+        .filter(file -> file.name().endsWith(".log"))
+        .mapToLong(Disk.FileInfo::bytes)
+        .sum();
   }
 
   private static ShardStore undamaged(ShardStore store) {

@@ -62,6 +62,7 @@ final class Trio {
           /* intakeBytes= */ 100_000,
           /* recentChanges= */ 64,
           /* historyBytes= */ 10_000,
+          /* historyFileBytes= */ 0,
           /* checkpointBytes= */ 20_000,
           /* checkpointNanos= */ 60 * SECONDS,
           /* followNanos= */ 100 * MILLIS,

@@ -69,7 +69,7 @@ public final class Replica implements Prover {
 
   private Replica(ReplicaEnvironment outside) {
     this.outside = outside;
-    this.history = new History(outside.settings().historyBytes());
+    this.history = new History(outside.loop(), outside.disk(), outside.settings());
     this.holdings = new Holdings(outside.loop(), outside.store(), this::shardsLost);
   }
 

@@ -96,7 +96,8 @@ final class ReplicaContext {
     this.renumbering = new Renumbering(this);
     this.fence = new Fence(outside.disk());
     this.keptLogs = new KeptLogs(this, outside.disk(), opened.unreadable());
-    this.trimmer = new Trimmer(loop, intake, opened.writer(), keptLogs.gone(), store, settings);
+    this.trimmer =
+        new Trimmer(loop, intake, opened.writer(), keptLogs.gone(), history, store, settings);
     this.watermark =
         new Watermark(loop, outside.disk(), store, opened.writer(), holdings, intake, trimmer);
     this.moves = new Pacer(loop, settings.moveBytesPerSecond());

@@ -256,7 +256,11 @@ final class Responder {
     }
 
     private void follow(LogPosition after, boolean toRecover) {
-      History.Page page = local.history.after(after, shards, local.settings.pageSize());
+      local.history.after(
+          after, shards, local.settings.pageSize(), page -> followed(after, toRecover, page));
+    }
+
+    private void followed(LogPosition after, boolean toRecover, History.@Nullable Page page) {
       if (page != null && !toRecover) {
         local.peerPlaces.note(from, call.scope(), after);
       }

@@ -21,6 +21,7 @@ public final class Trimmer {
   private final Intake intake;
   private final LogWriter log;
   private final CompletableFuture<Void> keptFilesGone;
+  private final History history;
   private final ShardStore store;
   private final ReplicationSettings settings;
   private List<Runnable> waiting = new ArrayList<>();
@@ -33,12 +34,14 @@ public final class Trimmer {
       Intake intake,
       LogWriter log,
       CompletableFuture<Void> keptFilesGone,
+      History history,
       ShardStore store,
       ReplicationSettings settings) {
     this.loop = loop;
     this.intake = intake;
     this.log = log;
     this.keptFilesGone = keptFilesGone;
+    this.history = history;
     this.store = store;
     this.settings = settings;
   }
@@ -88,7 +91,10 @@ public final class Trimmer {
                 loop,
                 "the index's checkpoint",
                 store::checkpoint,
-                () -> log.deleteSealed(() -> trimmed(covered))));
+                () ->
+                    history.settle(
+                        store.shards().union(store.incomplete()),
+                        () -> log.deleteSealed(() -> trimmed(covered)))));
   }
 
   private void trimmed(List<Runnable> covered) {

@@ -64,6 +64,7 @@ public record Shape(
                 /* intakeBytes= */ dice.oneIn(20) ? 500 : 1L << 25,
                 /* recentChanges= */ dice.oneOf(1, 4, 64),
                 /* historyBytes= */ mustKeepUp ? 1L << 26 : dice.oneOf(200L, 2_000L, 1L << 26),
+                /* historyFileBytes= */ dataNodes == 4 ? 0 : dataNodes == 3 ? 2_000 : 1L << 26,
                 /* checkpointBytes= */ dice.oneOf(200L, 1_000L, 1L << 28),
                 /* checkpointNanos= */ dice.oneOf(100 * MILLIS, 60 * SECONDS),
                 /* followNanos= */ dice.oneOf(20 * MILLIS, 100 * MILLIS, 500 * MILLIS),

@@ -154,6 +154,11 @@ public final class Drive {
     }
   }
 
+  /** The worst that a crash can do to the index. Call it just before one. */
+  public void loseAllSinceCheckpoint() {
+    shards.replaceAll((_, shard) -> shard.keepingUnsaved(() -> false));
+  }
+
   public Snapshot snapshot() {
     note("is backed up");
     var snapshot = new Snapshot();

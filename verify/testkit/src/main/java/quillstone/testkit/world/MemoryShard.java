@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Change;
@@ -46,10 +47,14 @@ final class MemoryShard {
   /** A copy with none, some or all of what was not saved. */
   MemoryShard afterCrash(RandomGenerator random) {
     double keptShare = Math.max(0, random.nextInt(-1, 3)) / 2.0;
+    return keepingUnsaved(() -> random.nextDouble() < keptShare);
+  }
+
+  MemoryShard keepingUnsaved(BooleanSupplier keepsNext) {
     var survivor = new MemoryShard();
     survivor.saved.putAll(saved);
     for (Change change : unsaved) {
-      if (random.nextDouble() < keptShare) {
+      if (keepsNext.getAsBoolean()) {
         keepGreatest(survivor.saved, change);
       }
     }
