@@ -14,17 +14,17 @@ class MemoryPlanTest {
   void theIndexLeavesRoomForAHeapThatIsNotFullYet() {
     long budget = plan.indexBytes(GB, 2 * GB, PLENTY);
 
-    assertThat(budget + plan.processBytes()).isBetween(14 * GB, 15 * GB);
+    assertThat(budget + plan.processBytes()).isEqualTo(16 * GB);
   }
 
   @Test
   void itYieldsIfTheRestOfTheProcessTakesMoreThanWasPlanned() {
-    assertThat(plan.indexBytes(8 * GB, 16 * GB, PLENTY)).isEqualTo(7 * GB);
+    assertThat(plan.indexBytes(8 * GB, 16 * GB, PLENTY)).isEqualTo(15 * GB / 2);
   }
 
   @Test
   void itYieldsIfOtherProcessesFillTheMachine() {
-    assertThat(plan.indexBytes(8 * GB, 12 * GB, 0)).isEqualTo(7 * GB);
+    assertThat(plan.indexBytes(8 * GB, 12 * GB, 0)).isEqualTo(15 * GB / 2);
   }
 
   @Test
