@@ -288,6 +288,11 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
             .orElse(0);
   }
 
+  @Override
+  public double memoryFill() {
+    return open.all().stream().mapToDouble(index -> index.store().memoryFill()).sum();
+  }
+
   /** Stops as a crash would: what was applied since the last commits is left to the log. */
   @Override
   public void close() {

@@ -51,6 +51,21 @@ class SmallDiskTest {
   }
 
   @Test
+  void nodesWhoseMemoryIsFullRefusePutsButNotTakedownsUntilThereIsRoom() {
+    trio.mustWrite(put("filing", "text"));
+    MEMBERS.forEach(node -> trio.machine(node).boot().store().setMemoryFill(1));
+    trio.world.runFor(3 * SECONDS);
+
+    assertThat(trio.write(List.of(put("d", "text"))).getFirst())
+        .isInstanceOf(Outcome.Refused.class);
+    trio.mustWrite(takedown("filing"));
+
+    MEMBERS.forEach(node -> trio.machine(node).boot().store().setMemoryFill(0.9));
+    trio.world.runFor(3 * SECONDS);
+    trio.mustWrite(put("d", "text"));
+  }
+
+  @Test
   void aSteadyLoadHasItsLogTrimmedInTime() {
     shrinkDisks();
 

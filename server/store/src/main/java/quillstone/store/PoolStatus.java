@@ -4,12 +4,16 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import quillstone.index.format.WrittenSegment;
 import quillstone.index.io.BlockPool;
-import quillstone.model.cluster.HealthProblem;
+import quillstone.store.disk.SegmentFile;
 
 /** What an operator sees of the memory for segments. */
 public final class PoolStatus {
   private static final String BUDGET = "quillstone.index.memory.budget.bytes";
+
+  /** The JVM's own share has this much to spare. */
+  private static final long MIN_ALLOWED_BYTES = 48 << 20;
 
   private PoolStatus() {}
 
@@ -24,11 +28,16 @@ public final class PoolStatus {
     }
   }
 
-  public static List<HealthProblem> problems(BlockPool pool) {
-    return pool.isOverfull()
-        ? List.of(
-            HealthProblem.yellow(
-                "the index's dictionaries, columns and ids have outgrown the node's memory. Give it more memory or a smaller heap, or add nodes"))
-        : List.of();
+  /**
+   * See {@link quillstone.model.store.ShardStore#memoryFill}. A quarter of the budget is left for
+   * the result of a merge or an erasure, and a twelfth for puts that are under way.
+   */
+  static double fillOf(BlockPool pool, List<SegmentFile> files) {
+    long pinned = 0;
+    for (SegmentFile file : files) {
+      WrittenSegment index = file.index();
+      pinned += index == null ? 0 : index.pinnedBytes();
+    }
+    return pinned / Math.max(MIN_ALLOWED_BYTES, pool.budgetBytes() * (2.0 / 3));
   }
 }

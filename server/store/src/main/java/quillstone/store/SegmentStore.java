@@ -338,6 +338,11 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     }
   }
 
+  @Override
+  public double memoryFill() {
+    return PoolStatus.fillOf(settings.pool(), state.peek().files());
+  }
+
   public long bufferedBytes() {
     return state.bufferedBytes();
   }
@@ -373,7 +378,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
         .map(cause -> HealthProblem.yellow("the index fails to write its files: " + cause))
         .ifPresent(problems::add);
     problems.addAll(salvager.problems());
-    problems.addAll(PoolStatus.problems(settings.pool()));
+
     return problems;
   }
 

@@ -133,11 +133,6 @@ public final class BlockPool {
     return bytes <= targetBytes() - usedBytes.get();
   }
 
-  /** Whether what is pinned takes more than the whole budget, and more than a trifle. */
-  public boolean isOverfull() {
-    return pinnedBytes.get() > Math.max(budgetBytes, MIN_ROOM_BYTES);
-  }
-
   /** Whether it is full, or nearly so. */
   public boolean isCrowded() {
     return !hasRoomFor(targetBytes() / 8);

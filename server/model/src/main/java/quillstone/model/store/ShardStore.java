@@ -126,4 +126,10 @@ public interface ShardStore {
 
   /** The free disk, beyond the floor, with which {@link #erase} would leave no shard out. */
   long erasureBytes();
+
+  /**
+   * How near the parts of the index that must stay in memory are to taking all that they may: from
+   * 0 to 1, at which puts must stop, and a little beyond.
+   */
+  double memoryFill();
 }

@@ -176,7 +176,11 @@ final class Duties {
 
   private List<String> alarms() {
     var alarms = new ArrayList<>(local.keptLogs.alarms());
-    if (local.watermark.isReached()) {
+    if (local.watermark.isMemoryFull()) {
+      alarms.add(
+          "the index's dictionaries, columns and ids nearly fill the node's memory, so puts are refused and moves to it wait. Give it more memory or a smaller heap, or add nodes");
+    }
+    if (local.watermark.isDiskFull()) {
       alarms.add("the disk is nearly full, so puts are refused and moves to it wait");
     }
     ShardSet behind =

@@ -15,7 +15,7 @@ import quillstone.replication.log.LogWriter;
 /**
  * Keeps puts out of the disk's reserve, which is for deletes, takedowns, erasure and catching up.
  * What is in the log must be written again, as segments, before the log can go. That room counts as
- * taken.
+ * taken. It also stops puts before the index outgrows the memory.
  */
 public final class Watermark {
   private static final Logger LOG = LoggerFactory.getLogger(Watermark.class);
@@ -44,6 +44,9 @@ public final class Watermark {
   /** The share of the room it has had that a recovery leaves when it may take a little. */
   private static final double LEFT_BY_RECOVERY = 7.0 / 8;
 
+  /** The {@link ShardStore#memoryFill} up to which puts that were let in elsewhere are taken. */
+  private static final double MAX_MEMORY_FILL = 9.0 / 8;
+
   /** How much of the room for erasure may go to what is copied from a peer. */
   public enum Allowance {
     /** None, nor any of the reserve. A move can wait, and would take it all. */
@@ -55,7 +58,7 @@ public final class Watermark {
     ALL
   }
 
-  private record Measured(Space space, long logBytes, long erasureBytes) {
+  private record Measured(Space space, long logBytes, long erasureBytes, double memoryFill) {
     /** On a disk with large segments, an erasure needs more than the usual reserve. */
     long reserveBytes() {
       return Math.max(space.reserveBytes(), space.floorBytes() + erasureBytes);
@@ -96,7 +99,15 @@ public final class Watermark {
 
   /** Whether new puts are to be refused. */
   public boolean isReached() {
+    return isDiskFull() || isMemoryFull();
+  }
+
+  public boolean isDiskFull() {
     return measured != null && roomAfter(0, measured) < measured.reserveBytes();
+  }
+
+  public boolean isMemoryFull() {
+    return measured != null && measured.memoryFill >= 1;
   }
 
   /**
@@ -120,6 +131,9 @@ public final class Watermark {
   }
 
   private long leftBytes(Allowance allowance, Measured last) {
+    if (last.memoryFill >= (allowance == Allowance.ABOVE_RESERVE ? 1 : MAX_MEMORY_FILL)) {
+      return last.space.totalBytes();
+    }
     long floorBytes = last.space.floorBytes();
     return switch (allowance) {
       case ABOVE_RESERVE -> last.reserveBytes();
@@ -141,7 +155,8 @@ public final class Watermark {
     for (Change change : changes) {
       bytes += change.action() == Action.PUT ? change.body().length : 0;
     }
-    boolean fits = bytes == 0 || roomAfter(bytes, last) >= leftBytes;
+    boolean fits =
+        bytes == 0 || (roomAfter(bytes, last) >= leftBytes && last.memoryFill < MAX_MEMORY_FILL);
     if (!fits || Math.abs(log.bytes() - last.logBytes) > last.space.reserveBytes() / SMALL_PART) {
       measure();
     }
@@ -158,7 +173,7 @@ public final class Watermark {
         disk.space(),
         space -> {
           measuring = false;
-          measured = new Measured(space, logBytes, store.erasureBytes());
+          measured = new Measured(space, logBytes, store.erasureBytes(), store.memoryFill());
           mostRoomBytes = Math.max(mostRoomBytes, space.freeBytes() - space.floorBytes());
           trimIfTight(measured);
         },

@@ -26,6 +26,7 @@ public final class MemoryStore implements ShardStore {
   private Delay latency = Delay.between(10 * Delay.MICROS, 200 * Delay.MICROS);
   private Delay checkpointLatency = Delay.between(Delay.MILLIS, 20 * Delay.MILLIS);
   private long erasureBytes;
+  private double memoryFill;
   private long changesInBulk;
   private CompletableFuture<Void> roomForPuts = CompletableFuture.completedFuture(null);
   private Consumer<Change> watcher = _ -> {};
@@ -43,6 +44,15 @@ public final class MemoryStore implements ShardStore {
   /** It is 1 to 20 ms at first. */
   public void setCheckpointLatency(Delay latency) {
     checkpointLatency = latency;
+  }
+
+  public void setMemoryFill(double fill) {
+    memoryFill = fill;
+  }
+
+  @Override
+  public double memoryFill() {
+    return memoryFill;
   }
 
   /** It is 0 at first. */
