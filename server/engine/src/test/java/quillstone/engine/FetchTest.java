@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -278,6 +280,45 @@ class FetchTest {
     index.apply(List.of(changes.put("d", "x".repeat(255) + "seal")));
 
     assertThat(snippets(SEAL, 100, 0, false)).containsExactly("x".repeat(255) + "<em>seal</em>");
+  }
+
+  @Test
+  void aFieldWithNoMatchShowsItsStartUpToTheEndOfAWord() {
+    index.apply(List.of(changes.putJson("d", "{\"body\":[\"\", \"A <b>motion granted\", \"x\"]}")));
+    IntFunction<Map<String, List<String>>> start =
+        chars ->
+            marked(
+                new Query.MatchAll(),
+                new Fetch.Highlight("body", 100, 5, "[", "]", true, chars, null, false, List.of()),
+                new Fetch.Highlight(
+                    "title", 100, 5, "[", "]", true, chars, null, false, List.of()));
+
+    assertThat(start.apply(7)).isEqualTo(Map.of("body", List.of("A &lt;b&gt;motion")));
+    assertThat(start.apply(99)).isEqualTo(Map.of("body", List.of("A &lt;b&gt;motion granted")));
+  }
+
+  @Test
+  void aFieldMayMarkAnotherQueryAndTheWordsOfOtherFields() {
+    index.apply(List.of(changes.putJson("d", "{\"body\":\"seal the writ\"}")));
+    Query both =
+        new Query.DisMax(
+            List.of(SEAL, new Query.Term("title", "writ"), new Query.Term("title", "seal")), 0);
+    BiFunction<Boolean, List<String>, List<String>> snippets =
+        (anyField, matched) ->
+            marked(
+                    SEAL,
+                    new Fetch.Highlight(
+                        "body", 100, 5, "[", "]", false, 0, both, anyField, matched))
+                .get("body");
+
+    assertThat(snippets.apply(false, List.of())).containsExactly("[seal] the writ");
+    assertThat(snippets.apply(true, List.of())).containsExactly("[seal] the [writ]");
+    assertThat(snippets.apply(false, List.of("body", "title")))
+        .containsExactly("[seal] the [writ]");
+  }
+
+  private Map<String, List<String>> marked(Query query, Fetch.Highlight... fields) {
+    return hit(query, new Fetch(false, List.of(), List.of(), List.of(fields))).highlights();
   }
 
   private static Query phrase(int slop, String first, String second) {

@@ -1,24 +1,26 @@
 package quillstone.api.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.api.query.FieldExpansion;
+import quillstone.api.query.QueryParser;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Fetch.Highlight;
 
 /** Reads a search's {@code highlight}. */
-final class Highlights {
+record Highlights(Mapping mapping, QueryParser queries) {
+  private static final int MAX_MATCHED_FIELDS = 16;
   private static final int MAX_FRAGMENTS = 100;
   private static final int MAX_TAG_CHARS = 200;
   private static final Highlight DEFAULTS = new Highlight("", 100, 5, "<em>", "</em>", false);
 
-  private Highlights() {}
-
-  static List<Highlight> parse(Mapping mapping, Options options) {
+  List<Highlight> parse(Options options) {
     if (options.otherKeys().isEmpty()) {
       return List.of();
     }
@@ -30,16 +32,17 @@ final class Highlights {
       Options patterns = Options.of("fields", group);
       for (String pattern : patterns.otherKeys()) {
         Highlight own = settings(patterns.object(pattern), shared);
+        boolean onlyListed =
+            patterns.object(pattern).text("type", options.text("type", "")).equals("fvh");
         List<Mapping.Field> fitting = expansion.fitting(pattern);
         if (fitting.isEmpty()) {
           UnmappedFields.requireIgnored(mapping, pattern);
         }
         for (Mapping.Field field : fitting) {
           if (field.type().isTextual()) {
-            byField.put(field.name(), of(field.name(), own));
+            byField.put(field.name(), of(field.name(), own, onlyListed));
           } else if (pattern.equals(field.name())) {
-            throw ApiException.badRequest(
-                "cannot highlight [" + pattern + "]: it is no text or keyword");
+            throw notText(pattern);
           }
         }
       }
@@ -47,21 +50,54 @@ final class Highlights {
     return List.copyOf(byField.values());
   }
 
-  private static Highlight of(String field, Highlight like) {
+  /** In OpenSearch, only {@code fvh} leaves a field out of its own matched fields. */
+  private static Highlight of(String field, Highlight like, boolean onlyListed) {
+    var matched = new LinkedHashSet<>(like.matchedFields());
+    if (!matched.isEmpty() && !onlyListed) {
+      matched.add(field);
+    }
     return new Highlight(
         field,
         like.fragmentChars(),
         like.fragments(),
         like.preTag(),
         like.postTag(),
-        like.escapeHtml());
+        like.escapeHtml(),
+        like.noMatchChars(),
+        like.query(),
+        like.anyField(),
+        List.copyOf(matched));
   }
 
-  private static Highlight settings(Options options, Highlight inherited) {
-    var _ = options.choice("type", "unified");
+  private List<String> matchedFields(Options options) {
+    List<String> names = options.texts("matched_fields");
+    if (names.size() > MAX_MATCHED_FIELDS) {
+      throw ApiException.badRequest("[matched_fields] may name " + MAX_MATCHED_FIELDS + " fields");
+    }
+    var mapped = new ArrayList<String>(0);
+    for (String name : names) {
+      Mapping.Field field = mapping.field(name);
+      if (field == null) {
+        UnmappedFields.requireIgnored(mapping, name);
+      } else if (field.type().isTextual()) {
+        mapped.add(name);
+      } else {
+        throw notText(name);
+      }
+    }
+    return mapped;
+  }
+
+  private static ApiException notText(String name) {
+    return ApiException.badRequest("cannot highlight [" + name + "]: it is no text or keyword");
+  }
+
+  private Highlight settings(Options options, Highlight inherited) {
+    var _ = options.choice("type", "unified", "plain", "fvh");
     var _ = options.choice("order", "none");
-    var _ = options.choice("require_field_match", "true");
-    var _ = options.choice("no_match_size", "0");
+    // All of a field is searched, however long it is.
+    var _ = options.count("max_analyzer_offset", 0, Integer.MAX_VALUE);
+    JsonNode query = options.node("highlight_query");
     if (options.node("pre_tags") != null && options.node("post_tags") == null) {
       throw ApiException.badRequest("[pre_tags] needs [post_tags] beside it");
     }
@@ -74,7 +110,11 @@ final class Highlights {
             tag(options, "post_tags", inherited.postTag()),
             options.text("encoder") == null
                 ? inherited.escapeHtml()
-                : options.choice("encoder", "default", "html").equals("html"));
+                : options.choice("encoder", "default", "html").equals("html"),
+            options.count("no_match_size", inherited.noMatchChars(), Highlight.MAX_FRAGMENT_CHARS),
+            query == null ? inherited.query() : queries.parseUnscored("highlight_query", query),
+            !options.flag("require_field_match", !inherited.anyField()),
+            matchedFields(options));
     options.finish();
     return settings;
   }

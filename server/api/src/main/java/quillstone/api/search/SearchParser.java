@@ -100,7 +100,7 @@ record SearchParser(Mapping declared, String filter) {
                 sorting.after(),
                 Math.max(0, countUpTo),
                 aggregations.facets(),
-                fetch(mapping, fields == null ? source : fields.fetched(), body))
+                fetch(mapping, parser, fields == null ? source : fields.fetched(), body))
             .shownFrom(from)
             .refinedBy(refinement(parser, body))
             .within(slice(body, isWalk));
@@ -207,12 +207,13 @@ record SearchParser(Mapping declared, String filter) {
     return (wanted ? SourceChoice.ALL : SourceChoice.NONE).overriddenBy(body).overriddenBy(url);
   }
 
-  private static Fetch fetch(Mapping mapping, SourceChoice source, Options body) {
+  private static Fetch fetch(
+      Mapping mapping, QueryParser parser, SourceChoice source, Options body) {
     return new Fetch(
         source.wanted(),
         source.includes(),
         source.excludes(),
-        Highlights.parse(mapping, body.object("highlight")));
+        new Highlights(mapping, parser).parse(body.object("highlight")));
   }
 
   private static Query query(QueryParser parser, Parameters url, Options body) {

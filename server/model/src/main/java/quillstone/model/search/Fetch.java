@@ -1,6 +1,10 @@
 package quillstone.model.search;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.wire.Added;
 
 /**
  * The text to return with each hit, taken from exactly the version that was ranked.
@@ -27,6 +31,10 @@ public record Fetch(
    *
    * @param fragmentChars about how long a snippet may be, or 0 for the sentence of each match
    * @param fragments the most snippets to return, or 0 for the whole field as one
+   * @param noMatchChars about how much of its start to return if it has no match
+   * @param query whose words to mark, if not the search's
+   * @param anyField whether to mark the words that the query seeks in other fields too
+   * @param matchedFields the fields as which its text is analyzed and matched; empty for its own
    */
   public record Highlight(
       String field,
@@ -34,9 +42,39 @@ public record Fetch(
       int fragments,
       String preTag,
       String postTag,
-      boolean escapeHtml) {
+      boolean escapeHtml,
+      @Added(1) int noMatchChars,
+      @Added(2) @Nullable Query query,
+      @Added(3) boolean anyField,
+      @Added(4) List<String> matchedFields) {
     /** The most that may be asked for, and where a snippet of one sentence is cut. */
     public static final int MAX_FRAGMENT_CHARS = 10_000;
+
+    /** Snippets of what the search seeks in the field. */
+    public Highlight(
+        String field,
+        int fragmentChars,
+        int fragments,
+        String preTag,
+        String postTag,
+        boolean escapeHtml) {
+      this(field, fragmentChars, fragments, preTag, postTag, escapeHtml, 0, null, false, List.of());
+    }
+
+    /** The same settings for this field and this query. */
+    public Highlight of(String otherField, @Nullable Query marked) {
+      return new Highlight(
+          otherField,
+          fragmentChars,
+          fragments,
+          preTag,
+          postTag,
+          escapeHtml,
+          noMatchChars,
+          marked,
+          anyField,
+          matchedFields);
+    }
   }
 
   /** The text of all hits. */
@@ -53,6 +91,13 @@ public record Fetch(
 
   public Fetch alsoOf(List<String> ids) {
     return new Fetch(source, includes, excludes, highlights, firstHits, ids);
+  }
+
+  Fetch withQueries(UnaryOperator<Query> change) {
+    var changed = new ArrayList<>(highlights);
+    changed.replaceAll(
+        each -> each.query == null ? each : each.of(each.field, change.apply(each.query)));
+    return new Fetch(source, includes, excludes, changed, firstHits, alsoIds);
   }
 
   public static Fetch only(String... paths) {

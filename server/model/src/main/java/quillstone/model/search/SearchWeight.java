@@ -21,7 +21,9 @@ public final class SearchWeight {
   public static long of(Search search) {
     long bytes = of(search.query()) + of(SideQueries.of(search));
     for (Highlight field : search.fetch().highlights()) {
-      bytes += VALUE_BYTES + TAG_CHAR_BYTES * (field.preTag().length() + field.postTag().length());
+      bytes +=
+          VALUE_BYTES * (1 + field.matchedFields().size())
+              + TAG_CHAR_BYTES * (field.preTag().length() + field.postTag().length());
     }
     return bytes;
   }

@@ -9,7 +9,9 @@ final class SideQueries {
   private SideQueries() {}
 
   static List<Query> of(Search search) {
-    if (search.refinement() == null && search.facets().isEmpty()) {
+    if (search.refinement() == null
+        && search.facets().isEmpty()
+        && search.fetch().highlights().isEmpty()) {
       return List.of();
     }
     var queries = new ArrayList<Query>();
@@ -34,7 +36,7 @@ final class SideQueries {
         search.after(),
         search.countUpTo(),
         facets,
-        search.fetch(),
+        search.fetch().withQueries(change),
         search.statistics(),
         search.from(),
         search.slice(),

@@ -1,8 +1,10 @@
 package quillstone.search.highlight;
 
+import java.text.BreakIterator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Bisection;
@@ -12,8 +14,12 @@ import quillstone.search.account.SearchAccount;
 import quillstone.search.highlight.Matches.Word;
 import quillstone.search.highlight.SnippetCutter.Span;
 
-/** Makes the snippets of one field. */
-record FieldHighlighter(Highlight highlight, SoughtTerms sought, SearchAccount account) {
+/**
+ * Makes the snippets of one field.
+ *
+ * @param sought for each field as which it is matched, unless nothing is sought there
+ */
+record FieldHighlighter(Highlight highlight, List<SoughtTerms> sought, SearchAccount account) {
   /** With no fragments asked for, each value that has a match is one snippet. */
   private static final int MAX_WHOLE_VALUES = 1000;
 
@@ -33,13 +39,43 @@ record FieldHighlighter(Highlight highlight, SoughtTerms sought, SearchAccount a
   private static final int PIECE_CHARS = 4096;
 
   List<String> snippets(FieldText text) {
+    List<String> snippets = sought.isEmpty() ? List.of() : ofMatches(text);
+    return snippets.isEmpty() && highlight.noMatchChars() > 0 ? beginning(text) : snippets;
+  }
+
+  /** The start of the first value that has any text, up to the end of a word. */
+  private List<String> beginning(FieldText text) {
+    int start = 0;
+    while (start < text.length() && text.isBetweenValues(start)) {
+      start++;
+    }
+    int end = Math.min(text.valueEnd(start), start + highlight.noMatchChars() + MARGIN_CHARS);
+    if (end - start > highlight.noMatchChars()) {
+      BreakIterator words = BreakIterator.getWordInstance(Locale.ROOT);
+      words.setText(text.substring(start, end));
+      end = start + words.following(highlight.noMatchChars());
+    }
+    return start < end ? List.of(tag(text, new Span(start, end), List.of())) : List.of();
+  }
+
+  private Matches find(FieldText text, Span part, int enough) {
+    Matches all = MatchFinder.find(sought.getFirst(), text, part, enough, account);
+    for (int i = 1; i < sought.size(); i++) {
+      all.absorb(MatchFinder.find(sought.get(i), text, part, enough, account));
+    }
+    return all;
+  }
+
+  private List<String> ofMatches(FieldText text) {
     int fragments = highlight.fragments();
     int perSnippet = Math.max(MATCHES_PER_SNIPPET, highlight.fragmentChars() / CHARS_PER_MATCH);
     // A snippet's surroundings cannot be analyzed again by themselves with a custom analyzer.
-    boolean findsAll = fragments == 0 || sought.field().analysis() == Mapping.Analysis.CUSTOM;
+    boolean findsAll = fragments == 0;
+    for (SoughtTerms each : sought) {
+      findsAll |= each.field().analysis() == Mapping.Analysis.CUSTOM;
+    }
     int enough = findsAll ? Integer.MAX_VALUE : perSnippet * fragments;
-    try (Matches matches =
-        MatchFinder.find(sought, text, new Span(0, text.length()), enough, account)) {
+    try (Matches matches = find(text, new Span(0, text.length()), enough)) {
       List<Word> words = matches.marked();
       if (words.isEmpty()) {
         return List.of();
@@ -98,7 +134,7 @@ record FieldHighlighter(Highlight highlight, SoughtTerms sought, SearchAccount a
         new Span(
             Math.max(0, chosen.start() - MARGIN_CHARS),
             Math.min(text.length(), chosen.end() + MARGIN_CHARS));
-    try (Matches others = MatchFinder.find(sought, text, near, Integer.MAX_VALUE, account)) {
+    try (Matches others = find(text, near, Integer.MAX_VALUE)) {
       List<Word> nearby = others.marked();
       Span wide = SnippetCutter.widened(chosen, nearby, cutter.ties(nearby));
       // The ends of the margin may be within words.

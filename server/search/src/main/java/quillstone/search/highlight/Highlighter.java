@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Fetch.Highlight;
 import quillstone.model.search.Query;
@@ -28,12 +29,19 @@ public final class Highlighter {
       Mapping mapping, Query query, List<Highlight> highlights, SearchAccount account) {
     this.account = account;
     for (Highlight highlight : highlights) {
-      var sought =
-          new SoughtTerms(requireNonNull(mapping.field(highlight.field())), query, account);
-      if (sought.clauses() > 0) {
+      Query marked = Objects.requireNonNullElse(highlight.query(), query);
+      List<String> matched = highlight.matchedFields();
+      var sought = new ArrayList<SoughtTerms>(1);
+      for (String name : matched.isEmpty() ? List.of(highlight.field()) : matched) {
+        sought.add(
+            new SoughtTerms(
+                requireNonNull(mapping.field(name)), marked, highlight.anyField(), account));
+      }
+      sought.removeIf(terms -> terms.clauses() == 0);
+      if (!sought.isEmpty() || highlight.noMatchChars() > 0) {
         fields.add(
             new Field(
-                new FieldReader(mapping, sought.field()),
+                new FieldReader(mapping, requireNonNull(mapping.field(highlight.field()))),
                 new FieldHighlighter(highlight, sought, account)));
       }
     }

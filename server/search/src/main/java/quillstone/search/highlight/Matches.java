@@ -1,6 +1,7 @@
 package quillstone.search.highlight;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -54,10 +55,11 @@ final class Matches implements AutoCloseable {
   /** For each term of a phrase, its latest words: at least those that a match may yet have. */
   private final Map<String, List<Word>> phraseWords = new HashMap<>();
 
-  private final int[] counts;
+  private int[] counts;
   private final int enough;
   private int fullClauses;
   private long chargedBytes;
+  private boolean mayOverlap;
 
   /** Up to here, a word may complete a phrase. */
   private long lastOpenPosition = -1;
@@ -68,11 +70,24 @@ final class Matches implements AutoCloseable {
     this.account = account;
     this.enough = enough;
     counts = new int[sought.clauses()];
+    mayOverlap = sought.field().analysis() == Mapping.Analysis.CUSTOM;
+  }
+
+  /** Takes over the matches of the same text as another field, once both are complete. */
+  void absorb(Matches other) {
+    int own = counts.length;
+    other.words.forEach(word -> word.clause += own);
+    words.addAll(other.words);
+    counts = Arrays.copyOf(counts, own + other.counts.length);
+    System.arraycopy(other.counts, 0, counts, own, other.counts.length);
+    fullClauses += other.fullClauses;
+    chargedBytes += other.chargedBytes;
+    mayOverlap = true;
   }
 
   /** The marked words, in the order of the text. */
   List<Word> marked() {
-    boolean mayOverlap = sought.field().analysis() == Mapping.Analysis.CUSTOM;
+
     if (mayOverlap || !phraseWords.isEmpty()) {
       words.sort(Comparator.comparingInt(word -> word.start));
     }
@@ -82,7 +97,7 @@ final class Matches implements AutoCloseable {
     return words;
   }
 
-  /** Grams and synonyms cover the same text, which is marked once. */
+  /** Grams, synonyms and matched fields cover the same text, which is marked once. */
   private void joinOverlapping() {
     int kept = 0;
     for (Word word : words) {

@@ -50,6 +50,10 @@ final class SoughtTerms {
 
   private final SearchAccount account;
   private final Mapping.Field field;
+
+  /** Whether what the query looks for in other fields counts too. */
+  private final boolean anyField;
+
   private final Map<String, Integer> terms = new HashMap<>();
   private final List<Pattern> patterns = new ArrayList<>();
   private final Map<String, List<Phrase>> phrasesByTerm = new HashMap<>();
@@ -58,7 +62,8 @@ final class SoughtTerms {
   private int clauses;
   private long longestReach;
 
-  SoughtTerms(Mapping.Field field, Query query, SearchAccount account) {
+  SoughtTerms(Mapping.Field field, Query query, boolean anyField, SearchAccount account) {
+    this.anyField = anyField;
     this.account = account;
     this.field = field;
     skims = field.type() == Mapping.Type.TEXT && field.analysis() != Mapping.Analysis.CUSTOM;
@@ -194,7 +199,7 @@ final class SoughtTerms {
   }
 
   private boolean isOfField(String name) {
-    return name.equals(field.name());
+    return anyField || name.equals(field.name());
   }
 
   private static boolean isOrdered(@Nullable String low, @Nullable String high, boolean orEqual) {

@@ -100,7 +100,7 @@ class MatchFinderTest {
       List<Token> tokens = Analyzers.tokens(analysis, words, 1 + random.nextInt(5));
       if (!tokens.isEmpty()) {
         Query query = query(tokens, random);
-        var sought = new SoughtTerms(field, query, SearchAccount.alone());
+        var sought = new SoughtTerms(field, query, false, SearchAccount.alone());
         List<String> expected = marks(analyzeAll(sought, text), text);
 
         assertThat(
@@ -138,7 +138,8 @@ class MatchFinderTest {
       String text = text(random, 1 + random.nextInt(80)).replace('\n', ' ');
       List<Token> tokens = Analyzers.tokens(spec.analyzer(), text(random, 2), 3);
       List<String> terms = tokens.stream().map(Token::term).toList();
-      var sought = new SoughtTerms(field, new Query.Terms("body", terms), SearchAccount.alone());
+      var sought =
+          new SoughtTerms(field, new Query.Terms("body", terms), false, SearchAccount.alone());
       List<String> expected = marks(analyzeAll(sought, text), text);
 
       checkSnippets(sought, text, random.nextInt(120), expected);
@@ -169,7 +170,8 @@ class MatchFinderTest {
     var shown = new ArrayList<String>();
     int at = 0;
     for (String snippet :
-        new FieldHighlighter(highlight, sought, SearchAccount.alone()).snippets(textOf(text))) {
+        new FieldHighlighter(highlight, List.of(sought), SearchAccount.alone())
+            .snippets(textOf(text))) {
       String plain = snippet.replace("[", "").replace("]", "");
       at = text.indexOf(plain, at);
       assertThat(at).as("%s in %s", snippet, text).isNotNegative();

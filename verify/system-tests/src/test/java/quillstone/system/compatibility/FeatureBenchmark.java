@@ -106,6 +106,18 @@ class FeatureBenchmark {
                   + "'time_zone':'America/New_York'},'aggs':{"
                   + TAGS
                   + "}}"),
+          Feature.search(
+              "`no_match_size`",
+              MATCH + ",'highlight':{'no_match_size':200,'fields':{'body.exact':{}}}"),
+          Feature.search(
+              "`highlight_query`",
+              MATCH
+                  + ",'highlight':{'require_field_match':false,'fields':{'body.exact':{}},"
+                  + "'highlight_query':{'match':{'title':'$2'}}}"),
+          Feature.search(
+              "`matched_fields`",
+              "'query':{'multi_match':{'query':'$1 $2','fields':['body','body.exact']}},"
+                  + "'highlight':{'fields':{'body':{'matched_fields':['body.exact']}}}"),
           new Feature(
               "whole `_source`", "_search?", "{'size':20,'track_total_hits':false," + MATCH + "}"),
           new Feature("`_count`", "_count?", "{" + MATCH + "}"),
