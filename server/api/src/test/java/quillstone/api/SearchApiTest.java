@@ -313,6 +313,22 @@ class SearchApiTest {
   }
 
   @Test
+  void eachGroupIsShownOnceWithItsOwnHitsAndTotal() throws IOException {
+    var _ = client.call("PUT /archive/_doc/d", "{'title':'Appeal','pages':3}");
+    String body =
+        "{'collapse':{'field':'pages','inner_hits':{'name':'i','size':1,'sort':{'_id':'desc'}}}}";
+
+    Reply reply = search(body);
+    assertThat(reply.at("/hits/hits").findValuesAsText("_id"))
+        .containsExactly("a", "d", "b", "b", "c", "c");
+    assertThat(reply.at("/hits").findValuesAsText("value")).containsExactly("4", "2", "1", "1");
+    assertThat(reply.at("/hits/hits/0/fields/pages/0").asInt()).isEqualTo(3);
+
+    var _ = client.call("DELETE /archive/_doc/d");
+    assertThat(search(body).at("/hits/hits/0").findValuesAsText("_id")).containsExactly("a", "a");
+  }
+
+  @Test
   void aHighlightedFieldInheritsWhatItDoesNotSet() throws IOException {
     var _ =
         search(

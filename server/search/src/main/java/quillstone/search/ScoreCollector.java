@@ -56,6 +56,9 @@ record ScoreCollector(TopScores top, List<SortKey> sort, boolean allTie) impleme
 
   /** Null if the search wants its hits in another order. */
   static @Nullable ScoreCollector of(Mapping mapping, Search search, ScoreFloor floor) {
+    if (search.limit() > 0 && search.collapse() != null) {
+      return null;
+    }
     boolean allTie = !filtersWindows(search) && ConstantScores.holdFor(matched(search), mapping);
     if (search.sort().isEmpty() || search.limit() == 0) {
       return new ScoreCollector(new TopScores(search.limit(), floor), List.of(), allTie);

@@ -2,7 +2,6 @@ package quillstone.search;
 
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.IdOrder;
@@ -27,8 +26,7 @@ final class SegmentSorter {
   private final SortColumn[] columns;
 
   private final IdOrder ids;
-  private final int limit;
-  private final PriorityQueue<long[]> worstFirst;
+  private final BestRows best;
 
   /** The key that is the score, or -1. */
   private final int scoreKey;
@@ -51,19 +49,12 @@ final class SegmentSorter {
   SegmentSorter(
       SortColumn[] columns,
       IdOrder ids,
-      int limit,
+      BestRows best,
       @Nullable List<Value> after,
       @Nullable List<Value> last) {
     this.columns = columns;
     this.ids = ids;
-    this.limit = limit;
-    worstFirst =
-        new PriorityQueue<>(limit) {
-          @Override
-          protected boolean lessThan(long[] a, long[] b) {
-            return Arrays.compare(a, b) > 0;
-          }
-        };
+    this.best = best;
     scoreKey = Arrays.stream(columns).map(column -> column.kind).toList().indexOf(Kind.SCORE);
     this.after = after == null ? rowOf(List.of(), -SortColumn.LAST) : rowOf(after, SortColumn.LAST);
     bar = rowOf(last == null ? List.of() : last, SortColumn.LAST + 1);
@@ -110,11 +101,7 @@ final class SegmentSorter {
   /** Gives up the hits, the best first, with a score of NaN if the sort has none. */
   void forEach(SegmentSearch.ScoreSink sink) {
     SortColumn byId = columns[columns.length - 1];
-    long[][] rows = new long[worstFirst.size()][];
-    for (int i = rows.length - 1; i >= 0; i--) {
-      rows[i] = worstFirst.pop();
-    }
-    for (long[] hit : rows) {
+    for (long[] hit : best.drain()) {
       long place = hit[columns.length - 1];
       sink.accept(
           ids.doc(byId.fromIndex(place, place)),
@@ -176,17 +163,9 @@ final class SegmentSorter {
       tiesWithAfter &= place == after[key];
       row[key] = place;
     }
-    if (worstFirst.size() < limit) {
-      worstFirst.add(row);
-      row = new long[columns.length];
-    } else {
-      long[] worst = worstFirst.top();
-      worstFirst.updateTop(row);
-      row = worst;
-    }
-    if (worstFirst.size() == limit) {
-      bar = worstFirst.top();
-    }
+    row = best.add(row, doc);
+    long[] last = best.last();
+    bar = last == null ? bar : last;
   }
 
   /** The bar of a sort that has the best score first. */

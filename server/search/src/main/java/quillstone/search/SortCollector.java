@@ -13,7 +13,9 @@ import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.IdOrder;
 import quillstone.index.segment.Segment;
 import quillstone.model.schema.Mapping;
+import quillstone.model.search.Collapse;
 import quillstone.model.search.HitOrder;
+import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Task;
@@ -23,14 +25,18 @@ import quillstone.search.match.SegmentSearch;
 import quillstone.search.match.WindowFilter;
 
 /**
- * The best hits in {@link HitOrder} of a search that names a sort. Its limit is positive. It
- * compares values only for the write buffer, and for the hits that a {@link SegmentSorter} leaves.
+ * The best hits in {@link HitOrder} of a search that names a sort, or that refines its order by
+ * score. Its limit is positive. It compares values only for the write buffer, and for the hits that
+ * a {@link SegmentSorter} leaves.
  */
 final class SortCollector implements HitCollector {
   private static final SortKey TIE_BREAK = new SortKey(SortKey.ID, false);
 
   /** About the heap of one key of one hit without its text: its value, and its place in a row. */
   private static final int KEY_BYTES = 64;
+
+  /** A hit's group takes as much heap as so many keys. */
+  private static final int KEYS_PER_GROUP = 4;
 
   private final SearchAccount account;
   private final Mapping mapping;
@@ -42,6 +48,13 @@ final class SortCollector implements HitCollector {
   private final HitOrder hitOrder;
   private final Comparator<Candidate> order;
   private final SortColumn[] columns;
+  private final @Nullable Collapse collapse;
+
+  /** Null if the search names a sort. Otherwise its hits carry no value for their one key. */
+  private final @Nullable ScoreFloor floor;
+
+  /** The field of the collapse in the segment at hand. */
+  private @Nullable SortColumn groups;
 
   /** Hits of the write buffer that wait to be sorted into {@link #hits}. */
   private final List<Candidate> pending = new ArrayList<>();
@@ -64,9 +77,15 @@ final class SortCollector implements HitCollector {
   SortCollector(Task.Rank task, WindowFilter.Factory filters) {
     Search search = task.search();
     account = filters.account();
-    account.charge((long) KEY_BYTES * search.limit() * search.sort().size());
+
     mapping = filters.collection().mapping();
-    sort = search.sort();
+    floor = search.sort().isEmpty() ? task.floor() : null;
+    sort = floor == null ? search.sort() : List.of(new SortKey(SortKey.SCORE, true));
+    collapse = search.collapse();
+    account.charge(
+        (long) KEY_BYTES
+            * search.limit()
+            * (sort.size() + (collapse == null ? 0 : KEYS_PER_GROUP)));
     firstKey = sort.getFirst();
     after = search.after();
     limit = search.limit();
@@ -89,6 +108,10 @@ final class SortCollector implements HitCollector {
     Arrays.setAll(
         columns,
         i -> new SortColumn(mapping, i < sort.size() ? sort.get(i) : TIE_BREAK, next, account));
+    groups =
+        collapse == null
+            ? null
+            : new SortColumn(mapping, new SortKey(collapse.field(), false), next, account);
     return false;
   }
 
@@ -110,7 +133,21 @@ final class SortCollector implements HitCollector {
   @Override
   public List<Candidate> hits() {
     settle();
-    return hits;
+    if (floor == null) {
+      return hits;
+    }
+    var wanted = new ArrayList<Candidate>(hits.size());
+    for (Candidate hit : hits) {
+      if (floor.admits(hit.score(), floor.lastId() == null ? "" : new String(idOf(hit), UTF_8))) {
+        wanted.add(
+            new Candidate(
+                hit.segment(),
+                hit.doc(),
+                hit.score(),
+                hit.sortValues().subList(1, hit.sortValues().size())));
+      }
+    }
+    return wanted;
   }
 
   private void settle() {
@@ -121,7 +158,13 @@ final class SortCollector implements HitCollector {
       sorter = null;
     }
     if (!pending.isEmpty()) {
-      hits = Bisection.merge(hits, pending, order, limit);
+      hits =
+          collapse == null
+              ? Bisection.merge(hits, pending, order, limit)
+              : collapse.first(
+                  limit,
+                  Bisection.merge(hits, pending, order, 2 * limit),
+                  hit -> hit.sortValues().getLast());
       last = hits.size() == limit ? hits.getLast() : null;
       pending.clear();
       long keptBytes = hits.stream().mapToLong(SortCollector::valueBytesOf).sum();
@@ -145,7 +188,11 @@ final class SortCollector implements HitCollector {
     IdOrder ids = requireNonNull(segment).idOrder();
     if (ids != null) {
       if (sorter == null) {
-        sorter = new SegmentSorter(columns, ids, limit, after, last == null ? null : keysOf(last));
+        BestRows rows =
+            collapse == null
+                ? new BestRows.Ungrouped(limit)
+                : new GroupedRows(limit, collapse.hitsPerGroup(), requireNonNull(groups)::group);
+        sorter = new SegmentSorter(columns, ids, rows, after, keysToBeat());
       }
       sorter.narrow(search);
       return;
@@ -158,9 +205,12 @@ final class SortCollector implements HitCollector {
     }
   }
 
-  private static List<Value> keysOf(Candidate hit) {
-    var keys = new ArrayList<>(hit.sortValues());
-    keys.add(new Value.Text(new String(idOf(hit), UTF_8)));
+  private @Nullable List<Value> keysToBeat() {
+    if (last == null) {
+      return floor == null || floor.score() == 0 ? null : List.of(new Value.Score(floor.score()));
+    }
+    var keys = new ArrayList<>(last.sortValues().subList(0, sort.size()));
+    keys.add(new Value.Text(new String(idOf(last), UTF_8)));
     return keys;
   }
 
@@ -191,9 +241,14 @@ final class SortCollector implements HitCollector {
   }
 
   private Candidate candidate(int doc, float score) {
-    var values = new Value[sort.size()];
-    Arrays.setAll(values, i -> columns[i].value(doc, score));
-    return new Candidate(requireNonNull(segment), doc, score, Arrays.asList(values));
+    var values = new ArrayList<Value>(columns.length);
+    for (int i = 0; i < sort.size(); i++) {
+      values.add(columns[i].value(doc, score));
+    }
+    if (groups != null) {
+      values.add(groups.group(doc) < 0 ? new Value.Missing() : groups.value(doc, score));
+    }
+    return new Candidate(requireNonNull(segment), doc, score, values);
   }
 
   private static byte[] idOf(Candidate hit) {

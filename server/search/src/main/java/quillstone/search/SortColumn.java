@@ -17,6 +17,7 @@ import quillstone.model.search.HitOrder;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Value;
 import quillstone.search.account.SearchAccount;
+import quillstone.search.account.TooMuchWorkException;
 
 /**
  * One key of a sort in one segment. In a written segment each value has a <em>place</em>, a number
@@ -78,6 +79,17 @@ final class SortColumn {
       }
     }
     return best;
+  }
+
+  /** The ordinal of the value by which a document is collapsed, or -1 if it has none. */
+  int group(int doc) {
+    int start = column == null ? 0 : column.start(doc);
+    int values = column == null ? 0 : column.start(doc + 1) - start;
+    if (values > 1) {
+      throw new TooMuchWorkException(
+          "[collapse] needs a field with one value, but a match has several");
+    }
+    return values == 0 ? -1 : requireNonNull(column).ordinal(start);
   }
 
   long place(int doc, float score) {

@@ -82,6 +82,13 @@ final class HitFields {
     return formats.isEmpty() ? null : new HitFields(mapping, formats, shown);
   }
 
+  /** The same with one more field, which is no date. */
+  HitFields with(Mapping mapping, Field field) {
+    var all = new LinkedHashMap<>(formats);
+    all.putIfAbsent(field, DateFormat.DEFAULT);
+    return new HitFields(mapping, all, shown);
+  }
+
   /** What the shards are to send of each source. */
   SourceChoice fetched() {
     List<String> paths =
@@ -115,8 +122,8 @@ final class HitFields {
     json.writeEndObject();
   }
 
-  private static void writeValue(
-      JsonGenerator json, Mapping.Type type, DateFormat dates, Value value) throws IOException {
+  static void writeValue(JsonGenerator json, Mapping.Type type, DateFormat dates, Value value)
+      throws IOException {
     if (value instanceof Value.Text(String text)) {
       json.writeString(text);
     } else if (value instanceof Value.Numeric(long number)) {

@@ -2,6 +2,7 @@ package quillstone.api.search;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import quillstone.api.index.Index;
 import quillstone.api.index.Indices;
 import quillstone.model.cluster.ShardSet;
@@ -21,6 +22,12 @@ import quillstone.model.search.Task;
 record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
   /** The request as one index's mapping reads it. */
   record Part(Index index, Search search) {}
+
+  /** The same indices, each with another search that is made of its own. */
+  JoinedSearches changed(UnaryOperator<Search> change) {
+    return new JoinedSearches(
+        parts.stream().map(part -> new Part(part.index, change.apply(part.search))).toList(), gate);
+  }
 
   @Override
   public CompletableFuture<Answer> search(

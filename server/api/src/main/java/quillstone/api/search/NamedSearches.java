@@ -34,7 +34,10 @@ record NamedSearches(Indices indices, Allowance room) {
       BiFunction<SearchPlan, Answer.Found, Result> present) {
     BiFunction<IndexNames, List<Index>, CompletableFuture<Result>> search =
         (names, chosen) -> {
-          var plan = SearchPlan.of(chosen, indices.gate(), parser -> reader.read(parser, chosen));
+          var plan =
+              InnerHitSearches.addTo(
+                  SearchPlan.of(chosen, indices.gate(), parser -> reader.read(parser, chosen)),
+                  request.clock()::nanos);
           return new SearchRunner(plan.searches(), plan.shardCount(), room)
               .run(request, plan.request(), others, found -> present.apply(plan, found))
               .thenApply(

@@ -13,6 +13,7 @@ import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.http.Values;
 import quillstone.model.schema.Mapping;
+import quillstone.model.search.Collapse;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Refinement;
@@ -39,7 +40,7 @@ record SearchParser(Mapping declared, String filter) {
   private static final List<String> QUERY_PARAMETERS = List.of(QueryParser.PARAMETERS.split(" "));
 
   private static final int DEFAULT_SIZE = 20;
-  private static final int MAX_WINDOW = 10_000;
+  static final int MAX_WINDOW = 10_000;
 
   private static final long DEFAULT_COUNT = 10_000;
 
@@ -91,6 +92,11 @@ record SearchParser(Mapping declared, String filter) {
     SourceChoice source = source(url, body);
     HitFields fields = HitFields.parse(mapping, body, source);
 
+    Grouping grouping = Grouping.parse(mapping, parser, body, size);
+    if (grouping != null) {
+      grouping.requirePageable(sorting, scroll != null);
+      fields = fields == null ? null : fields.with(mapping, grouping.field());
+    }
     boolean isWalk = scroll != null || pit != null;
     var search =
         new Search(
@@ -102,7 +108,7 @@ record SearchParser(Mapping declared, String filter) {
                 aggregations.facets(),
                 fetch(mapping, parser, fields == null ? source : fields.fetched(), body))
             .shownFrom(from)
-            .refinedBy(refinement(parser, body))
+            .refinedBy(refinement(parser, body, grouping))
             .within(slice(body, isWalk));
     if (!sorting.scoreCursor().isEmpty()) {
       search = ScoreCursor.resume(search, sorting.scoreCursor());
@@ -122,16 +128,26 @@ record SearchParser(Mapping declared, String filter) {
         parser.refusalIfNoMatch(),
         fields,
         scroll,
-        pit);
+        pit,
+        grouping);
   }
 
-  private static @Nullable Refinement refinement(QueryParser parser, Options body) {
+  private static @Nullable Refinement refinement(
+      QueryParser parser, Options body, @Nullable Grouping grouping) {
+    Query filter = postFilter(parser, body);
+    return filter == null && grouping == null
+        ? null
+        : new Refinement(
+            filter, grouping == null ? null : new Collapse(grouping.field().name(), 1));
+  }
+
+  private static @Nullable Query postFilter(QueryParser parser, Options body) {
     JsonNode node = body.node("post_filter");
     if (node == null || (node.isObject() && node.isEmpty())) {
       return null;
     }
     Query filter = parser.parseUnscored("post_filter", node);
-    return filter instanceof Query.MatchAll ? null : new Refinement(filter);
+    return filter instanceof Query.MatchAll ? null : filter;
   }
 
   /** The hits that a partial page lacks would be on no later one. */
@@ -183,6 +199,7 @@ record SearchParser(Mapping declared, String filter) {
         parser.refusalIfNoMatch(),
         null,
         null,
+        null,
         null);
   }
 
@@ -197,7 +214,7 @@ record SearchParser(Mapping declared, String filter) {
   }
 
   /** No field is stored apart from the source, so naming any only leaves that out. */
-  private static SourceChoice source(Parameters url, Options body) {
+  static SourceChoice source(Parameters url, Options body) {
     boolean inBody = body.node(STORED) != null;
     List<String> stored = url.text(STORED) == null ? body.texts(STORED) : url.list(STORED);
     if (stored.contains("_none_")) {
@@ -207,8 +224,7 @@ record SearchParser(Mapping declared, String filter) {
     return (wanted ? SourceChoice.ALL : SourceChoice.NONE).overriddenBy(body).overriddenBy(url);
   }
 
-  private static Fetch fetch(
-      Mapping mapping, QueryParser parser, SourceChoice source, Options body) {
+  static Fetch fetch(Mapping mapping, QueryParser parser, SourceChoice source, Options body) {
     return new Fetch(
         source.wanted(),
         source.includes(),

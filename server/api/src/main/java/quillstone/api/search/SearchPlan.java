@@ -11,6 +11,7 @@ import quillstone.api.index.Index;
 import quillstone.http.ApiException;
 import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.Mapping;
+import quillstone.model.search.Collapse;
 import quillstone.model.search.Gate;
 import quillstone.model.search.SearchWeight;
 import quillstone.model.search.Searches;
@@ -117,11 +118,15 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
           "[%s] lacks a field of the [sort], or has it with another type than the other indices"
               .formatted(index.name()));
     }
-    for (String field : own.aggregations().fields()) {
+    var compared = new ArrayList<>(own.aggregations().fields());
+    if (own.search().collapse() instanceof Collapse(String field, _)) {
+      compared.add(field);
+    }
+    for (String field : compared) {
       if (requireNonNull(index.spec().mapping().field(field)).type()
           != requireNonNull(all.field(field)).type()) {
         throw ApiException.badRequest(
-            "cannot aggregate [%s]: [%s] has it with another type than the other indices"
+            "cannot aggregate or collapse [%s]: [%s] has it with another type than the other indices"
                 .formatted(field, index.name()));
       }
     }

@@ -21,7 +21,8 @@ record SearchRequest(
     @Nullable ApiException refusalIfNoMatch,
     @Nullable HitFields fields,
     @Nullable ScrollId scroll,
-    @Nullable PitId pit) {
+    @Nullable PitId pit,
+    @Nullable Grouping grouping) {
 
   /** Throws if the answer shows that the query was not read as it was meant. */
   void requireUnderstood(Answer.Found found) {

@@ -1,20 +1,22 @@
 package quillstone.api.search;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.SerializableString;
-import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.aggregation.SearchAggregations;
 import quillstone.http.Response;
 import quillstone.model.schema.Json;
 import quillstone.model.search.Answer;
+import quillstone.model.search.Collapse;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
+import quillstone.model.search.Value;
 
 /**
  * Writes what a search found, in OpenSearch's form.
@@ -28,13 +30,6 @@ record SearchResult(
     SearchAggregations.@Nullable Chosen aggregations,
     LongSupplier tookMillis) {
   private static final int HIT_FRAME_BYTES = 120;
-
-  // Encoded once, since they are written for every hit.
-  private static final SerializableString INDEX = new SerializedString("_index");
-  private static final SerializableString ID = new SerializedString("_id");
-  private static final SerializableString SHARD = new SerializedString("_shard");
-  private static final SerializableString VERSION = new SerializedString("_version");
-  private static final SerializableString SCORE = new SerializedString("_score");
 
   /** Chooses the buckets. Throws if they are too many, or if the page could skip hits. */
   static SearchResult of(SearchPlan plan, Answer.Found found, LongSupplier tookMillis) {
@@ -63,6 +58,9 @@ record SearchResult(
     for (Hit hit : page()) {
       bytes += HIT_FRAME_BYTES + hit.id().length() + hit.textBytes() + suffix.length();
       bytes += request.fields() == null ? 0 : hit.source().length;
+    }
+    for (Finding.Ranked inner : InnerHitSearches.findingsOf(plan)) {
+      bytes += inner.heapBytes() + (long) HIT_FRAME_BYTES * page().size();
     }
     String scrollId = request.scroll() == null ? "" : nextScrollId(request.scroll(), suffix);
     return new Result(200, bytes + scrollId.length(), json -> write(json, suffix, scrollId));
@@ -101,18 +99,10 @@ record SearchResult(
     CoverageFields.write(json, found.coverage());
     json.writeObjectFieldStart("hits");
     if (request.showTotal()) {
-      writeTotal(json);
+      HitWriter.writeTotal(json, total(), isTotalExact());
     }
-    List<Hit> best = found.ranked().hits();
-    json.writeFieldName("max_score");
-    writeScore(
-        json,
-        best.isEmpty() || !request.sorting().bestFirst() ? Float.NaN : best.getFirst().score());
-    json.writeArrayFieldStart("hits");
-    for (Hit hit : page()) {
-      writeHit(json, hit, suffix);
-    }
-    json.writeEndArray();
+    new HitWriter(plan, request.sorting(), request.fields(), suffix)
+        .writeAll(json, found.ranked().hits(), request.from(), groupWriter());
     json.writeEndObject();
     if (aggregations != null) {
       json.writeObjectFieldStart("aggregations");
@@ -120,13 +110,6 @@ record SearchResult(
       json.writeEndObject();
     }
     Response.writeTook(json, tookMillis);
-  }
-
-  private void writeTotal(JsonGenerator json) throws IOException {
-    json.writeObjectFieldStart("total");
-    json.writeNumberField("value", total());
-    json.writeStringField("relation", isTotalExact() ? "eq" : "gte");
-    json.writeEndObject();
   }
 
   private long total() {
@@ -152,40 +135,29 @@ record SearchResult(
     return Math.max(found.ranked().total(), found.ranked().hits().size());
   }
 
-  private void writeHit(JsonGenerator json, Hit hit, String suffix) throws IOException {
-    json.writeStartObject();
-    json.writeFieldName(INDEX);
-    json.writeString(plan.nameOf(hit.shard()));
-    json.writeFieldName(ID);
-    json.writeString(hit.id());
-    json.writeFieldName(SHARD);
-    json.writeString(Integer.toString(hit.shard()));
-    json.writeFieldName(VERSION);
-    json.writeNumber(hit.version());
-    json.writeFieldName(SCORE);
-    writeScore(json, hit.score());
-    if (request.fields() != null) {
-      request.fields().write(json, hit.source());
-    } else if (hit.source().length > 0) {
-      Response.writeRawField(json, "_source", hit.source());
+  /** What writes each hit's group, and the inner hits of that. Null if the search has none. */
+  private HitWriter.@Nullable Extra groupWriter() {
+    Grouping grouping = request.grouping();
+    if (grouping == null) {
+      return null;
     }
-    if (!hit.highlights().isEmpty()) {
-      json.writeObjectFieldStart("highlight");
-      for (var field : hit.highlights().entrySet()) {
-        json.writeFieldName(field.getKey());
-        json.writeArray(field.getValue().toArray(String[]::new), 0, field.getValue().size());
+    var inner = new ArrayList<Function<Value, Response.JsonWriter>>();
+    for (Finding.Ranked each : InnerHitSearches.findingsOf(plan)) {
+      inner.add(
+          grouping.innerHits().get(inner.size()).byGroup(plan, each, !found.coverage().partial()));
+    }
+    return (json, hit) -> {
+      Value group = Collapse.groupOf(hit);
+      if (request.fields() == null) {
+        grouping.writeValue(json, group);
       }
-      json.writeEndObject();
-    }
-    request.sorting().writeShown(json, hit.sortValues(), suffix);
-    json.writeEndObject();
-  }
-
-  private static void writeScore(JsonGenerator json, float score) throws IOException {
-    if (Float.isNaN(score)) {
-      json.writeNull();
-    } else {
-      json.writeNumber(score);
-    }
+      if (!inner.isEmpty()) {
+        json.writeObjectFieldStart("inner_hits");
+        for (var each : inner) {
+          each.apply(group).write(json);
+        }
+        json.writeEndObject();
+      }
+    };
   }
 }

@@ -72,7 +72,7 @@ public sealed interface Finding {
         return Rejected.TOO_MANY_VALUES;
       }
       return new Ranked(
-          best(hits, other.hits, new HitOrder(search.sort()), search.limit()),
+          best(hits, other.hits, search),
           total + other.total,
           totalExact && other.totalExact,
           allFacets);
@@ -84,6 +84,14 @@ public sealed interface Finding {
         bytes += counts.heapBytes();
       }
       return bytes;
+    }
+
+    private static List<Hit> best(List<Hit> a, List<Hit> b, Search search) {
+      var order = new HitOrder(search.sort());
+      Collapse collapse = search.collapse();
+      return collapse == null || b.isEmpty()
+          ? best(a, b, order, search.limit())
+          : collapse.first(search.limit(), best(a, b, order, Integer.MAX_VALUE), Collapse::groupOf);
     }
 
     private static List<Hit> best(List<Hit> a, List<Hit> b, Comparator<Hit> order, int limit) {

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filter what the hits, and the matches in the total, must match too
  */
-public record Refinement(@Nullable Query filter) {
+public record Refinement(@Nullable Query filter, @Nullable Collapse collapse) {
   Refinement withQueries(UnaryOperator<Query> change) {
-    return new Refinement(filter == null ? null : change.apply(filter));
+    return new Refinement(filter == null ? null : change.apply(filter), collapse);
   }
 }

@@ -84,6 +84,10 @@ public record Search(
     return refinement == null ? null : refinement.filter();
   }
 
+  public @Nullable Collapse collapse() {
+    return refinement == null ? null : refinement.collapse();
+  }
+
   /** The collection's shards that hold nothing which it wants. */
   public ShardSet skipped(ShardSet collection) {
     return slice == null ? ShardSet.EMPTY : collection.minus(slice.of(collection));

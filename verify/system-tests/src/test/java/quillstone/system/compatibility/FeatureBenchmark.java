@@ -118,6 +118,12 @@ class FeatureBenchmark {
               "`matched_fields`",
               "'query':{'multi_match':{'query':'$1 $2','fields':['body','body.exact']}},"
                   + "'highlight':{'fields':{'body':{'matched_fields':['body.exact']}}}"),
+          Feature.search("`collapse`", MATCH + ",'collapse':{'field':'court.name'}"),
+          Feature.search("`collapse` by date", BY_DATE + ",'collapse':{'field':'tags'}"),
+          Feature.search(
+              "`inner_hits`",
+              MATCH
+                  + ",'collapse':{'field':'court.name','inner_hits':{'name':'i','_source':['title']}}"),
           new Feature(
               "whole `_source`", "_search?", "{'size':20,'track_total_hits':false," + MATCH + "}"),
           new Feature("`_count`", "_count?", "{" + MATCH + "}"),

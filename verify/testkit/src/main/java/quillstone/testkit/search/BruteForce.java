@@ -1,5 +1,7 @@
 package quillstone.testkit.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -9,13 +11,17 @@ import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceFilter;
 import quillstone.model.schema.SourceParser;
+import quillstone.model.search.Collapse;
 import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
@@ -168,13 +174,13 @@ public final class BruteForce {
     var buckets =
         new Buckets((query, each) -> new Scoring(mapping, task.statistics(), each).matches(query));
     List<Value> after = search.after();
-    List<Hit> best =
+    List<Hit> sorted =
         hits.stream()
             .filter(hit -> !search.sort().isEmpty() || task.floor().admits(hit.score(), hit.id()))
             .filter(hit -> after == null || order.compareValues(hit.sortValues(), after) > 0)
             .sorted(order)
-            .limit(search.limit())
             .toList();
+    List<Hit> best = firstOfGroups(search.collapse(), sorted).limit(search.limit()).toList();
     return new Finding.Ranked(
         IntStream.range(0, best.size())
             .mapToObj(
@@ -187,6 +193,20 @@ public final class BruteForce {
         hits.size(),
         true,
         search.facets().stream().map(facet -> buckets.count(facet, matches)).toList());
+  }
+
+  private static Stream<Hit> firstOfGroups(@Nullable Collapse collapse, List<Hit> sorted) {
+    if (collapse == null) {
+      return sorted.stream();
+    }
+    Map<Value, List<Hit>> groups =
+        sorted.stream().collect(Collectors.groupingBy(Collapse::groupOf));
+    return sorted.stream()
+        .filter(
+            hit ->
+                requireNonNull(groups.get(Collapse.groupOf(hit))).stream()
+                    .limit(collapse.hitsPerGroup())
+                    .anyMatch(hit::equals));
   }
 
   private static Hit withTextOrStamp(Hit hit, boolean text) {
@@ -228,12 +248,16 @@ public final class BruteForce {
     boolean scored =
         search.sort().isEmpty()
             || search.sort().stream().anyMatch(key -> key.field().equals(SortKey.SCORE));
+    var keys = new ArrayList<>(search.sort());
+    if (search.collapse() instanceof Collapse(String field, _)) {
+      keys.add(new SortKey(field, false));
+    }
     return new Hit(
         change.key().shard(),
         document.id(),
         change.version().number(),
         scored ? score : Float.NaN,
-        search.sort().stream().map(key -> sortValue(key, document, score)).toList(),
+        keys.stream().map(key -> sortValue(key, document, score)).toList(),
         fetch.source()
             ? new SourceFilter(fetch.includes(), fetch.excludes()).apply(change.body())
             : new byte[0],

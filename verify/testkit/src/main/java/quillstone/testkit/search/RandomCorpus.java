@@ -21,6 +21,7 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.SourceParser;
 
 /**
  * A seeded stream of changes, and the documents that they leave. Few words, short texts and exact
@@ -130,6 +131,15 @@ public final class RandomCorpus {
     }
     sources.add(source.toString().getBytes(UTF_8));
     return sources.getLast();
+  }
+
+  List<String> idsWithSeveralValues(Mapping.Field field) {
+    var parser = new SourceParser(mapping, field::equals);
+    return documents().stream()
+        .filter(change -> change.action() == Action.PUT)
+        .filter(change -> ParsedDocument.of(change, parser).field(field.name()).values.size() > 1)
+        .map(change -> change.key().id())
+        .toList();
   }
 
   Mapping mapping() {

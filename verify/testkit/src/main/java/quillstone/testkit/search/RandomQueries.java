@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.NumericUtils;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
+import quillstone.model.search.Collapse;
 import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
@@ -59,7 +60,7 @@ public final class RandomQueries {
     return nested(random.nextInt(4));
   }
 
-  /** The query with a random limit, sort, count, facets, fetch and post filter. */
+  /** The query with a random limit, sort, count, facets, fetch and refinement. */
   public Search search(Query query) {
     return new Search(
             query,
@@ -69,7 +70,23 @@ public final class RandomQueries {
             corpus.pick(List.of(0L, 0L, 5L, Long.MAX_VALUE)),
             random.nextInt(4) == 0 ? some(1, 3, this::facet) : List.of(),
             corpus.pick(List.of(Fetch.NOTHING, Fetch.SOURCE, Fetch.only("title"))))
-        .refinedBy(random.nextInt(5) == 0 ? new Refinement(any()) : null);
+        .refinedBy(random.nextInt(3) == 0 ? refinement() : null);
+  }
+
+  private Refinement refinement() {
+    Query filter = random.nextBoolean() ? any() : null;
+    if (random.nextBoolean()) {
+      return new Refinement(filter, null);
+    }
+    Mapping.Field field = field(KEYWORD, LONG, DOUBLE, DATE);
+    Query oneValue =
+        new Query.Bool(
+            List.of(),
+            List.of(),
+            List.of(filter == null ? new Query.MatchAll() : filter),
+            List.of(new Query.Ids(corpus.idsWithSeveralValues(field))),
+            0);
+    return new Refinement(oneValue, new Collapse(field.name(), corpus.pick(List.of(1, 1, 3))));
   }
 
   /** The page of a sorted search that follows this hit. */
@@ -78,7 +95,7 @@ public final class RandomQueries {
             search.query(),
             search.limit(),
             search.sort(),
-            hit.sortValues(),
+            hit.sortValues().subList(0, search.sort().size()),
             search.countUpTo(),
             search.facets(),
             search.fetch())

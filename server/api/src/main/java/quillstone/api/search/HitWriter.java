@@ -1,0 +1,88 @@
+package quillstone.api.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.Response;
+import quillstone.model.search.Hit;
+
+/**
+ * Writes the hits of a page, or the inner hits of one group.
+ *
+ * @param suffix what ends each hit's {@code sort}
+ */
+record HitWriter(SearchPlan plan, Sorting sorting, @Nullable HitFields fields, String suffix) {
+  // Encoded once, since they are written for every hit.
+  private static final SerializableString INDEX = new SerializedString("_index");
+  private static final SerializableString ID = new SerializedString("_id");
+  private static final SerializableString SHARD = new SerializedString("_shard");
+  private static final SerializableString VERSION = new SerializedString("_version");
+  private static final SerializableString SCORE = new SerializedString("_score");
+
+  /** Writes further fields of a hit. */
+  interface Extra {
+    void write(JsonGenerator json, Hit hit) throws IOException;
+  }
+
+  static void writeTotal(JsonGenerator json, long total, boolean exact) throws IOException {
+    json.writeObjectFieldStart("total");
+    json.writeNumberField("value", total);
+    json.writeStringField("relation", exact ? "eq" : "gte");
+    json.writeEndObject();
+  }
+
+  /** Writes {@code max_score}, and as {@code hits} all but the first so many. */
+  void writeAll(JsonGenerator json, List<Hit> best, int from, @Nullable Extra extra)
+      throws IOException {
+    json.writeFieldName("max_score");
+    writeScore(json, best.isEmpty() || !sorting.bestFirst() ? Float.NaN : best.getFirst().score());
+    json.writeArrayFieldStart("hits");
+    for (int i = from; i < best.size(); i++) {
+      json.writeStartObject();
+      writeFields(json, best.get(i));
+      if (extra != null) {
+        extra.write(json, best.get(i));
+      }
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private void writeFields(JsonGenerator json, Hit hit) throws IOException {
+    json.writeFieldName(INDEX);
+    json.writeString(plan.nameOf(hit.shard()));
+    json.writeFieldName(ID);
+    json.writeString(hit.id());
+    json.writeFieldName(SHARD);
+    json.writeString(Integer.toString(hit.shard()));
+    json.writeFieldName(VERSION);
+    json.writeNumber(hit.version());
+    json.writeFieldName(SCORE);
+    writeScore(json, hit.score());
+    if (fields != null) {
+      fields.write(json, hit.source());
+    } else if (hit.source().length > 0) {
+      Response.writeRawField(json, "_source", hit.source());
+    }
+    if (!hit.highlights().isEmpty()) {
+      json.writeObjectFieldStart("highlight");
+      for (var field : hit.highlights().entrySet()) {
+        json.writeFieldName(field.getKey());
+        json.writeArray(field.getValue().toArray(String[]::new), 0, field.getValue().size());
+      }
+      json.writeEndObject();
+    }
+    sorting.writeShown(json, hit.sortValues(), suffix);
+  }
+
+  private static void writeScore(JsonGenerator json, float score) throws IOException {
+    if (Float.isNaN(score)) {
+      json.writeNull();
+    } else {
+      json.writeNumber(score);
+    }
+  }
+}
