@@ -9,6 +9,7 @@ import quillstone.index.segment.Segment;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Value;
@@ -56,7 +57,8 @@ record ScoreCollector(TopScores top, List<SortKey> sort, boolean allTie) impleme
 
   /** Null if the search wants its hits in another order. */
   static @Nullable ScoreCollector of(Mapping mapping, Search search, ScoreFloor floor) {
-    if (search.limit() > 0 && search.collapse() != null) {
+    boolean rescores = search.rescoring() != null && ScoredTerms.hasScores(search);
+    if (rescores || (search.limit() > 0 && search.collapse() != null)) {
       return null;
     }
     boolean allTie = !filtersWindows(search) && ConstantScores.holdFor(matched(search), mapping);

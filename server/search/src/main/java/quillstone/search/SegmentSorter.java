@@ -27,6 +27,7 @@ final class SegmentSorter {
 
   private final IdOrder ids;
   private final BestRows best;
+  private final WindowScores scores;
 
   /** The key that is the score, or -1. */
   private final int scoreKey;
@@ -50,11 +51,13 @@ final class SegmentSorter {
       SortColumn[] columns,
       IdOrder ids,
       BestRows best,
+      WindowScores scores,
       @Nullable List<Value> after,
       @Nullable List<Value> last) {
     this.columns = columns;
     this.ids = ids;
     this.best = best;
+    this.scores = scores;
     scoreKey = Arrays.stream(columns).map(column -> column.kind).toList().indexOf(Kind.SCORE);
     this.after = after == null ? rowOf(List.of(), -SortColumn.LAST) : rowOf(after, SortColumn.LAST);
     bar = rowOf(last == null ? List.of() : last, SortColumn.LAST + 1);
@@ -75,7 +78,7 @@ final class SegmentSorter {
     } else if (contenders != null) {
       window.retainAll(window.spareCopyOf(contenders));
     } else if (bar[0] < SortColumn.LAST && first.kind == Kind.SCORE && first.descending) {
-      search.narrowToScore(first.scoreAt(bar[0]));
+      scores.narrow(search, first.scoreAt(bar[0]));
     }
   }
 
@@ -89,8 +92,9 @@ final class SegmentSorter {
         narrow(search);
       }
     }
+    scores.startWindow(search);
     if (scoreKey == 0 && first.descending) {
-      search.scoreWindow(new ScoreBar(), (doc, score) -> offer(search, doc, score));
+      scores.scoreAbove(search, new ScoreBar(), (doc, score) -> offer(search, doc, score));
     } else if (scoreKey == 0) {
       search.scoreWindow((doc, score) -> offer(search, doc, score));
     } else {
@@ -147,13 +151,13 @@ final class SegmentSorter {
   }
 
   /** Reads only as many keys as it takes to turn the document away. */
-  private void offer(SegmentSearch search, int doc, float knownScore) {
-    float score = knownScore;
+  private void offer(SegmentSearch search, int doc, float queryScore) {
+    float score = Float.NaN;
     boolean tiesWithAfter = true;
     boolean tiesWithBar = true;
     for (int key = 0; key < columns.length; key++) {
-      if (key == scoreKey && key > 0) {
-        score = search.score(doc);
+      if (key == scoreKey) {
+        score = scores.score(doc, key == 0 ? queryScore : search.score(doc));
       }
       long place = columns[key].place(doc, score);
       if ((tiesWithBar && place > bar[key]) || (tiesWithAfter && place < after[key])) {

@@ -49,6 +49,7 @@ final class SortCollector implements HitCollector {
   private final Comparator<Candidate> order;
   private final SortColumn[] columns;
   private final @Nullable Collapse collapse;
+  private final WindowScores scores;
 
   /** Null if the search names a sort. Otherwise its hits carry no value for their one key. */
   private final @Nullable ScoreFloor floor;
@@ -82,6 +83,7 @@ final class SortCollector implements HitCollector {
     floor = search.sort().isEmpty() ? task.floor() : null;
     sort = floor == null ? search.sort() : List.of(new SortKey(SortKey.SCORE, true));
     collapse = search.collapse();
+    scores = WindowScores.of(search, filters);
     account.charge(
         (long) KEY_BYTES
             * search.limit()
@@ -101,6 +103,7 @@ final class SortCollector implements HitCollector {
   public boolean startSegment(Segment next, SegmentSearch search) {
     settle();
     segment = next;
+    scores.startSegment(next);
     if (next.size() > mostDocs) {
       account.charge(DocWindow.bytesOf(next.size() - mostDocs));
       mostDocs = next.size();
@@ -192,7 +195,7 @@ final class SortCollector implements HitCollector {
             collapse == null
                 ? new BestRows.Ungrouped(limit)
                 : new GroupedRows(limit, collapse.hitsPerGroup(), requireNonNull(groups)::group);
-        sorter = new SegmentSorter(columns, ids, rows, after, keysToBeat());
+        sorter = new SegmentSorter(columns, ids, rows, scores, after, keysToBeat());
       }
       sorter.narrow(search);
       return;
@@ -201,7 +204,7 @@ final class SortCollector implements HitCollector {
     if (bar instanceof Value.Numeric(long number)) {
       columns[0].retainUpTo(search.window(), number);
     } else if (bar instanceof Value.Score(float score) && firstKey.descending()) {
-      search.narrowToScore(score);
+      scores.narrow(search, score);
     }
   }
 
@@ -218,7 +221,8 @@ final class SortCollector implements HitCollector {
     if (sorter != null) {
       sorter.collect(search);
     } else if (needsScores) {
-      search.scoreWindow(this::offer);
+      scores.startWindow(search);
+      search.scoreWindow((doc, score) -> offer(doc, scores.score(doc, score)));
     } else {
       search.window().forEach(doc -> offer(doc, Float.NaN));
     }

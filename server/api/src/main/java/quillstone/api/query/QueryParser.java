@@ -14,6 +14,7 @@ import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
+import quillstone.model.search.Rescoring;
 
 /** Reads one request's query. */
 public final class QueryParser {
@@ -29,6 +30,18 @@ public final class QueryParser {
   private int optionalDepth;
 
   private @Nullable ApiException refusalIfNoMatch;
+
+  /** How much of a hit's score a clause gives, from most to least. */
+  private enum Share {
+    WHOLE,
+    PART,
+    NOTHING
+  }
+
+  /** That of the clause being read. */
+  private Share share = Share.WHOLE;
+
+  private @Nullable Rescoring rescoring;
 
   /** Starts on a request for which {@code now} is this time. */
   public QueryParser(Mapping mapping, long nowMillis) {
@@ -49,7 +62,7 @@ public final class QueryParser {
   /** Reads a further query of the request, whose scores play no part. */
   public Query parseUnscored(String place, JsonNode query) {
     optionalDepth++;
-    Query parsed = sideLimits.next(() -> clause(place, query));
+    Query parsed = sideLimits.next(() -> clause(place, query, Share.NOTHING));
     optionalDepth--;
     return parsed;
   }
@@ -69,7 +82,11 @@ public final class QueryParser {
     return QueryLimits.normalized(
         () ->
             new Query.Bool(
-                List.of(query), List.of(), List.of(clause("filter", clause)), List.of(), 0));
+                List.of(query),
+                List.of(),
+                List.of(clause("filter", clause, Share.NOTHING)),
+                List.of(),
+                0));
   }
 
   /** What is wrong with the query that was read, if it proves to match nothing. */
@@ -77,11 +94,44 @@ public final class QueryParser {
     return refusalIfNoMatch;
   }
 
+  /** What changes the scores of the query that was read. */
+  public @Nullable Rescoring rescoring() {
+    return rescoring;
+  }
+
   private void refuseIfNoMatch(ApiException refusal) {
     if (optionalDepth > 0) {
       throw refusal;
     }
     refusalIfNoMatch = refusal;
+  }
+
+  /**
+   * The shards apply functions to a hit's whole score. As in OpenSearch, a boost is the query's.
+   */
+  private Query functionScore(Options body) {
+    body.refuseNull("query");
+    Rescoring functions = new ScoreFunctions(context, this).parse(body);
+    if (functions != null && share == Share.PART) {
+      throw ApiException.badRequest(
+          "[function_score] must give a hit's whole score: put it around the other scored clauses");
+    }
+    if (functions != null && share == Share.WHOLE) {
+      rescoring = functions;
+    }
+    JsonNode query = body.node("query");
+    return query == null
+        ? ALL
+        : clause("query", query, functions == null ? Share.WHOLE : Share.PART);
+  }
+
+  /** Reads a clause that gives this much of the score of the one around it. */
+  private Query clause(String place, JsonNode node, Share own) {
+    Share outer = share;
+    share = own.compareTo(outer) > 0 ? own : outer;
+    Query query = clause(place, node);
+    share = outer;
+    return query;
   }
 
   private Query clause(String place, JsonNode node) {
@@ -110,9 +160,15 @@ public final class QueryParser {
       case "bool" -> finished(body, bool(body));
       case "dis_max" ->
           finished(
-              body, new Query.DisMax(clauses(body, "queries"), body.real("tie_breaker", 0, 1)));
+              body,
+              new Query.DisMax(
+                  clauses(body, "queries", Share.PART), body.real("tie_breaker", 0, 1)));
       case "constant_score" ->
-          finished(body, new Query.ConstantScore(clause("filter", body.requiredNode("filter"))));
+          finished(
+              body,
+              new Query.ConstantScore(
+                  clause("filter", body.requiredNode("filter"), Share.NOTHING)));
+      case "function_score" -> finished(body, functionScore(body));
       case "match_all" -> finished(body, ALL);
       case "match_none" -> finished(body, NONE);
       default -> throw ApiException.malformed("unknown or unsupported query [" + type + "]");
@@ -134,10 +190,11 @@ public final class QueryParser {
   }
 
   private Query bool(Options body) {
-    List<Query> must = clauses(body, "must");
-    List<Query> should = clauses(body, "should");
-    List<Query> filter = clauses(body, "filter");
-    List<Query> mustNot = clauses(body, "must_not");
+    boolean oneScores = body.nodes("must").size() + body.nodes("should").size() == 1;
+    List<Query> must = clauses(body, "must", oneScores ? Share.WHOLE : Share.PART);
+    List<Query> should = clauses(body, "should", Share.PART);
+    List<Query> filter = clauses(body, "filter", Share.NOTHING);
+    List<Query> mustNot = clauses(body, "must_not", Share.NOTHING);
     String minimum = Queries.minimumOf(body);
     var _ = body.choice("adjust_pure_negative", "true");
     if (must.isEmpty() && should.isEmpty() && filter.isEmpty()) {
@@ -148,12 +205,12 @@ public final class QueryParser {
     return Queries.withMinimum(new Query.Bool(must, should, filter, mustNot, 0), minimum);
   }
 
-  private List<Query> clauses(Options body, String key) {
+  private List<Query> clauses(Options body, String key, Share each) {
     var clauses = new ArrayList<Query>();
     int optional = key.equals("must") || key.equals("filter") ? 0 : 1;
     optionalDepth += optional;
     for (JsonNode node : body.nodes(key)) {
-      clauses.add(clause(key, node));
+      clauses.add(clause(key, node, each));
     }
     optionalDepth -= optional;
     return clauses;

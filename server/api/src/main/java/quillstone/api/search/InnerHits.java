@@ -73,7 +73,7 @@ record InnerHits(
             Long.MAX_VALUE,
             List.of(filter == null ? sizes : new Facet.Filtered(filter, sizes)),
             fetch)
-        .refinedBy(new Refinement(filter, new Collapse(field, from + size)));
+        .refinedBy(new Refinement(filter, new Collapse(field, from + size), outer.rescoring()));
   }
 
   /** What writes the field of each group, from all that its search found. */

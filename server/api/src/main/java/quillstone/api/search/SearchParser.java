@@ -135,10 +135,12 @@ record SearchParser(Mapping declared, String filter) {
   private static @Nullable Refinement refinement(
       QueryParser parser, Options body, @Nullable Grouping grouping) {
     Query filter = postFilter(parser, body);
-    return filter == null && grouping == null
+    return filter == null && grouping == null && parser.rescoring() == null
         ? null
         : new Refinement(
-            filter, grouping == null ? null : new Collapse(grouping.field().name(), 1));
+            filter,
+            grouping == null ? null : new Collapse(grouping.field().name(), 1),
+            parser.rescoring());
   }
 
   private static @Nullable Query postFilter(QueryParser parser, Options body) {

@@ -8,8 +8,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filter what the hits, and the matches in the total, must match too
  */
-public record Refinement(@Nullable Query filter, @Nullable Collapse collapse) {
+public record Refinement(
+    @Nullable Query filter, @Nullable Collapse collapse, @Nullable Rescoring rescoring) {
   Refinement withQueries(UnaryOperator<Query> change) {
-    return new Refinement(filter == null ? null : change.apply(filter), collapse);
+    return new Refinement(
+        filter == null ? null : change.apply(filter),
+        collapse,
+        rescoring == null ? null : rescoring.withQueries(change));
   }
 }

@@ -88,6 +88,10 @@ public record Search(
     return refinement == null ? null : refinement.collapse();
   }
 
+  public @Nullable Rescoring rescoring() {
+    return refinement == null ? null : refinement.rescoring();
+  }
+
   /** The collection's shards that hold nothing which it wants. */
   public ShardSet skipped(ShardSet collection) {
     return slice == null ? ShardSet.EMPTY : collection.minus(slice.of(collection));

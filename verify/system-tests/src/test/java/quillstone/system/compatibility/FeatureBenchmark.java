@@ -43,6 +43,7 @@ class FeatureBenchmark {
   private static final String CHOSEN = ",'post_filter':{'terms':{'tags':['court-1','court-2']}}";
   private static final String RANGES =
       "'range':{'field':'pages','ranges':[{'to':10},{'from':10,'to':300},{'from':300}]}";
+  private static final String CITED = "'field_value_factor':{'field':'pages','modifier':'log2p'}";
   private static final String BY_DATE = MATCH + ",'sort':[{'published':'desc'},'pages']";
 
   /**
@@ -124,6 +125,15 @@ class FeatureBenchmark {
               "`inner_hits`",
               MATCH
                   + ",'collapse':{'field':'court.name','inner_hits':{'name':'i','_source':['title']}}"),
+          Feature.search(
+              "`field_value_factor`", "'query':{'function_score':{" + MATCH + "," + CITED + "}}"),
+          Feature.search(
+              "`field_value_factor` of all", "'query':{'function_score':{" + CITED + "}}"),
+          Feature.search(
+              "`gauss`",
+              "'query':{'function_score':{"
+                  + MATCH
+                  + ",'gauss':{'published':{'origin':'2025-01-01','scale':'3650d'}}}}"),
           new Feature(
               "whole `_source`", "_search?", "{'size':20,'track_total_hits':false," + MATCH + "}"),
           new Feature("`_count`", "_count?", "{" + MATCH + "}"),

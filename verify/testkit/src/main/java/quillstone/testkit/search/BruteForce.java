@@ -167,7 +167,11 @@ public final class BruteForce {
         matches.add(document);
         Query filter = search.postFilter();
         if (filter == null || scoring.matches(filter)) {
-          hits.add(hit(search, document, (float) score.getAsDouble()));
+          hits.add(
+              hit(
+                  search,
+                  document,
+                  scoring.rescored(search.rescoring(), (float) score.getAsDouble())));
         }
       }
     }

@@ -18,9 +18,12 @@ import quillstone.model.search.Collapse;
 import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
+import quillstone.model.search.NumberSummary;
 import quillstone.model.search.Query;
 import quillstone.model.search.QueryDraft;
 import quillstone.model.search.Refinement;
+import quillstone.model.search.Rescoring;
+import quillstone.model.search.ScoreCurve;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.WordPattern;
@@ -75,8 +78,17 @@ public final class RandomQueries {
 
   private Refinement refinement() {
     Query filter = random.nextBoolean() ? any() : null;
+    List<Rescoring.Mode> modes = List.of(Rescoring.Mode.values());
+    Rescoring rescoring =
+        random.nextBoolean()
+            ? null
+            : new Rescoring(
+                some(1, 3, this::scoreFunction),
+                corpus.pick(modes),
+                corpus.pick(modes),
+                corpus.pick(List.of(Float.MAX_VALUE, 2f)));
     if (random.nextBoolean()) {
-      return new Refinement(filter, null);
+      return new Refinement(filter, null, rescoring);
     }
     Mapping.Field field = field(KEYWORD, LONG, DOUBLE, DATE);
     Query oneValue =
@@ -86,7 +98,30 @@ public final class RandomQueries {
             List.of(filter == null ? new Query.MatchAll() : filter),
             List.of(new Query.Ids(corpus.idsWithSeveralValues(field))),
             0);
-    return new Refinement(oneValue, new Collapse(field.name(), corpus.pick(List.of(1, 1, 3))));
+    return new Refinement(
+        oneValue, new Collapse(field.name(), corpus.pick(List.of(1, 1, 3))), rescoring);
+  }
+
+  private Rescoring.ScoreFunction scoreFunction() {
+    Mapping.Field field = field(DATE, LONG, DOUBLE);
+    double unit = field.type() == DATE ? 1e9 : 0.5;
+    ScoreCurve curve =
+        switch (random.nextInt(4)) {
+          case 0 -> null;
+          case 1 ->
+              new ScoreCurve.Factor(
+                  field.name(), (float) (1 / unit), ScoreCurve.Modifier.SQUARE, 1);
+          default ->
+              new ScoreCurve.Decay(
+                  field.name(),
+                  corpus.pick(List.of(ScoreCurve.Shape.values())),
+                  NumberSummary.realOf(field.type(), number(field)),
+                  unit * random.nextInt(3),
+                  unit * random.nextInt(1, 9),
+                  0.5);
+        };
+    return new Rescoring.ScoreFunction(
+        random.nextInt(3) == 0 ? any() : null, corpus.pick(BOOSTS), curve);
   }
 
   /** The page of a sorted search that follows this hit. */

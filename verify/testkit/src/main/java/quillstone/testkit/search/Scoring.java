@@ -1,5 +1,7 @@
 package quillstone.testkit.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.stream.DoubleStream;
@@ -11,7 +13,10 @@ import org.apache.lucene.util.automaton.Operations;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.HitOrder;
+import quillstone.model.search.NumberSummary;
 import quillstone.model.search.Query;
+import quillstone.model.search.Rescoring;
+import quillstone.model.search.ScoreCurve;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Value;
 
@@ -56,6 +61,36 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
       case Query.MatchAll _ -> constant(true, boost);
       case Query.MatchNone _ -> NO_MATCH;
     };
+  }
+
+  float rescored(@Nullable Rescoring rescoring, float score) {
+    return rescoring == null
+        ? score
+        : rescoring.score(
+            score,
+            rescoring.boost(rescoring.functions().stream().mapToDouble(this::valueOf).toArray()));
+  }
+
+  private double valueOf(Rescoring.ScoreFunction function) {
+    Query filter = function.filter();
+    ScoreCurve curve = function.curve();
+    if (filter != null && !matches(filter)) {
+      return Double.NaN;
+    }
+    if (curve == null) {
+      return 1;
+    }
+    return document.field(curve.field()).values.stream()
+        .mapToDouble(
+            value ->
+                NumberSummary.realOf(
+                    requireNonNull(mapping.field(curve.field())).type(),
+                    ((Value.Numeric) value).value()))
+        .sorted()
+        .limit(curve instanceof ScoreCurve.Factor ? 1 : Long.MAX_VALUE)
+        .map(curve::at)
+        .max()
+        .orElse(curve.ifMissing());
   }
 
   boolean matches(Query query) {

@@ -1,0 +1,103 @@
+package quillstone.model.search;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.wire.Tag;
+
+/**
+ * Changes each match's score by functions of its document. Their values are joined into one
+ * <em>boost</em>, and that with the query's score. A final score never falls as the query's or any
+ * function's value rises, which is what lets a search skip matches.
+ */
+public record Rescoring(
+    List<ScoreFunction> functions, Mode scoreMode, Mode boostMode, float maxBoost) {
+  /**
+   * A weight, times a curve if there is one.
+   *
+   * @param filter the only documents that it applies to; null for all
+   */
+  public record ScoreFunction(@Nullable Query filter, float weight, @Nullable ScoreCurve curve) {}
+
+  /** How numbers are joined. As a boost mode, {@code FIRST} takes the boost alone. */
+  public enum Mode {
+    @Tag(0)
+    MULTIPLY,
+    @Tag(1)
+    SUM,
+    @Tag(2)
+    AVG,
+    @Tag(3)
+    FIRST,
+    @Tag(4)
+    MAX,
+    @Tag(5)
+    MIN;
+
+    /** A mean is still to be divided. */
+    private double join(double first, double second) {
+      return switch (this) {
+        case MULTIPLY -> Math.min(first * second, Double.MAX_VALUE);
+        case SUM, AVG -> first + second;
+        case FIRST -> first;
+        case MAX -> Math.max(first, second);
+        case MIN -> Math.min(first, second);
+      };
+    }
+  }
+
+  /** Joins the functions' values before their weights, where NaN is one that does not apply. */
+  public double boost(double[] values) {
+    double boost = Double.NaN;
+    double weights = 0;
+    for (int i = 0; i < values.length; i++) {
+      if (!Double.isNaN(values[i])) {
+        double weight = functions.get(i).weight;
+        boost =
+            Double.isNaN(boost) ? weight * values[i] : scoreMode.join(boost, weight * values[i]);
+        weights += weight;
+      }
+    }
+    boolean adds = scoreMode == Mode.SUM || scoreMode == Mode.AVG;
+    if (Double.isNaN(boost) || (adds && weights == 0)) {
+      return 1;
+    }
+    return scoreMode == Mode.AVG ? boost / weights : boost;
+  }
+
+  /** No boost is higher, if no value is higher than these, whichever filters match. */
+  public double highestBoost(double[] highest) {
+    double boost = scoreMode == Mode.MULTIPLY ? 1 : 0;
+    boolean mayBeOne = true;
+    for (int i = 0; i < highest.length; i++) {
+      ScoreFunction function = functions.get(i);
+      double value = function.weight * highest[i];
+      boost =
+          switch (scoreMode) {
+            case MULTIPLY -> boost * (function.filter == null ? value : Math.max(1, value));
+            case SUM -> boost + value;
+            case AVG -> Math.max(boost, highest[i]);
+            case FIRST, MAX, MIN -> Math.max(boost, value);
+          };
+      mayBeOne &= function.filter != null || function.weight == 0;
+    }
+    return mayBeOne ? Math.max(1, boost) : boost;
+  }
+
+  /** Adding zero leaves no negative zero, which would sort apart. */
+  public float score(float queryScore, double boost) {
+    double score = boostMode.join(Math.min(boost, maxBoost), queryScore);
+    return (float) Math.min(boostMode == Mode.AVG ? score / 2 : score, Float.MAX_VALUE) + 0f;
+  }
+
+  Rescoring withQueries(UnaryOperator<Query> change) {
+    var changed = new ArrayList<>(functions);
+    changed.replaceAll(
+        each ->
+            each.filter == null
+                ? each
+                : new ScoreFunction(change.apply(each.filter), each.weight, each.curve));
+    return new Rescoring(changed, scoreMode, boostMode, maxBoost);
+  }
+}
