@@ -1,5 +1,7 @@
 package quillstone.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,8 @@ final class HitSearch implements SteppedTask {
   /** A search that is split starts again. Past this share of its documents, it goes on instead. */
   private static final double MAX_SHARE_THROWN_AWAY = 0.25;
 
+  private final SearchContext context;
+  private final Task.Rank task;
   private final Mapping mapping;
   private final Search search;
   private final Snapshot snapshot;
@@ -40,11 +44,19 @@ final class HitSearch implements SteppedTask {
 
   private final SearchAccount account;
   private final CpuBudget budget;
-  private final QueryPlan plan;
   private final HitCollector collector;
   private final @Nullable MatchCounter facets;
-  private final WindowSizer windows;
   private final boolean hasFloor;
+
+  /** The views that it is searching without the young table. */
+  private List<SegmentView> views;
+
+  /** Null once the table has nothing more to do. */
+  private @Nullable TableStage table;
+
+  // A search that the table answers alone needs neither.
+  private @Nullable QueryPlan plan;
+  private @Nullable WindowSizer windows;
 
   private int nextView;
   private int doneViews;
@@ -67,6 +79,8 @@ final class HitSearch implements SteppedTask {
       ShardSet shards,
       SearchAccount account,
       CpuBudget budget) {
+    this.context = context;
+    this.task = task;
     this.snapshot = snapshot;
     this.shards = shards;
     this.account = account;
@@ -76,30 +90,36 @@ final class HitSearch implements SteppedTask {
     share = (double) shards.size() / context.collection().shardCount();
     hasFloor = task.floor().score() > 0 || task.floor().lastId() != null;
     account.charge(search.limit() * Finding.ITEM_BYTES);
-    plan =
-        new QueryPlan(
-            context.collection(),
-            ScoreCollector.scoredQuery(mapping, search),
-            task.statistics(),
-            account,
-            () -> opening && budget.isSpent());
-    var filters = new WindowFilter.Factory(context.collection(), snapshot.views(), shards, account);
+    views = snapshot.views();
+    var filters = new WindowFilter.Factory(context.collection(), views, shards, account);
     HitCollector byScore = ScoreCollector.of(mapping, search, task.floor());
     collector = byScore == null ? new SortCollector(task, filters) : byScore;
-    windows =
-        new WindowSizer(wantedDocs(snapshot.views().size()), byScore == null || plan.hasPhrases());
     facets =
         search.facets().isEmpty()
             ? null
             : new MatchCounter(search, filters, context.bucketTables());
+    TableStage stage = TableStage.of(context, task, snapshot, shards);
+    if (stage == null) {
+      // A query that is too complex is refused, whether or not there is anything to search.
+      var _ = plan();
+    } else {
+      countedAll = false;
+      views = stage.start(requireNonNull(collector.topForPasses()), account);
+      table = views.isEmpty() || views.size() == snapshot.views().size() ? null : stage;
+    }
   }
 
   @Override
   public @Nullable Finding step() {
     if (open != null) {
       open = searchNextWindow(open) ? open : null;
-    } else if (passes != null || nextView < snapshot.views().size()) {
+    } else if (passes != null || nextView < views.size()) {
       advance();
+    } else if (table != null) {
+      views = table.finish(views, requireNonNull(collector.topForPasses()), account);
+      table = null;
+      nextView = 0;
+      searchedDocs = Integer.MAX_VALUE; // It is too late to split.
     } else {
       return fetchSome();
     }
@@ -113,14 +133,26 @@ final class HitSearch implements SteppedTask {
         Math.max(
             (double) searchedDocs,
             wantedDocs(open == null && passes == null ? nextView : doneViews));
-    return fetcher == null
-        && searched < MAX_SHARE_THROWN_AWAY * wantedDocs(snapshot.views().size());
+    return fetcher == null && searched < MAX_SHARE_THROWN_AWAY * wantedDocs(views.size());
+  }
+
+  private QueryPlan plan() {
+    if (plan == null) {
+      plan =
+          new QueryPlan(
+              context.collection(),
+              ScoreCollector.scoredQuery(mapping, search),
+              task.statistics(),
+              account,
+              () -> opening && budget.isSpent());
+    }
+    return plan;
   }
 
   /** About how many documents of the wanted shards the first so many segments have. */
-  private double wantedDocs(int views) {
+  private double wantedDocs(int count) {
     long documents = 0;
-    for (SegmentView view : snapshot.views().subList(0, views)) {
+    for (SegmentView view : views.subList(0, count)) {
       documents += view.segment().size();
     }
     return documents * (shards.size() / (double) snapshot.held().size());
@@ -145,20 +177,19 @@ final class HitSearch implements SteppedTask {
   }
 
   private void openNextViews() {
-    List<SegmentView> views = snapshot.views();
     if (nextView == 0) {
-      plan.prefetch(views);
+      plan().prefetch(views);
     }
     doneViews = nextView;
     TopScores top = collector.topForPasses();
     if (top != null && !isCounting() && !collector.startsEachSegment()) {
-      passes = new PassRanker(plan, views.subList(nextView, views.size()), shards, top);
+      passes = new PassRanker(plan(), views.subList(nextView, views.size()), shards, top);
       nextView = views.size();
       countedAll = false;
       hasItsHits = false;
     } else {
       SegmentView view = views.get(nextView);
-      open = new SegmentSearch(plan, view, shards, isCounting() ? 0 : collector.barScore());
+      open = new SegmentSearch(plan(), view, shards, isCounting() ? 0 : collector.barScore());
       nextView++;
       hasItsHits = collector.startSegment(view.segment(), open);
     }
@@ -174,6 +205,10 @@ final class HitSearch implements SteppedTask {
     if (!counting && top != null && passes == null) {
       passes = segment.turnToPasses(top);
       return false;
+    }
+    if (windows == null) {
+      boolean startsShort = collector instanceof SortCollector || plan().hasPhrases();
+      windows = new WindowSizer(wantedDocs(views.size()), startsShort);
     }
     if (!segment.nextWindow(windows.start())) {
       return false;
@@ -195,7 +230,7 @@ final class HitSearch implements SteppedTask {
   private void countAndCollect(SegmentSearch segment) {
     DocWindow matches = segment.retainMatches();
     if (facets != null) {
-      facets.countAndFilter(snapshot.views().get(nextView - 1).segment(), matches);
+      facets.countAndFilter(views.get(nextView - 1).segment(), matches);
     }
     int count = matches.count();
     if (count > 0) {

@@ -1,5 +1,7 @@
 package quillstone.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -17,12 +19,13 @@ import quillstone.model.search.Vocabulary;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.account.SearchHeap;
 import quillstone.search.facet.BucketTables;
+import quillstone.search.table.YoungTier;
 
 /**
  * Has every kind of search compiled before a client pays for it, by searching a small index of its
  * own. Until it has been compiled, vector code allocates an object for every operation.
  */
-public final class SearchWarmUp {
+public final class SearchWarmUp implements AutoCloseable {
   private static final CollectionSpec COLLECTION =
       new CollectionSpec("warm-up", 32, Mapping.DEFAULT);
 
@@ -36,17 +39,22 @@ public final class SearchWarmUp {
   private final WarmUpWorkload workload = new WarmUpWorkload(random);
   private final WarmUpSnapshot snapshot;
   private final SearchContext context;
+  private final SearchContext withoutTable;
+  private final YoungTier tier;
 
   private SearchWarmUp() throws IOException {
     snapshot = new WarmUpSnapshot(COLLECTION, workload::source);
     context = new SearchContext(COLLECTION, snapshot, SearchHeap.ofProcess(), new BucketTables());
+    withoutTable =
+        new SearchContext(COLLECTION, snapshot, context.heap(), context.bucketTables(), null);
+    tier = requireNonNull(context.youngTier());
+    tier.rebuild();
   }
 
   /** Blocks for about this long at most, and returns how many hits it found. */
   public static long run(Duration time) {
     long deadlineNanos = System.nanoTime() + time.toNanos();
-    try {
-      var warmUp = new SearchWarmUp();
+    try (var warmUp = new SearchWarmUp()) {
       long hits = 0;
       for (int i = 0;
           i < MIN_SEARCHES || (i < MAX_SEARCHES && System.nanoTime() - deadlineNanos < 0);
@@ -60,6 +68,11 @@ public final class SearchWarmUp {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public void close() {
+    tier.close();
   }
 
   /** The first queries set off a census of the common words, which reads every dictionary. */
@@ -87,8 +100,9 @@ public final class SearchWarmUp {
     var budget = new CpuBudget();
     budget.startTurn(Duration.ofDays(1).toNanos());
     try (var account = new SearchAccount(context.heap(), () -> false)) {
+      SearchContext chosen = random.nextBoolean() ? context : withoutTable;
       var ranked =
-          (Finding.Ranked) finish(new HitSearch(context, task, snapshot, shards, account, budget));
+          (Finding.Ranked) finish(new HitSearch(chosen, task, snapshot, shards, account, budget));
       if (!search.facets().isEmpty()) {
         readText(search, ranked, account);
       }

@@ -30,9 +30,7 @@ public final class SnapshotSearcher implements ShardSearcher {
    */
   public void extend(Mapping later) {
     SearchContext last = context;
-    context =
-        new SearchContext(
-            last.collection().with(later), last.source(), last.heap(), last.bucketTables());
+    context = last.with(later);
   }
 
   @Override

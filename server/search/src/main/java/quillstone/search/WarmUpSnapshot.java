@@ -16,6 +16,7 @@ import quillstone.index.buffer.WriteBuffer;
 import quillstone.index.format.DocOrder;
 import quillstone.index.format.SegmentWriter;
 import quillstone.index.format.WrittenSegment;
+import quillstone.index.io.BlockPool;
 import quillstone.index.io.Section;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
@@ -25,13 +26,14 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Version;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Statistics;
+import quillstone.store.IndexFollower;
 import quillstone.store.Snapshot;
 import quillstone.store.SnapshotSource;
 import quillstone.store.StoredDocument;
 import quillstone.store.Summary;
 
 /** Two written segments with some deletions and a write buffer, all in memory. */
-final class WarmUpSnapshot implements Snapshot, SnapshotSource {
+final class WarmUpSnapshot implements Snapshot, SnapshotSource, IndexFollower.Feed {
   private static final int LARGE = 2700;
   private static final int SMALL = 300;
   private static final int BUFFERED = 150;
@@ -102,6 +104,32 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource {
 
   @Override
   public void suspect(ShardSet shards) {}
+
+  @Override
+  public IndexFollower.Feed feed() {
+    return this;
+  }
+
+  @Override
+  public long changeCount() {
+    return 0;
+  }
+
+  @Override
+  public BlockPool pool() {
+    return BlockPool.ofProcess();
+  }
+
+  @Override
+  public void attach(IndexFollower follower) {}
+
+  @Override
+  public void requestReview() {}
+
+  @Override
+  public boolean isClosed() {
+    return false;
+  }
 
   @Override
   public void close() {}

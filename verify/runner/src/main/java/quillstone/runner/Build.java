@@ -60,7 +60,7 @@ final class Build {
     for (Selection.Tests tests : selection.tests()) {
       Cost cost = costs.of(tests.source());
       jobs.addAll(partsOf(tests, tests.source().label(), cost, List.of()));
-      if (tests.source().simpleName().equals(VECTOR_TEST)) {
+      if (tests.source().simpleName().endsWith(VECTOR_TEST)) {
         String name = tests.source().label() + "-narrow";
         jobs.addAll(partsOf(tests, name, costs.of(name), NARROW_VECTORS));
       }

@@ -48,11 +48,16 @@ public final class TokenList implements AnalyzedDocument.Field {
     for (int gap = 0; 2 * gap < gaps.size(); gap++) {
       int next = gaps.get(2 * gap);
       System.arraycopy(numbers, copied, row, copied + gap, next - copied);
-      row[next + gap] = ~(gaps.get(2 * gap + 1) + 1);
+      row[next + gap] = entryOf(gaps.get(2 * gap + 1));
       copied = next;
     }
     System.arraycopy(numbers, copied, row, row.length - (size - copied), size - copied);
     return row;
+  }
+
+  /** The entry that has this {@link #shiftOf}. */
+  public static int entryOf(int shift) {
+    return ~(shift + 1);
   }
 
   /** How many positions a negative entry leaves empty, or -1 if two terms share one. */

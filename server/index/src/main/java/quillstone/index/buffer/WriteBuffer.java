@@ -32,6 +32,7 @@ public final class WriteBuffer {
   /** An id's array, and its entry in the map. */
   private static final int BYTES_PER_ID = 120;
 
+  private final Object identity = new Object();
   private final FieldBuffer[] fields;
   private final Map<BytesRef, Integer> lastDocs = new ConcurrentHashMap<>();
   private byte[][] ids = new byte[0][];
@@ -100,7 +101,16 @@ public final class WriteBuffer {
   public Segment snapshot() {
     var snapshots = new FieldIndex[fields.length];
     Arrays.setAll(snapshots, i -> fields[i].snapshot(size));
-    return new Snapshot(size, List.of(snapshots), ids, shards, lastDocs);
+    return new Snapshot(size, List.of(snapshots), ids, shards, lastDocs, identity);
+  }
+
+  public static boolean isSnapshot(Segment segment) {
+    return segment instanceof Snapshot;
+  }
+
+  /** It is the same for all snapshots of one buffer. Any other segment's is the segment itself. */
+  public static Object identityOf(Segment segment) {
+    return segment instanceof Snapshot snapshot ? snapshot.identity : segment;
   }
 
   private record Snapshot(
@@ -108,7 +118,8 @@ public final class WriteBuffer {
       List<FieldIndex> fields,
       byte[][] ids,
       int[] shards,
-      Map<BytesRef, Integer> lastDocs)
+      Map<BytesRef, Integer> lastDocs,
+      Object identity)
       implements Segment {
     @Override
     public @Nullable FieldIndex field(int number) {

@@ -13,6 +13,7 @@ import quillstone.index.segment.Bisection;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ScoreSums;
+import quillstone.search.program.Bm25Formula;
 
 /** Lucene's BM25 for one term or phrase, and its bounds from the impacts of one segment's field. */
 final class Bm25 {
@@ -163,9 +164,7 @@ final class Bm25 {
     return impact;
   }
 
-  /** The order of operations matters to the last bit. */
   float score(float frequency, int norm) {
-    float inverseNorm = 1 / (k1 * ((1 - b) + b * ImpactScale.length(norm) / averageLength));
-    return weight - weight / (1 + frequency * inverseNorm);
+    return Bm25Formula.score(weight, frequency, Bm25Formula.saturation(k1, b, averageLength, norm));
   }
 }

@@ -1,9 +1,8 @@
 package quillstone.testkit.search;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
@@ -63,29 +62,31 @@ final class Phrases {
 
   /** A sloppy frequency has no definition but what Lucene's matcher counts, so this asks it. */
   private static float sloppy(Query.Phrase phrase, ParsedDocument.Content content) {
-    var termsByPosition = new TreeMap<Integer, String>();
-    for (String term : phrase.terms()) {
-      content.positions(term).forEach(position -> termsByPosition.put(position, term));
-    }
+    Iterator<Map.Entry<Integer, String>> tokens =
+        phrase.terms().stream()
+            .distinct()
+            .flatMap(term -> content.positions(term).stream().map(at -> Map.entry(at, term)))
+            .sorted(Map.Entry.comparingByKey())
+            .iterator();
     var index = new MemoryIndex();
     index.setSimilarity(SCORE_IS_FREQUENCY);
-    index.addField(phrase.field(), new Replay(termsByPosition));
+    index.addField(phrase.field(), new Replay(tokens));
     return index.search(toLucene(phrase));
   }
 
   private static final class Replay extends TokenStream {
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
     private final PositionIncrementAttribute step = addAttribute(PositionIncrementAttribute.class);
-    private final NavigableMap<Integer, String> termsByPosition;
+    private final Iterator<Map.Entry<Integer, String>> tokens;
     private int position = -1;
 
-    Replay(NavigableMap<Integer, String> termsByPosition) {
-      this.termsByPosition = termsByPosition;
+    Replay(Iterator<Map.Entry<Integer, String>> tokens) {
+      this.tokens = tokens;
     }
 
     @Override
     public boolean incrementToken() {
-      Map.Entry<Integer, String> next = termsByPosition.higherEntry(position);
+      Map.Entry<Integer, String> next = tokens.hasNext() ? tokens.next() : null;
       if (next != null) {
         term.setEmpty().append(next.getValue());
         step.setPositionIncrement(next.getKey() - position);

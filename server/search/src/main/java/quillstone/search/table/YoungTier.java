@@ -1,0 +1,262 @@
+package quillstone.search.table;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.format.DocOrder;
+import quillstone.index.io.BlockPool;
+import quillstone.index.io.BlockUnavailableException;
+import quillstone.index.segment.Segment;
+import quillstone.index.segment.SegmentView;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Statistics;
+import quillstone.store.IndexFollower;
+import quillstone.store.Snapshot;
+
+/**
+ * A store's table, while one pays: builds it, replaces it and drops it, off the path of searches
+ * and of writes. The old one serves until the new one is ready. Thread-safe.
+ */
+public final class YoungTier implements IndexFollower {
+  /** A store with no more documents is covered whole. */
+  private static final int MAX_WHOLE_DOCS = 1 << 17;
+
+  /** Of a larger one, the smallest segments are, up to so many documents. */
+  private static final int MAX_YOUNG_DOCS = 1 << 15;
+
+  /** A search appends for about a millisecond at most. */
+  private static final int WORDS_PER_SEARCH = 1 << 13;
+
+  // About what a table takes, with its room to grow.
+  private static final int BYTES_PER_WORD = 30;
+  private static final int BYTES_PER_FIELD = 16;
+
+  private static final double FILL_TO_REBUILD = 0.95;
+  private static final int NEGLIGIBLE_DOCS = 1 << 12;
+  private static final long RETRY_NANOS = SECONDS.toNanos(10);
+
+  private final Feed feed;
+  private final LongSupplier clock;
+  private final LongAdder searches = new LongAdder();
+  private final AtomicBoolean reviewRequested = new AtomicBoolean();
+  private volatile Mapping mapping;
+  private volatile long reviewedNanos;
+  private volatile Statistics statistics = Statistics.NONE;
+  private volatile boolean appending = true;
+  private volatile @Nullable TableFollower current;
+  private volatile @Nullable SegmentMaps building;
+
+  // Owned by the feed's thread.
+  private final TablePayoff payoff = new TablePayoff();
+  private long nextBuildNanos;
+
+  /** How many documents the memory had room for at the last build. */
+  private long affordableDocs;
+
+  /** The clock gives nanoseconds. The caller attaches it to the feed. */
+  public YoungTier(Mapping mapping, Feed feed, LongSupplier clock) {
+    this.mapping = mapping;
+    this.feed = feed;
+    this.clock = clock;
+    nextBuildNanos = clock.getAsLong();
+    reviewedNanos = nextBuildNanos - TablePayoff.WINDOW_NANOS;
+  }
+
+  /** Later tables have the fields of this mapping, which must continue the last. */
+  public void extend(Mapping later) {
+    mapping = later;
+  }
+
+  /** Notes a ranking that a table could serve, and the average lengths that it scores on. */
+  public void countSearch(Statistics theirs) {
+    searches.increment();
+    if (clock.getAsLong() - reviewedNanos >= TablePayoff.WINDOW_NANOS
+        && reviewRequested.compareAndSet(false, true)) {
+      var fields = new HashMap<>(statistics.fields());
+      fields.putAll(theirs.fields());
+      fields.keySet().removeIf(name -> mapping.numberOf(name) < 0);
+      statistics = new Statistics(fields, Map.of());
+      feed.requestReview();
+    }
+  }
+
+  /** The table for a snapshot's views, which the caller must close, or null if there is none. */
+  public @Nullable TableView open(List<SegmentView> views) {
+    TableFollower follower = current;
+    return follower == null ? null : follower.open(views, appending ? WORDS_PER_SEARCH : 0);
+  }
+
+  @Override
+  public void rewritten(List<Segment> sources, DocOrder order, Segment result) {
+    // In this order, a table that is just being finished is seen as one or the other.
+    SegmentMaps next = building;
+    TableFollower follower = current;
+    if (next != null && result.size() <= 2 * MAX_WHOLE_DOCS) {
+      next.carryOver(sources, order, result);
+    }
+    if (follower != null && result.size() <= follower.table.capacity) {
+      follower.maps.carryOver(sources, order, result);
+    }
+  }
+
+  @Override
+  public void review() {
+    long nowNanos = clock.getAsLong();
+    reviewedNanos = nowNanos;
+    reviewRequested.set(false);
+    payoff.observe(nowNanos, searches.sum(), feed.changeCount());
+    appending = payoff.isWorthAppending();
+    BlockPool pool = feed.pool();
+    if (!payoff.isWorthKeeping()
+        || pool.spare().isWantedBack()
+        || pool.usedBytes() > pool.budgetBytes()) {
+      replace(null);
+    } else if (payoff.isWorthBuilding() && !catchUp() && nowNanos - nextBuildNanos >= 0) {
+      rebuild();
+    }
+  }
+
+  @Override
+  public void forgetDead() {
+    TableFollower old = current;
+    if (old == null || old.holdsOnlyLive()) {
+      return;
+    }
+    try {
+      if (payoff.isWorthBuilding()) {
+        rebuild();
+      }
+    } finally {
+      if (old.equals(current)) {
+        replace(null);
+      }
+    }
+  }
+
+  /** Builds a table now if there is memory for one, whether or not it pays. */
+  public void rebuild() {
+    long startNanos = clock.getAsLong();
+    long restNanos = RETRY_NANOS;
+    try (Snapshot snapshot = feed.pin()) {
+      var builder = new TableBuilder(affordable(snapshot.views()));
+      building = builder.maps;
+      replace(builder.build(mapping, statistics, feed, this::poll));
+      restNanos = 0;
+    } catch (TableFullException _) {
+      // There may be room once the old one has gone.
+      restNanos = current == null ? RETRY_NANOS : 0;
+      replace(null);
+    } catch (BlockUnavailableException | CancellationException _) {
+      // Searches go on without it.
+    } finally {
+      building = null;
+      // So it builds for half of the time at most.
+      long nowNanos = clock.getAsLong();
+      nextBuildNanos = nowNanos + restNanos + (nowNanos - startNanos);
+    }
+  }
+
+  @Override
+  public void close() {
+    replace(null);
+  }
+
+  /** False if a new table is due. */
+  private boolean catchUp() {
+    TableFollower follower = current;
+    try {
+      return follower != null
+          && follower.table.fieldCount() == mapping.fields().size()
+          && appendLacking(follower)
+          && follower.fill() < FILL_TO_REBUILD;
+    } catch (TableFullException | BlockUnavailableException | CancellationException _) {
+      return false;
+    }
+  }
+
+  /** Appends what searches have left of the young segments. False if a new table is better. */
+  private boolean appendLacking(TableFollower follower) {
+    YoungTable table = follower.table;
+    try (Snapshot snapshot = feed.pin()) {
+      List<SegmentView> young = young(snapshot.views(), affordableDocs);
+      int lacking = young.stream().mapToInt(follower::countLacking).sum();
+      long held = liveCount(young) - lacking;
+      if (table.size() > 2 * held + NEGLIGIBLE_DOCS || lacking > table.capacity - table.size()) {
+        return false;
+      }
+      for (SegmentView view : young) {
+        if (lacking > 0 && follower.countLacking(view) > 0) {
+          try (var rows = new SegmentRows(table.mapping, view.segment())) {
+            rows.invert(table.mapping, feed.pool(), this::poll);
+            follower.appendAll(view, rows, this::poll);
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  /** The young views that there is memory for, beside the table that will later replace theirs. */
+  private List<SegmentView> affordable(List<SegmentView> views) {
+    BlockPool pool = feed.pool();
+    TableFollower old = current;
+    long oldBytes = old == null ? 0 : IntMemory.offsetOf(old.table.memory.top());
+    long bytes = (pool.budgetBytes() / 4 * 3 - pool.usedBytes() + oldBytes) / 2;
+    var chosen = new ArrayList<SegmentView>();
+    affordableDocs = Integer.MAX_VALUE;
+    for (SegmentView view : young(views, affordableDocs).reversed()) {
+      int size = view.segment().size();
+      bytes -= BYTES_PER_WORD * SegmentRows.countWords(mapping, view.segment(), 0, size);
+      bytes -= (long) BYTES_PER_FIELD * mapping.fields().size() * size;
+      if (bytes < 0) {
+        affordableDocs = liveCount(chosen) + view.liveCount() / 2;
+        break;
+      }
+      chosen.addFirst(view);
+    }
+    if (chosen.isEmpty()) {
+      replace(null);
+      throw new TableFullException();
+    }
+    return chosen;
+  }
+
+  private static long liveCount(List<SegmentView> views) {
+    return views.stream().mapToLong(SegmentView::liveCount).sum();
+  }
+
+  /** As many of the last and smallest views as the limits allow. */
+  private static List<SegmentView> young(List<SegmentView> views, long mostDocs) {
+    long all = liveCount(views);
+    long room = Math.min(mostDocs, all <= MAX_WHOLE_DOCS ? all : MAX_YOUNG_DOCS);
+    int first = views.size();
+    while (first > 0
+        && SegmentMaps.canMap(views.get(first - 1).segment())
+        && views.get(first - 1).liveCount() <= room) {
+      room -= views.get(--first).liveCount();
+    }
+    return views.subList(first, views.size());
+  }
+
+  private void replace(@Nullable TableFollower next) {
+    TableFollower old = current;
+    current = next;
+    if (old != null) {
+      old.table.close();
+    }
+  }
+
+  private void poll() {
+    if (feed.isClosed()) {
+      throw new CancellationException();
+    }
+  }
+}
