@@ -12,6 +12,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Marks against the proof by a peer](marks-against-peer-proof.md)
 - [Telling an old disk](old-disks.md)
 - [Ordering writes against what an override left out](epochs.md)
+- [Conditional writes without a leader](conditional-writes.md)
 - [Which cursors a damaged log may keep](damaged-logs.md)
 - [Seeing a hang-up behind a pipeline](pipelined-writes.md)
 - [What a client is told when a write's fate is unknown](unknown-outcomes.md)

@@ -72,8 +72,14 @@ public final class Client implements AutoCloseable {
   private @Nullable Throttle throttleOf(Request request) {
     return switch (request.kind()) {
       case READ -> isUnder(request, "/_search") ? searches : null;
-      case WRITE -> request.method().equals("PUT") && isUnder(request, "/_doc/") ? puts : null;
+      case WRITE -> isPut(request) ? puts : null;
     };
+  }
+
+  private boolean isPut(Request request) {
+    return (request.method().equals("PUT") && isUnder(request, "/_doc/"))
+        || isUnder(request, "/_create/")
+        || isUnder(request, "/_update/");
   }
 
   private boolean isUnder(Request request, String endpoint) {
@@ -141,6 +147,27 @@ public final class Client implements AutoCloseable {
   /** Puts the document unless the stored version is this one or a higher one. */
   public CompletableFuture<Response> put(String id, byte[] source, long externalVersion) {
     return send(Request.write("PUT", versionedPath(id, externalVersion), source));
+  }
+
+  /** Replaces the document, or gets a 409 if it has been written since that revision. */
+  public CompletableFuture<Response> put(String id, byte[] source, Revision read) {
+    return send(Request.write("PUT", documentPath(id) + read.asQuery(), source));
+  }
+
+  /** Puts the document, or gets a 409 if the id has one. */
+  public CompletableFuture<Response> create(String id, byte[] source) {
+    return send(Request.write("PUT", collectionPath + "/_create/" + Request.escape(id), source));
+  }
+
+  /** Changes part of a document atomically, by a body such as {@code {"doc": {"cited": 3}}}. */
+  public CompletableFuture<Response> update(String id, String json) {
+    return send(
+        Request.write(
+            "POST", collectionPath + "/_update/" + Request.escape(id), json.getBytes(UTF_8)));
+  }
+
+  public CompletableFuture<Response> delete(String id, Revision read) {
+    return send(Request.write("DELETE", documentPath(id) + read.asQuery(), new byte[0]));
   }
 
   public CompletableFuture<Response> delete(String id) {

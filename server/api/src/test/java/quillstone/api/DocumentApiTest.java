@@ -145,7 +145,7 @@ class DocumentApiTest {
             """
                 .formatted(unset));
     assertThat(bulk.at("/items").findValuesAsText("status"))
-        .isEqualTo(List.of("201 201 400 404 200 400 400 400".split(" ")));
+        .isEqualTo(List.of("201 201 409 404 200 400 400 400".split(" ")));
     assertThat(client.call("POST /archive/_doc?op_type=create", "{}").status()).isEqualTo(201);
     Reply many =
         client.call("POST /archive/_mget", "{'ids':['b'],'docs':[{'_id':'a','routing':null}]}");
@@ -175,7 +175,7 @@ class DocumentApiTest {
             {'title':
             {'update':{'_id':'1'}}
             {'delete':{'_id':'1'}}
-            {'index':{'_id':'4','routing':'r'}}
+            {'index':{'_id':'4','parent':'r'}}
             {}
             {'delete':{'_id':'5'}}
             {'delete':{'_id':'1','_index':'other'}}
@@ -187,7 +187,7 @@ class DocumentApiTest {
     assertThat(reply.at("/errors").asBoolean()).isTrue();
     assertThat(reply.at("/items").findValuesAsText("status"))
         .isEqualTo(List.of("201 400 400 400 400 404 404 400 200 410".split(" ")));
-    assertThat(reply.at("/items/4/index/error/reason").asText()).contains("line 10", "routing");
+    assertThat(reply.at("/items/4/index/error/reason").asText()).contains("line 10", "parent");
     Reply many =
         client.call("POST /_mget", "{'docs':[{'_index':'archive','_id':1,'_source':'title'}]}");
     assertThat(many.at("/docs/0/_source/title").asText()).isEqualTo("one");
@@ -204,8 +204,20 @@ class DocumentApiTest {
           PUT /archive/_doc/1 | {'pages':'many'} | [pages]
           PUT /archive/_doc/1?version=3 | {} | go together
           PUT /archive/_doc/1?version=0&version_type=external | {} | [version] must be from 1
-          PUT /archive/_doc/1?version=3&version_type=external_gte | {} | [external_gte]
-          PUT /archive/_doc/1?op_type=create | {} | [create]
+          PUT /archive/_doc/1?version=3&version_type=force | {} | [force]
+          PUT /archive/_doc/1?op_type=create&if_seq_no=1&if_primary_term=1 | {} | [create]
+          PUT /archive/_create/1?version=3&version_type=external | {} | [create]
+          PUT /archive/_create/1?op_type=index | {} | [op_type]
+          PUT /archive/_doc/1?if_primary_term=1 | {} | go together
+          POST /archive/_doc?if_seq_no=1&if_primary_term=1 | {} | needs an id
+          POST /archive/_update/1 | `` | must be an object
+          POST /archive/_update/1 | {'upsert':{}} | [doc]
+          POST /archive/_update/1 | {'doc':[],'upsert':{}} | [doc] must be
+          POST /archive/_update/1 | {'doc':{},'upsert':{}} {} | more follows
+          POST /archive/_update/1 | {'script':'x','upsert':{}} | [script]
+          POST /archive/_update/1 | {'doc':{},'upsert':{'pages':'many'}} | [pages]
+          POST /archive/_update/1?if_seq_no=1&if_primary_term=1 | {'doc':{},'upsert':{}} | upsert
+          POST /archive/_update/1?version=2&version_type=external | {'doc':{}} | [version]
           PUT /archive/_doc/1?if_seq_no=1 | {} | [if_seq_no]
           PUT /archive/_doc/1?timeout=soon | {} | [soon]
           PUT /archive/_doc/1?refresh=soon | {} | [refresh]

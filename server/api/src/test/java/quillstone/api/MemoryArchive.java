@@ -48,6 +48,12 @@ final class MemoryArchive implements Documents, Searches {
   /** If set, what every write and read comes to. */
   volatile Outcome forcedOutcome;
 
+  /** If set, what every read comes to. */
+  volatile Outcome forcedRead;
+
+  /** Another client's writes, of which one follows each read at once. */
+  final Queue<Write> afterReads = new ConcurrentLinkedQueue<>();
+
   /** Writes ask for their client, and take effect, once this completes. */
   volatile CompletableFuture<Void> survey = completedFuture(null);
 
@@ -118,10 +124,13 @@ final class MemoryArchive implements Documents, Searches {
 
   @Override
   public synchronized CompletableFuture<List<Outcome>> get(List<String> ids, long timeout) {
-    return completedFuture(
-        ids.stream()
-            .map(id -> forcedOutcome == null ? new Outcome.Found(stored(id)) : forcedOutcome)
-            .toList());
+    Outcome forced = forcedRead == null ? forcedOutcome : forcedRead;
+    List<Outcome> read =
+        ids.stream().map(id -> forced == null ? new Outcome.Found(stored(id)) : forced).toList();
+    if (!afterReads.isEmpty()) {
+      apply(afterReads.remove());
+    }
+    return completedFuture(read);
   }
 
   @Override
@@ -185,11 +194,12 @@ final class MemoryArchive implements Documents, Searches {
     if (old.version().takenDown() && !takedown) {
       return new Outcome.Refused(Outcome.Reason.TAKEN_DOWN, "taken down");
     }
-    if (write.externalVersion() != 0 && write.externalVersion() <= old.version().external()) {
-      return new Outcome.Refused(Outcome.Reason.VERSION_CONFLICT, "too old");
+    Outcome.Refused conflict = write.conflictWith(old.head());
+    if (conflict != null) {
+      return conflict;
     }
     long external = Math.max(write.externalVersion(), old.version().external());
-    var version = new Version(takedown, external, new Stamp(1, ++clock, 0));
+    var version = new Version(takedown, external, new Stamp(1, ++clock, clock));
     var change = new Change(old.key(), version, write.body());
     changes.put(write.id(), change);
     return new Outcome.Written(

@@ -138,7 +138,7 @@ final class HitFetcher {
         candidate.sortValues(),
         source,
         snippets,
-        stamped || !withText ? stored.version().stamp() : null);
+        stamped || !withText ? stored.version().latestStamp() : null);
   }
 
   /** It stays charged. While it is unpacked, its packed form is held too. */

@@ -23,7 +23,7 @@ public final class Main implements Callable<Integer> {
   @Option(
       names = "--scale",
       description =
-          "The kind of each seed: SMALL, WIDE, ERASURE, COLLECTIONS, RESTORE or OVERRIDE.")
+          "The kind of each seed: SMALL, WIDE, ERASURE, COLLECTIONS, RESTORE, OVERRIDE or CONDITIONS.")
   private Scale scale = Scale.SMALL;
 
   @Option(names = "--threads", description = "How many seeds run at once.")

@@ -8,7 +8,7 @@ public final class Trace {
       Pattern.compile("Stamp\\[view=(\\d+), clock=(\\d+), unique=-?\\d*?(\\d{1,3})]");
   private static final Pattern VERSION =
       Pattern.compile(
-          "Version\\[takenDown=(\\w+), epoch=(\\d+), external=(\\d+), stamp=([^,]+)[^]]*]");
+          "Version\\[takenDown=(\\w+), epoch=(\\d+), external=(\\d+), stamp=([^,]+), ballot=([^,]+)[^]]*]");
   private static final Pattern POSITION =
       Pattern.compile("LogPosition\\[boot=(\\d+), offset=(\\d+)]");
   private static final Pattern KEY = Pattern.compile("Key\\[shard=\\d+, id=(\\w+)]");
@@ -29,7 +29,8 @@ public final class Trace {
                     (version.group(1).equals("true") ? "takedown." : "")
                         + (version.group(2).equals("0") ? "" : "o$2.")
                         + (version.group(3).equals("0") ? "" : "e$3.")
-                        + "$4");
+                        + "$4"
+                        + (version.group(5).equals("null") ? "" : "+$5"));
     text = POSITION.matcher(text).replaceAll("$1:$2");
     text = KEY.matcher(text).replaceAll("$1");
     text = LONG_NUMBER.matcher(text).replaceAll("#$1");

@@ -17,7 +17,8 @@ class SeedsTest {
     "ERASURE, 500",
     "RESTORE, 500",
     "COLLECTIONS, 100",
-    "OVERRIDE, 500"
+    "OVERRIDE, 500",
+    "CONDITIONS, 1000"
   })
   void theFirstSeedsKeepEveryPromise(Scale scale, int seeds) throws InterruptedException {
     Campaign.Result result =

@@ -10,8 +10,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.BulkParser.Invalid;
 import quillstone.api.document.BulkParser.Item;
-import quillstone.api.document.BulkParser.Valid;
-import quillstone.api.index.Index;
+import quillstone.api.document.BulkParser.Sendable;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
 import quillstone.http.Access;
@@ -19,9 +18,7 @@ import quillstone.http.Lane;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
-import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
-import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 
 /** {@code _bulk}. */
@@ -62,28 +59,32 @@ public final class BulkApi {
   }
 
   private CompletableFuture<Response> run(Request request, List<Item> items) {
-    var writes = new ArrayList<Write>(items.size());
+    var writes = new ArrayList<Sendable>(items.size());
     for (Item item : items) {
-      if (item instanceof Valid valid) {
-        writes.add(valid.write());
+      if (item instanceof Sendable sendable) {
+        writes.add(sendable);
       }
     }
-    CompletableFuture<List<Outcome>> outcomes = submit(request, items, writes);
+    CompletableFuture<List<WriteResult>> results = submit(request, items, writes);
     LongSupplier tookMillis = request.stopwatch();
-    return outcomes.thenApply(
+    return results.thenApply(
         done ->
             Response.json(200, json -> write(json, rows(items, done.iterator()), tookMillis))
-                .expecting(ITEM_RESPONSE_BYTES * items.size() + receiptBytes(done)));
+                .expecting(ITEM_RESPONSE_BYTES * items.size() + textBytes(done)));
   }
 
-  private static long receiptBytes(List<Outcome> outcomes) {
-    return outcomes.stream()
-        .mapToLong(outcome -> outcome instanceof Outcome.Written done ? done.receipt().length : 0)
+  private static long textBytes(List<WriteResult> results) {
+    return results.stream()
+        .mapToLong(
+            result ->
+                result instanceof WriteResult.Acknowledged done
+                    ? done.written().receipt().length + done.source().length
+                    : 0)
         .sum();
   }
 
-  private CompletableFuture<List<Outcome>> submit(
-      Request request, List<Item> items, List<Write> writes) {
+  private CompletableFuture<List<WriteResult>> submit(
+      Request request, List<Item> items, List<Sendable> writes) {
     if (writes.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -94,7 +95,8 @@ public final class BulkApi {
             ? Timeouts.patienceNanos(request, writes.size())
             : Timeouts.remainingNanos(request, writes.size());
     long askedNanos = request.clock().nanos();
-    Requester requester = Timeouts.requesterOfMany(request, writes);
+    Requester requester =
+        Timeouts.requesterOfMany(request, writes.stream().allMatch(Sendable::isTakedown));
     return request
         .sender()
         .keepWaiting()
@@ -111,17 +113,13 @@ public final class BulkApi {
             });
   }
 
-  private static List<Row> rows(List<Item> items, Iterator<Outcome> outcomes) {
+  private static List<Row> rows(List<Item> items, Iterator<WriteResult> results) {
     var rows = new ArrayList<Row>(items.size());
     for (Item item : items) {
       rows.add(
           switch (item) {
-            case Valid(String action, _, Index index, Write write) ->
-                new Row(
-                    action,
-                    index.name(),
-                    write.id(),
-                    WriteResult.of(write.action(), outcomes.next()));
+            case Sendable sent ->
+                new Row(sent.action(), sent.index().name(), sent.id(), results.next());
             case Invalid bad ->
                 new Row(bad.action(), bad.index(), bad.id(), new WriteResult.Failed(bad.error()));
           });

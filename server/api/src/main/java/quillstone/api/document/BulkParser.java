@@ -10,6 +10,7 @@ import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.input.Lines;
 import quillstone.api.input.Options;
+import quillstone.api.input.SourceChoice;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Caller;
@@ -32,9 +33,48 @@ final class BulkParser {
   }
 
   /** One that can be sent to the index which its name stands for. */
-  record Valid(String action, String name, Index index, Write write) implements Item {
+  sealed interface Sendable extends Item {
+    Index index();
+
+    String id();
+
+    default boolean isTakedown() {
+      return action().equals("takedown");
+    }
+
     /** The same, for whatever its name stands for now. */
-    Item lookedUpIn(IndexNames later, Caller caller) {
+    Item lookedUpIn(IndexNames later, Caller caller);
+  }
+
+  record Updating(String name, Index index, Update update) implements Sendable {
+    @Override
+    public String action() {
+      return "update";
+    }
+
+    @Override
+    public String id() {
+      return update.id();
+    }
+
+    @Override
+    public Item lookedUpIn(IndexNames later, Caller caller) {
+      try {
+        return new Updating(name, later.toWrite(name, caller, /* takedown= */ false), update);
+      } catch (ApiException error) {
+        return new Invalid(action(), name, id(), error);
+      }
+    }
+  }
+
+  record Valid(String action, String name, Index index, Write write) implements Sendable {
+    @Override
+    public String id() {
+      return write.id();
+    }
+
+    @Override
+    public Item lookedUpIn(IndexNames later, Caller caller) {
       try {
         Index now = later.toWrite(name, caller, write.action() == Action.TAKEDOWN);
         return new Valid(action, name, now, new Writes(now).checked(write));
@@ -76,7 +116,7 @@ final class BulkParser {
           case "delete", "takedown" -> new byte[0];
           default ->
               throw ApiException.badRequest(
-                  "[%s] must be an index, delete or takedown action, not [%s]"
+                  "[%s] must be an index, create, update, delete or takedown action, not [%s]"
                       .formatted(line.name(), action));
         };
     String index = defaultIndex;
@@ -88,15 +128,18 @@ final class BulkParser {
       var writes = new Writes(target);
       caller.require(action.equals("takedown") ? Access.TAKEDOWN : Access.WRITE);
       WriteOptions.checkAction(options);
+      if (action.equals("update")) {
+        SourceChoice shown = SourceChoice.NONE.overriddenBy(options);
+        Update update = Update.parse(id, options, shown, source, caller);
+        options.finish();
+        return new Updating(requireNonNull(index), target, update);
+      }
       Write write =
           switch (action) {
             case "index" -> writes.put(id, options, source);
             case "create" -> writes.create(id, options, source);
             case "delete" -> Writes.delete(id, options);
-            case "takedown" -> Writes.takedown(id, options, caller);
-            default ->
-                throw ApiException.badRequest(
-                    "the [" + action + "] action is not supported: use [index]");
+            default -> Writes.takedown(id, options, caller);
           };
       options.finish();
       return new Valid(action, requireNonNull(index), target, write);

@@ -12,11 +12,13 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.BulkParser.Item;
+import quillstone.api.document.BulkParser.Sendable;
 import quillstone.api.document.BulkParser.Valid;
+import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
 import quillstone.http.Caller;
-import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 
 /**
@@ -27,10 +29,11 @@ final class BulkRun {
   private final Indices indices;
   private final Caller caller;
   private final List<Item> items;
-  private final @Nullable Outcome[] outcomes;
+  private final @Nullable WriteResult[] results;
   private final WriteTerms terms;
   private final LongSupplier clock;
   private final long startNanos;
+  private int outdated;
 
   /** It replaces an item in the list if its name comes to stand for another index. */
   BulkRun(Indices indices, Caller caller, LongSupplier clock, List<Item> items, WriteTerms terms) {
@@ -40,18 +43,18 @@ final class BulkRun {
     this.startNanos = clock.getAsLong();
     this.items = items;
     this.terms = terms;
-    outcomes = new Outcome[items.size()];
+    results = new WriteResult[items.size()];
   }
 
-  /** Gives the outcomes of the items that are valid in the end, in order. */
-  CompletableFuture<List<Outcome>> run() {
-    return send(1).thenApply(_ -> Arrays.stream(outcomes).filter(Objects::nonNull).toList());
+  /** Gives the results of the items that are valid in the end, in order. */
+  CompletableFuture<List<WriteResult>> run() {
+    return send(1).thenApply(_ -> Arrays.stream(results).filter(Objects::nonNull).toList());
   }
 
   private CompletableFuture<Void> send(int tries) {
     var placesById = new LinkedHashMap<Integer, List<Integer>>();
     for (int i = 0; i < items.size(); i++) {
-      if (outcomes[i] == null && items.get(i) instanceof Valid valid) {
+      if (results[i] == null && items.get(i) instanceof Sendable valid) {
         placesById.computeIfAbsent(valid.index().entry().id(), _ -> new ArrayList<>()).add(i);
       }
     }
@@ -64,45 +67,63 @@ final class BulkRun {
             _ ->
                 tries < Indices.MAX_TRIES
                         && leftNanos() > 0
-                        && IntStream.range(0, outcomes.length).anyMatch(this::isOutdated)
+                        && IntStream.range(0, results.length).anyMatch(this::isOutdated)
                     ? completedFuture(tries + 1).thenComposeAsync(this::sendAgain, Indices.OFF_LOOP)
                     : completedFuture(null));
   }
 
   private CompletableFuture<Void> send(List<Integer> places, WriteTerms left) {
-    return valid(places.getFirst())
-        .index()
-        .documents()
-        .write(places.stream().map(place -> valid(place).write()).toList(), left)
+    return resultsOf(places.stream().map(this::sendable).toList(), left)
         .thenAccept(
             done -> {
               for (int i = 0; i < places.size(); i++) {
-                outcomes[places.get(i)] = done.get(i);
+                results[places.get(i)] = done.get(i);
               }
             });
   }
 
+  private CompletableFuture<List<WriteResult>> resultsOf(List<Sendable> own, WriteTerms left) {
+    Index index = own.getFirst().index();
+    if (!own.stream().allMatch(Valid.class::isInstance)) {
+      return new UpdateRounds(index, own, left, clock).run();
+    }
+    List<Write> writes = own.stream().map(item -> ((Valid) item).write()).toList();
+    return index
+        .documents()
+        .write(writes, left)
+        .thenApplyAsync(
+            outcomes ->
+                IntStream.range(0, writes.size())
+                    .mapToObj(i -> WriteResult.of(writes.get(i).action(), outcomes.get(i)))
+                    .toList(),
+            Indices.OFF_LOOP);
+  }
+
   private CompletableFuture<Void> sendAgain(int tries) {
     IndexNames names = indices.known();
+    int before = outdated;
+    outdated = 0;
     for (int i = 0; i < items.size(); i++) {
       if (isOutdated(i)) {
-        outcomes[i] = null;
-        items.set(i, valid(i).lookedUpIn(names, caller));
+        outdated++;
+        results[i] = null;
+        items.set(i, sendable(i).lookedUpIn(names, caller));
       }
     }
-    return send(tries);
+    // Updates come in rounds, each of which may bring new fields.
+    return send(outdated < before ? 2 : tries);
   }
 
   private boolean isOutdated(int place) {
-    Outcome outcome = outcomes[place];
-    return outcome != null && outcome.isIndexChanged();
+    WriteResult result = results[place];
+    return result != null && result.indexChanged();
   }
 
   private long leftNanos() {
     return terms.timeoutNanos() - (terms.patient() ? 0 : clock.getAsLong() - startNanos);
   }
 
-  private Valid valid(int place) {
-    return (Valid) items.get(place);
+  private Sendable sendable(int place) {
+    return (Sendable) items.get(place);
   }
 }

@@ -33,9 +33,11 @@ public final class GetApi {
   private static final int MAX_IDS = 1000;
   private static final long DOCUMENT_FRAME_BYTES = 200;
 
-  /** Every read is linearizable, so the last three change nothing. */
+  /**
+   * Every read is linearizable, and an id alone decides its shard. So the last four change nothing.
+   */
   private static final String PARAMETERS =
-      SourceChoice.PARAMETERS + " timeout realtime refresh preference";
+      SourceChoice.PARAMETERS + " timeout realtime refresh preference routing";
 
   /** For an id that no document could have, which is no reason to fail the others of an _mget. */
   private static final Outcome NONE = new Outcome.Found(Change.absent(new Key(0, "none")));
@@ -127,7 +129,8 @@ public final class GetApi {
 
   private static Wanted wanted(
       Request request, IndexNames names, Options doc, SourceChoice source) {
-    WriteOptions.requireAbsent(doc, List.of("routing", "version", "version_type"));
+    var _ = doc.text("routing");
+    WriteOptions.requireAbsent(doc, List.of("version", "version_type"));
     String index =
         doc.node("_index") == null ? request.parameters().text("index") : doc.text("_index");
     Wanted wanted =
@@ -222,7 +225,7 @@ public final class GetApi {
     boolean live = change.action() == Action.PUT;
     if (live) {
       json.writeNumberField("_version", change.version().number());
-      WriteResult.writeStamp(json, change.version());
+      WriteResult.writeSeqNo(json, change.version().seqNo(), change.version().primaryTerm());
     }
     json.writeBooleanField("found", live);
     if (live && wanted.source.wanted()) {

@@ -1,14 +1,11 @@
 package quillstone.api.document;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.function.LongSupplier;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
 import quillstone.http.Sender;
-import quillstone.model.document.Action;
 import quillstone.model.document.Requester;
-import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 
 /** How long the replicas may take over a request's writes or reads. */
@@ -33,11 +30,12 @@ public final class Timeouts {
     return requireLeft(timeoutNanos - timeoutNanos / MARGIN_DIVISOR - spentNanos);
   }
 
-  /** The terms of a put, delete or takedown that is a request of its own. */
-  static WriteTerms termsOfOne(Request request, Write write) {
+  /** The terms of a write that is a request of its own. */
+  static WriteTerms termsOfOne(Request request, boolean takedown) {
     Sender sender = request.sender();
     long nanos = remainingNanos(request, 1);
-    if (isHarmlessLate(write)) {
+    if (takedown) {
+      // It does the same however late it comes.
       return WriteTerms.within(nanos).onBehalfOf(sender);
     }
     if (request.parameters().text("id") == null) {
@@ -54,15 +52,10 @@ public final class Timeouts {
   }
 
   /** Whom a bulk is for. */
-  static Requester requesterOfMany(Request request, List<Write> writes) {
-    return writes.stream().allMatch(Timeouts::isHarmlessLate)
+  static Requester requesterOfMany(Request request, boolean onlyTakedowns) {
+    return onlyTakedowns
         ? request.sender()
         : request.sender().givingUpAfterStallOf(BEFORE_A_RESEND);
-  }
-
-  /** A takedown does the same however late it comes. */
-  private static boolean isHarmlessLate(Write write) {
-    return write.action() == Action.TAKEDOWN;
   }
 
   /** When the answer to a read must have been written, if it is ready to be written now. */

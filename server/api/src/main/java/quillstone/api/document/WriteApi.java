@@ -3,9 +3,11 @@ package quillstone.api.document;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import quillstone.api.document.BulkParser.Updating;
 import quillstone.api.index.Index;
 import quillstone.api.index.Indices;
 import quillstone.api.input.Options;
+import quillstone.api.input.SourceChoice;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Lane;
@@ -13,12 +15,12 @@ import quillstone.http.Parameters;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
-import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 
-/** The put, delete and takedown of one document. */
+/** The put, update, delete and takedown of one document. */
 public final class WriteApi {
-  private static final String VERSIONED = WriteOptions.PARAMETERS + " version version_type";
+  private static final String VERSIONED =
+      WriteOptions.PARAMETERS + " version version_type if_seq_no if_primary_term";
 
   private static final Response OVERLOADED =
       ApiException.overloaded("the cluster is past its capacity: try again shortly").toResponse();
@@ -31,8 +33,12 @@ public final class WriteApi {
 
   public List<Route> routes() {
     return List.of(
-        putRoute("PUT POST", "/{index}/_doc/{id}"),
-        putRoute("POST", "/{index}/_doc"),
+        putRoute("PUT POST", "/{index}/_doc/{id}", "index", "create"),
+        putRoute("POST", "/{index}/_doc", "index", "create"),
+        putRoute("PUT POST", "/{index}/_create/{id}", "create"),
+        Route.of("POST", "/{index}/_update/{id}", Access.WRITE, this::update)
+            .taking(VERSIONED + " retry_on_conflict " + SourceChoice.PARAMETERS)
+            .withBodyUpTo(Writes.DOCUMENT_BYTES),
         Route.of("DELETE", "/{index}/_doc/{id}", Access.WRITE, this::delete)
             .taking(VERSIONED)
             .in(Lane.REMOVALS),
@@ -41,25 +47,51 @@ public final class WriteApi {
             .in(Lane.TAKEDOWNS));
   }
 
-  private Route putRoute(String methods, String path) {
-    return Route.of(methods, path, Access.WRITE, this::put)
+  private Route putRoute(String methods, String path, String... opTypes) {
+    return Route.of(methods, path, Access.WRITE, request -> put(request, opTypes))
         .taking(VERSIONED + " op_type")
         .withBodyUpTo(Writes.DOCUMENT_BYTES);
   }
 
   /** Only puts are shed. A delete or a takedown is cheap, and may be urgent. */
-  private CompletableFuture<Response> put(Request request) {
+  private CompletableFuture<Response> put(Request request, String[] opTypes) {
     if (!indices.gate().admitsPut()) {
       return CompletableFuture.completedFuture(OVERLOADED);
     }
     Parameters url = checked(request);
-    boolean create = url.choice("op_type", "index", "create").equals("create");
+    boolean create = url.choice("op_type", opTypes).equals("create");
     String id = url.text("id");
     return submit(
         request,
         /* takedown= */ false,
         writes ->
             create ? writes.create(id, url, request.body()) : writes.put(id, url, request.body()));
+  }
+
+  private CompletableFuture<Response> update(Request request) {
+    if (!indices.gate().admitsPut()) {
+      return CompletableFuture.completedFuture(OVERLOADED);
+    }
+    Parameters url = checked(request);
+    String name = url.required("index");
+    Update update =
+        Update.parse(
+            url.text("id"),
+            url,
+            SourceChoice.NONE.overriddenBy(url),
+            request.body(),
+            request.caller());
+    return indices.attempt(
+        names -> {
+          Index index = names.toWrite(name, request.caller(), /* takedown= */ false);
+          return new UpdateRounds(
+                  index,
+                  List.of(new Updating(name, index, update)),
+                  Timeouts.termsOfOne(request, /* takedown= */ false),
+                  request.clock()::nanos)
+              .run()
+              .thenApply(results -> respond(index, update.id(), results.getFirst()));
+        });
   }
 
   private CompletableFuture<Response> delete(Request request) {
@@ -90,25 +122,29 @@ public final class WriteApi {
           Write write = build.apply(new Writes(index));
           return index
               .documents()
-              .write(List.of(write), Timeouts.termsOfOne(request, write))
-              .thenApply(outcomes -> respond(index, write, outcomes.getFirst()));
+              .write(List.of(write), Timeouts.termsOfOne(request, takedown))
+              .thenApply(
+                  outcomes ->
+                      respond(
+                          index, write.id(), WriteResult.of(write.action(), outcomes.getFirst())));
         });
   }
 
-  private static Response respond(Index index, Write write, Outcome outcome) {
-    if (outcome.isIndexChanged()) {
+  private static Response respond(Index index, String id, WriteResult result) {
+    if (result.indexChanged()) {
       throw Indices.changed();
     }
-    return switch (WriteResult.of(write.action(), outcome)) {
+    return switch (result) {
       case WriteResult.Failed failed -> failed.error().toResponse();
       case WriteResult.Acknowledged done ->
           Response.json(
-              done.status(),
-              json -> {
-                json.writeStringField("_index", index.name());
-                json.writeStringField("_id", write.id());
-                done.writeFields(json);
-              });
+                  done.status(),
+                  json -> {
+                    json.writeStringField("_index", index.name());
+                    json.writeStringField("_id", id);
+                    done.writeFields(json);
+                  })
+              .expecting(done.source().length);
     };
   }
 }

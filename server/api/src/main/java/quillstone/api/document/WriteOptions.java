@@ -11,11 +11,10 @@ import quillstone.http.Values;
  */
 final class WriteOptions {
   /** Those of a write's URL. */
-  static final String PARAMETERS = "timeout refresh wait_for_active_shards pipeline require_alias";
+  static final String PARAMETERS =
+      "timeout refresh wait_for_active_shards pipeline require_alias routing";
 
   private static final int MAJORITY = 2;
-  private static final List<String> LACKING =
-      List.of("routing", "_routing", "if_seq_no", "if_primary_term");
 
   private WriteOptions() {}
 
@@ -27,9 +26,11 @@ final class WriteOptions {
   }
 
   static void checkAction(Values action) {
-    // Only an update can meet the conflict that this is about.
+    // An update tries again for as long as it has time.
     var _ = action.count("retry_on_conflict", 0, Integer.MAX_VALUE);
-    requireAbsent(action, LACKING);
+    // An id alone decides its shard, so every routing finds the document.
+    var _ = action.text("routing");
+    var _ = action.text("_routing");
     checkShared(action);
   }
 

@@ -6,6 +6,7 @@ import java.util.function.BiFunction;
 import quillstone.http.ApiException;
 import quillstone.http.Response;
 import quillstone.model.document.Action;
+import quillstone.model.document.Head;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Version;
 
@@ -13,15 +14,33 @@ import quillstone.model.document.Version;
 public sealed interface WriteResult {
   int status();
 
+  /** The same, with this part of an updated source in the answer unless it is empty. */
+  default WriteResult showing(byte[] source) {
+    return this instanceof Acknowledged done
+        ? new Acknowledged(done.status, done.result, done.written, source)
+        : this;
+  }
+
+  /** Whether it is to be tried again, once its name has been looked up again. */
+  default boolean indexChanged() {
+    return false;
+  }
+
   /** The write did not happen or, with status 500, may not have. */
-  record Failed(ApiException error) implements WriteResult {
+  record Failed(ApiException error, boolean indexChanged) implements WriteResult {
+    Failed(ApiException error) {
+      this(error, false);
+    }
+
     @Override
     public int status() {
       return error.status();
     }
   }
 
-  record Acknowledged(int status, String result, Outcome.Written written) implements WriteResult {
+  record Acknowledged(int status, String result, Outcome.Written written, byte[] source)
+      implements WriteResult {
+    private static final String NOOP = "noop";
     private static final int REPLICAS = 3;
     private static final int MAJORITY = 2;
 
@@ -30,11 +49,19 @@ public sealed interface WriteResult {
       json.writeNumberField("_version", version.number());
       json.writeStringField("result", result);
       json.writeObjectFieldStart("_shards");
-      json.writeNumberField("total", REPLICAS);
-      json.writeNumberField("successful", MAJORITY);
+      json.writeNumberField("total", result.equals(NOOP) ? 0 : REPLICAS);
+      json.writeNumberField("successful", result.equals(NOOP) ? 0 : MAJORITY);
       json.writeNumberField("failed", 0);
       json.writeEndObject();
-      writeStamp(json, version);
+      // No condition on a write may hold for the one that overwrote it.
+      writeSeqNo(json, version.seqNo() ^ (written.overwritten() ? 1 : 0), version.primaryTerm());
+      if (source.length > 0) {
+        json.writeObjectFieldStart("get");
+        writeSeqNo(json, version.seqNo(), version.primaryTerm());
+        json.writeBooleanField("found", true);
+        Response.writeRawField(json, "_source", source);
+        json.writeEndObject();
+      }
       if (written.receipt().length > 0) {
         // An id may be taken down before it is loaded, so only this shows a mistyped one.
         json.writeBooleanField("was_live", written.wasLive());
@@ -45,15 +72,25 @@ public sealed interface WriteResult {
 
   static WriteResult of(Action action, Outcome outcome) {
     if (!(outcome instanceof Outcome.Written written)) {
-      return new Failed(errorOf(outcome));
+      return failure(outcome);
     }
     BiFunction<Integer, String, WriteResult> done =
-        (status, result) -> new Acknowledged(status, result, written);
+        (status, result) -> new Acknowledged(status, result, written, new byte[0]);
     return switch (action) {
       case PUT -> written.wasLive() ? done.apply(200, "updated") : done.apply(201, "created");
       case DELETE -> written.wasLive() ? done.apply(200, "deleted") : done.apply(404, "not_found");
       case TAKEDOWN -> done.apply(200, "taken_down");
     };
+  }
+
+  static WriteResult failure(Outcome outcome) {
+    return new Failed(errorOf(outcome), outcome.isIndexChanged());
+  }
+
+  /** That of an update which would not have changed this document. */
+  static WriteResult noop(Head head) {
+    return new Acknowledged(
+        200, Acknowledged.NOOP, new Outcome.Written(head, true, new byte[0]), new byte[0]);
   }
 
   /** The error for a write or read that was refused, or whose fate is unknown. */
@@ -77,9 +114,9 @@ public sealed interface WriteResult {
     };
   }
 
-  /** Stock clients require these two fields. They only inform. */
-  static void writeStamp(JsonGenerator json, Version version) throws IOException {
-    json.writeNumberField("_seq_no", version.stamp().clock());
-    json.writeNumberField("_primary_term", version.stamp().view());
+  /** What a client gives back as {@code if_seq_no} and {@code if_primary_term}. */
+  static void writeSeqNo(JsonGenerator json, long seqNo, long primaryTerm) throws IOException {
+    json.writeNumberField("_seq_no", seqNo);
+    json.writeNumberField("_primary_term", primaryTerm);
   }
 }

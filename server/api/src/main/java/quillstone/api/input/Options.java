@@ -36,13 +36,23 @@ public final class Options implements Values {
 
   /** Reads a JSON object. No bytes at all count as an empty one. */
   public static Options parse(String name, byte[] bytes) {
+    JsonNode tree = decode(name, bytes, JsonTrees::read);
+    return tree.isMissingNode() ? empty(name) : of(name, tree);
+  }
+
+  /** Reads JSON in some way. */
+  interface Decoder<T> {
+    T decode(byte[] bytes) throws IOException;
+  }
+
+  /** Runs the decoder, and turns what is wrong with a client's bytes into a 400. */
+  static <T> T decode(String name, byte[] bytes, Decoder<T> decoder) {
     // Jackson would read an overlong sequence as the character that it is not.
     if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), UTF_8)) {
       throw notJson(name, "it is not UTF-8");
     }
     try {
-      JsonNode tree = JsonTrees.read(bytes);
-      return tree.isMissingNode() ? empty(name) : of(name, tree);
+      return decoder.decode(bytes);
     } catch (JsonProcessingException e) {
       throw notJson(name, e.getOriginalMessage());
     } catch (NumberFormatException e) {

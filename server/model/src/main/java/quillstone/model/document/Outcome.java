@@ -9,14 +9,25 @@ public sealed interface Outcome {
    *
    * @param receipt of a takedown, the body that stands, which is the first if it was repeated.
    *     Otherwise empty.
+   * @param overwritten whether the next write of the call replaced it at once, and lent it its
+   *     version
    */
-  record Written(Head head, boolean wasLive, byte[] receipt) implements Outcome {}
+  record Written(Head head, boolean wasLive, byte[] receipt, boolean overwritten)
+      implements Outcome {
+    public Written(Head head, boolean wasLive, byte[] receipt) {
+      this(head, wasLive, receipt, false);
+    }
+  }
 
   /** The id's current state, which may be {@link Change#absent}. It can no longer be lost. */
   record Found(Change change) implements Outcome {}
 
   /** Nothing was written, and it never will be. */
-  record Refused(Reason reason, String detail) implements Outcome {}
+  record Refused(Reason reason, String detail) implements Outcome {
+    public static Refused takenDown(String id) {
+      return new Refused(Reason.TAKEN_DOWN, "[" + id + "] was taken down");
+    }
+  }
 
   /** The write may or may not take effect. */
   record Unknown(String detail) implements Outcome {}

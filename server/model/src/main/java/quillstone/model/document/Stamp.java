@@ -33,6 +33,11 @@ public record Stamp(long view, long clock, long unique) implements Comparable<St
     return new Stamp(0, clock, unique);
   }
 
+  /** Compares the views and the clocks alone, which are all that a promise is about. */
+  public int compareRounds(Stamp other) {
+    return view != other.view ? Long.compare(view, other.view) : Long.compare(clock, other.clock);
+  }
+
   @Override
   public int compareTo(Stamp other) {
     return ORDER.compare(this, other);

@@ -11,8 +11,9 @@ import quillstone.model.wire.Added;
  * @param epoch 0, or a view at which its shard went on without some copies, so that it is above
  *     whatever those hold. It has meaning in that shard alone, and a copy into another must drop it
  * @param external the caller's own version number, or 0 if none was ever given
- * @param ballot orders conditional writes, which keep the stamp of the version that they rest on.
- *     Any other write has none, and comes first
+ * @param ballot orders {@linkplain Write#isExclusive exclusive} writes, which take no stamp of
+ *     their own. Any other write has none, and comes first. A write may be stored again under a
+ *     higher one, with the same unique number
  * @param fields how many fields had been added to the mapping that the write was validated against.
  *     Every replica indexes it by that mapping. It is no part of the order, or of a version's
  *     identity
@@ -27,6 +28,9 @@ public record Version(
     implements Comparable<Version> {
   /** The version of an id that was never written. */
   public static final Version NONE = new Version(false, 0, new Stamp(0, 0, 0));
+
+  /** JavaScript holds no more bits of an integer. */
+  private static final long SEQ_NO_MASK = (1L << 53) - 1;
 
   private static final Comparator<@Nullable Stamp> BALLOTS =
       Comparator.nullsFirst(Stamp::compareTo);
@@ -63,7 +67,7 @@ public record Version(
 
   /** Whether a restore wrote it, as a backup's put or deletion record. */
   public boolean isRestored() {
-    return !takenDown && stamp.view() == 0 && !equals(NONE);
+    return !takenDown && stamp.view() == 0 && ballot == null && !equals(NONE);
   }
 
   public boolean isAbove(Version other) {
@@ -99,6 +103,32 @@ public record Version(
 
   /** The {@code _version} that clients see. */
   public long number() {
-    return external != 0 ? external : stamp.clock();
+    return external != 0 ? external : latestStamp().clock();
+  }
+
+  /** No other version of the id has the same. */
+  public Stamp latestStamp() {
+    return ballot == null ? stamp : ballot;
+  }
+
+  /** The random number of the write that made it, which is the same under each of its ballots. */
+  public long writeId() {
+    return latestStamp().unique();
+  }
+
+  /** The {@code _seq_no} that clients see. It names the write, and says nothing of order. */
+  public long seqNo() {
+    return writeId() & SEQ_NO_MASK;
+  }
+
+  /** The {@code _primary_term} that clients see. Theirs take 0 for none. */
+  public long primaryTerm() {
+    return Math.max(1, stamp.view());
+  }
+
+  /** The same write, under the view and the clock of another ballot. */
+  public Version underBallot(Stamp other) {
+    var moved = new Stamp(other.view(), other.clock(), writeId());
+    return new Version(takenDown, epoch, external, stamp, moved, fields);
   }
 }

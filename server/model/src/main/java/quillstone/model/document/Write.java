@@ -1,5 +1,6 @@
 package quillstone.model.document;
 
+import org.jspecify.annotations.Nullable;
 import quillstone.model.wire.Added;
 
 /**
@@ -11,6 +12,7 @@ import quillstone.model.wire.Added;
  * @param restored whether this is a backup's put or deletion record, which yields to what clients
  *     have written
  * @param fields see {@link Version#fields}
+ * @param condition only {@link Condition.NotNewer} goes with an external version
  */
 public record Write(
     Action action,
@@ -18,28 +20,89 @@ public record Write(
     long externalVersion,
     byte[] body,
     boolean restored,
-    @Added(1) int fields) {
+    @Added(1) int fields,
+    @Added(2) @Nullable Condition condition) {
   public Write {
     if (restored && action == Action.TAKEDOWN) {
       throw new IllegalArgumentException("a takedown yields to nothing");
     }
+    if (condition != null
+        && (restored
+            || action == Action.TAKEDOWN
+            || (condition instanceof Condition.NotNewer) != (externalVersion != 0))) {
+      throw new IllegalArgumentException("this write cannot have the condition " + condition);
+    }
   }
 
   public Write(Action action, String id, long externalVersion, byte[] body) {
-    this(action, id, externalVersion, body, false, 0);
+    this(action, id, externalVersion, body, false, 0, null);
   }
 
   /** Whether it is a client's put or delete with no version of its own. */
-  public boolean isPlain() {
+  public boolean isUnversioned() {
     return action != Action.TAKEDOWN && externalVersion == 0 && !restored;
   }
 
+  /** Whether it has no condition either. */
+  public boolean isPlain() {
+    return isUnversioned() && condition == null;
+  }
+
+  /** Whether it must follow the very version that it finds, with no write in between. */
+  public boolean isConditional() {
+    return isUnversioned() && condition != null;
+  }
+
+  /** Whether only one of two such writes may succeed, so that it needs a ballot. */
+  public boolean isExclusive() {
+    return isConditional()
+        || (action != Action.TAKEDOWN && externalVersion != 0 && !restored && condition == null);
+  }
+
+  /** The 409 that its condition or its external version earns it after the given head, if any. */
+  public Outcome.@Nullable Refused conflictWith(Head head) {
+    String why = whyNotAfter(head.version(), head.live());
+    return why == null
+        ? null
+        : new Outcome.Refused(
+            Outcome.Reason.VERSION_CONFLICT, "[" + id + "]: version conflict, " + why);
+  }
+
+  private @Nullable String whyNotAfter(Version read, boolean live) {
+    return switch (condition) {
+      case null ->
+          externalVersion == 0 || externalVersion > read.external()
+              ? null
+              : "current version [%d] is higher or equal to the one provided [%d]"
+                  .formatted(read.external(), externalVersion);
+      case Condition.NotNewer() ->
+          externalVersion >= read.external()
+              ? null
+              : "current version [%d] is higher than the one provided [%d]"
+                  .formatted(read.external(), externalVersion);
+      case Condition.Absent() ->
+          live ? "document already exists (current version [%d])".formatted(read.number()) : null;
+      case Condition.Unchanged wanted when live && wanted.equals(Condition.Unchanged.since(read)) ->
+          null;
+      case Condition.Unchanged(long seqNo, long primaryTerm) ->
+          "required seqNo [%d], primary term [%d]. ".formatted(seqNo, primaryTerm)
+              + (live
+                  ? "current document has seqNo [%d] and primary term [%d]"
+                      .formatted(read.seqNo(), read.primaryTerm())
+                  : "but no document was found");
+    };
+  }
+
   public Write asRestored() {
-    return new Write(action, id, externalVersion, body, true, fields);
+    return new Write(action, id, externalVersion, body, true, fields, condition);
   }
 
   /** This write, as validated against a mapping of so many fields. */
   public Write withFields(int count) {
-    return new Write(action, id, externalVersion, body, restored, count);
+    return new Write(action, id, externalVersion, body, restored, count, condition);
+  }
+
+  public Write onCondition(@Nullable Condition demanded) {
+    return new Write(action, id, externalVersion, body, restored, fields, demanded);
   }
 }

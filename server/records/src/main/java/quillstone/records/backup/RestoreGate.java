@@ -66,6 +66,6 @@ public record RestoreGate(Documents documents, Controllers controllers, int coll
   private static boolean admits(Restoration state, Write write) {
     return !state.running()
         || write.restored()
-        || (!write.isPlain() && (write.action() != Action.PUT || !state.mayLackTakedowns()));
+        || (!write.isUnversioned() && (write.action() != Action.PUT || !state.mayLackTakedowns()));
   }
 }

@@ -41,6 +41,7 @@ final class Operation {
 
   private BulkWindows.@Nullable Window window;
   private ReadRepair.@Nullable AwaitedBody awaitedBody;
+  private @Nullable Proposer proposer;
   private Reason obstacle = Reason.OVERLOADED;
   private long silentSinceNanos;
   private int versionRounds;
@@ -140,6 +141,29 @@ final class Operation {
     return awaitedBody;
   }
 
+  /** Whether it is an exclusive write, or a read that has met the version of one. */
+  boolean hasProposer() {
+    return proposer != null || (last.write != null && last.write.isExclusive());
+  }
+
+  boolean needsProposerFor(Version read) {
+    return hasProposer() || (last.write == null && read.ballot() != null);
+  }
+
+  Proposer proposer(Quorums quorums) {
+    if (proposer == null) {
+      proposer = new Proposer(quorums, this, last.write);
+    }
+    return proposer;
+  }
+
+  void noteSent(Change change) {
+    Stamp ballot = change.version().ballot();
+    if (proposer != null && ballot != null) {
+      proposer.noteSent(change, ballot);
+    }
+  }
+
   /** Accounts for a body that was read, and refuses the operation if there is no room for it. */
   boolean mayKeep(Change read) {
     if (!done && !documentCall.holdBody(read.body().length)) {
@@ -187,15 +211,16 @@ final class Operation {
    * Whether the outcome rests on the version that was read. That version may have reached only one
    * replica, and could yet be lost, so it must be settled first.
    */
-  boolean restsOn(Version read, Group group) {
+  boolean restsOn(Head head, Group group) {
+    Version read = head.version();
     Write write = last.write;
-    if (write == null || refusal(read) != null || repeats(read)) {
+    if (write == null || refusal(head) != null || repeats(read)) {
       return true;
     }
     // A plain write takes on the external version that it read, and any other may take on its
     // epoch. Were that version then to vanish, this write, though given up on, could override a
     // later one that never saw it.
-    return write.isPlain()
+    return write.isUnversioned()
         ? read.external() != 0
         : write.action() != Action.TAKEDOWN && read.epoch() > epochIn(group);
   }
@@ -212,13 +237,14 @@ final class Operation {
   }
 
   /** Why this write cannot follow the version that was read, or null if it can. */
-  @Nullable Refused refusal(Version read) {
+  @Nullable Refused refusal(Head head) {
+    Version read = head.version();
     Write write = requireNonNull(last.write);
     if (write.action() == Action.TAKEDOWN) {
       return null;
     }
     if (read.takenDown()) {
-      return new Refused(Reason.TAKEN_DOWN, "[" + key.id() + "] was taken down");
+      return Refused.takenDown(key.id());
     }
     // Only external versions can show that a backup's copy is the later one.
     if (write.restored()
@@ -226,27 +252,21 @@ final class Operation {
         && (read.external() == 0 || write.externalVersion() == 0)) {
       return new Refused(Reason.VERSION_CONFLICT, "[" + key.id() + "] has been written already");
     }
-    if (write.externalVersion() != 0 && write.externalVersion() <= read.external()) {
-      return new Refused(
-          Reason.VERSION_CONFLICT,
-          "[%s]: version conflict, current version [%d] is higher or equal to the one provided [%d]"
-              .formatted(key.id(), read.external(), write.externalVersion()));
-    }
-    return null;
+    return write.conflictWith(head);
   }
 
   /** This write as a change that follows the version that was read. */
-  Change change(Version read, Stamp stamp, Group group) {
+  Change change(Version read, Stamp stamp, @Nullable Stamp ballot, Group group) {
     Write write = requireNonNull(last.write);
     boolean takedown = write.action() == Action.TAKEDOWN;
     var version =
         new Version(
             takedown,
             takedown ? 0 : Math.max(read.epoch(), epochIn(group)),
-            write.isPlain() ? read.external() : write.externalVersion(),
+            write.isUnversioned() ? read.external() : write.externalVersion(),
             // A client's write may be under way that the round did not see, with an earlier stamp.
             write.restored() ? stamp.beforeAllViews() : stamp,
-            /* ballot= */ null,
+            ballot,
             write.fields());
     return new Change(key, version, write.body());
   }
@@ -257,7 +277,7 @@ final class Operation {
    */
   long epochIn(Group group) {
     Write write = requireNonNull(last.write);
-    if (write.isPlain()) {
+    if (write.isUnversioned()) {
       return group.epoch();
     }
     boolean numbered = write.action() != Action.TAKEDOWN && write.externalVersion() != 0;
@@ -286,7 +306,11 @@ final class Operation {
         boolean liveBefore = item.earlier == null ? wasLive : isPut(item.earlier);
         documentCall.record(
             item.index,
-            new Outcome.Written(new Head(key, version, isPut(item)), liveBefore, receipt));
+            new Outcome.Written(
+                new Head(key, version, isPut(item)),
+                liveBefore,
+                receipt,
+                item.index != last.index));
       }
       progressed();
       end();
@@ -294,7 +318,10 @@ final class Operation {
   }
 
   void finish(Outcome outcome) {
-    if (!done) {
+    if (exposed && proposer != null && outcome instanceof Refused refused) {
+      // Only such a write goes back to the earlier steps after it was sent.
+      finish(new Outcome.Unknown(refused.detail()));
+    } else if (!done) {
       recordForEachItem(outcome);
       if (refusalOfLater == null) {
         refusalOfLater = outcome.refusalOfLaterWrites();
@@ -344,6 +371,9 @@ final class Operation {
 
   private void end() {
     done = true;
+    if (proposer != null) {
+      proposer.release();
+    }
     if (window != null) {
       window.ended(this);
     }

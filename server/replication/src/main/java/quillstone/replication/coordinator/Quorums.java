@@ -1,11 +1,14 @@
 package quillstone.replication.coordinator;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import quillstone.control.Controllers;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Version;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.replication.Placement;
@@ -26,6 +29,7 @@ final class Quorums {
   final Grace grace;
   final Marker marker;
   final LinkProbes probes;
+  final ClaimReleases releases;
 
   private final Map<Intent, Batcher<Operation>> versionRounds = new EnumMap<>(Intent.class);
   private final Map<StoreRound.Kind, Batcher<StoreRound.Item>> stores =
@@ -44,6 +48,7 @@ final class Quorums {
     this.placement = new Placement(loop, controllers);
     this.loop = loop;
     this.exchanges = new Exchanges(loop, network, placement, Protocols.TO_COORDINATOR);
+    this.releases = new ClaimReleases(loop, placement, exchanges);
     this.grace = new Grace(loop, settings.graceNanos());
     this.marker = new Marker(loop, controllers, meters);
     this.probes =
@@ -58,7 +63,8 @@ final class Quorums {
               StoreRound.Item::operation,
               item -> Operation.OVERHEAD_BYTES + item.change().body().length,
               Math.max(1, storeBytes),
-              batch -> new StoreRound(this, kind, presence.screen(batch)).start());
+              batch ->
+                  new StoreRound(this, kind, presence.screen(withinTheirViews(batch))).start());
       stores.put(kind, new Batcher<>(loop, placement, settings, store));
     }
     var readVersions =
@@ -94,6 +100,34 @@ final class Quorums {
     boolean withPuts = operation.intent() == Intent.REMOVE && operation.versionRounds() == 0;
     Objects.requireNonNull(versionRounds.get(withPuts ? Intent.PUT : operation.intent()))
         .add(operation);
+  }
+
+  /** Starts a write again whose version would not have ranked above the one that it read. */
+  void startAgainAbove(Operation operation, Version read, long view) {
+    if (read.latestStamp().view() <= view) {
+      // Another write took its stamp later, and was stored before this one's look-up.
+      heardOf(read.latestStamp().clock());
+      readVersions(operation);
+    } else {
+      operation.finish(
+          new Outcome.Refused(
+              Outcome.Reason.NO_MAJORITY,
+              "[%s] was written in a later view than the controllers know of, so they have lost entries: only a takedown can replace it"
+                  .formatted(operation.key().id())));
+    }
+  }
+
+  /** The others start again, since what their version rounds learned of promises is out of date. */
+  private Batcher.Batch<StoreRound.Item> withinTheirViews(Batcher.Batch<StoreRound.Item> batch) {
+    var kept = new ArrayList<StoreRound.Item>(batch.items().size());
+    for (StoreRound.Item item : batch.items()) {
+      if (item.mayBeSentIn(batch.scope().view())) {
+        kept.add(item);
+      } else {
+        readVersions(item.operation());
+      }
+    }
+    return new Batcher.Batch<>(batch.group(), batch.scope(), kept);
   }
 
   void store(StoreRound.Item item) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quillstone.control.shards.Group;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
@@ -41,30 +40,46 @@ final class ReadRepair {
     private @Nullable Item item;
   }
 
+  /** What is to become of a version that was read. */
+  enum Goal {
+    /** It can no longer be lost. */
+    SETTLE,
+    /** Nor can a {@linkplain Proposer rival} replace it. */
+    DECIDE,
+    /** Nothing: only its body is wanted. */
+    FETCH
+  }
+
   /**
-   * A version that was read, and who reported it.
+   * A version that was read.
    *
-   * @param everywhere whether all who answered have it, and know that the others have too
    * @param then takes that version or a later one, with its body if the operation will show it
    */
-  record Item(
-      Operation operation,
-      Head read,
-      List<NodeId> holders,
-      boolean everywhere,
-      Consumer<Change> then) {
-    boolean isSettled(Version version) {
-      return version.equals(Version.NONE)
-          || ((everywhere || holders.size() == Group.REPLICAS) && version.equals(read.version()));
+  record Item(Operation operation, Reading reading, Goal goal, Consumer<Change> then) {
+    Head read() {
+      return reading.head();
+    }
+
+    boolean needsStoring(Version version) {
+      boolean settled =
+          version.equals(Version.NONE) || (reading.settled() && version.equals(reading.version()));
+      return goal != Goal.FETCH && (!settled || needsConfirming(version));
+    }
+
+    boolean needsConfirming(Version version) {
+      return goal == Goal.DECIDE
+          && version.ballot() != null
+          && !(version.equals(reading.version()) && reading.isUnrivalled());
     }
 
     boolean needsBody() {
+      Head read = reading.head();
       boolean hasBody = read.live() || read.version().takenDown();
       boolean shown =
           operation.intent() == Intent.READ
               ? !read.live() || operation.documentCall().showsSources()
               : operation.repeats(read.version());
-      return hasBody && (shown || !isSettled(read.version()));
+      return hasBody && (shown || goal == Goal.FETCH || needsStoring(read.version()));
     }
 
     AwaitedBody awaited() {
@@ -98,8 +113,8 @@ final class ReadRepair {
     var byHolder = new TreeMap<NodeId, List<Item>>();
     for (Item item : items) {
       if (item.needsBody()) {
-        NodeId holder =
-            item.holders.get((item.operation.versionRounds() - 1) % item.holders.size());
+        List<NodeId> holders = item.reading.holders();
+        NodeId holder = holders.get((item.operation.versionRounds() - 1) % holders.size());
         item.awaited().item = item;
         if (item.awaited().asked.contains(holder)) {
           quorums.loop.schedule(item.patienceNanos(), () -> readVersionsAgain(quorums, item));
@@ -108,24 +123,31 @@ final class ReadRepair {
         }
       } else {
         // A live version is here only if it is settled, so this body is never stored.
-        byte[] body = item.read.live() ? UNREAD_SOURCE : new byte[0];
-        settle(quorums, item, new Change(item.read.key(), item.read.version(), body));
+        byte[] body = item.read().live() ? UNREAD_SOURCE : new byte[0];
+        settle(quorums, item, new Change(item.read().key(), item.read().version(), body));
       }
     }
     byHolder.forEach((holder, its) -> new ReadRepair(quorums, scope, holder, its).read());
   }
 
   private static void settle(Quorums quorums, Item item, Change change) {
-    if (item.isSettled(change.version())) {
+    Version version = change.version();
+    if (!item.needsStoring(version)) {
       item.then.accept(change);
     } else {
+      var terms =
+          version.ballot() == null
+              ? null
+              : new StoreRound.BallotTerms(
+                  item.reading.group().view(), item.needsConfirming(version));
       quorums.store(
-          new StoreRound.Item(item.operation, change, false, () -> item.then.accept(change)));
+          new StoreRound.Item(
+              item.operation, change, false, terms, () -> item.then.accept(change)));
     }
   }
 
   private void read() {
-    List<Key> keys = items.stream().map(item -> item.read.key()).toList();
+    List<Key> keys = items.stream().map(item -> item.read().key()).toList();
     var listener =
         new Exchanges.Listener() {
           @Override
@@ -193,7 +215,8 @@ final class ReadRepair {
    */
   private void take(Item asked, Change change) {
     Item waiting = asked.awaited().item;
-    if (waiting != null && (asked.isCurrent() || waiting.read.version().equals(change.version()))) {
+    if (waiting != null
+        && (asked.isCurrent() || waiting.read().version().equals(change.version()))) {
       waiting.awaited().item = null;
       if (waiting.operation.mayKeep(change)) {
         settle(quorums, waiting, change);

@@ -5,8 +5,10 @@ import static quillstone.control.shards.Group.MAJORITY;
 import static quillstone.control.shards.Group.REPLICAS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Outcome.Reason;
+import quillstone.model.document.Stamp;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.freshness.Mark;
 import quillstone.model.runtime.Loop;
@@ -56,11 +59,28 @@ final class StoreRound implements Exchanges.Listener {
   }
 
   /**
+   * What a change with a ballot needs besides.
+   *
+   * @param view the only one in which it may be sent
+   * @param needsConfirming whether its operation starts again unless a majority confirms it
+   */
+  record BallotTerms(long view, boolean needsConfirming) {}
+
+  /**
    * A change to settle.
    *
    * @param own whether it is the operation's own write, and not a version that it read
    */
-  record Item(Operation operation, Change change, boolean own, Runnable onSettled) {
+  record Item(
+      Operation operation,
+      Change change,
+      boolean own,
+      @Nullable BallotTerms terms,
+      Runnable onSettled) {
+    boolean mayBeSentIn(long view) {
+      return terms == null || terms.view == view;
+    }
+
     Kind kind() {
       if (change.action() != Action.PUT) {
         return Kind.REMOVALS;
@@ -77,6 +97,7 @@ final class StoreRound implements Exchanges.Listener {
 
   private final Set<NodeId> working = new HashSet<>();
   private final Set<NodeId> full = new HashSet<>();
+  private final Map<Stamp, Set<NodeId>> unconfirmedBy = new HashMap<>();
   private long longGraceNanos;
   private Loop.@Nullable Timer graceTimer;
   private boolean marking;
@@ -110,6 +131,7 @@ final class StoreRound implements Exchanges.Listener {
       // Nothing is sent for an operation that has been answered: a refusal must stay true.
       if (!item.operation.isDone()) {
         changes.add(item.change);
+        item.operation.noteSent(item.change);
         if (item.own) {
           item.operation.expose();
         }
@@ -128,6 +150,9 @@ final class StoreRound implements Exchanges.Listener {
   public void onReply(NodeId from, Reply reply) {
     var confirmation = (Reply.Stored) reply;
     stored.put(from, confirmation.position());
+    for (Stamp ballot : confirmation.unconfirmed()) {
+      unconfirmedBy.computeIfAbsent(ballot, _ -> new HashSet<>()).add(from);
+    }
     if (confirmation.overtook()) {
       longGraceNanos = OVERTAKING_GRACE_NANOS;
     }
@@ -243,8 +268,22 @@ final class StoreRound implements Exchanges.Listener {
 
   private void settled() {
     if (end()) {
-      batch.items().forEach(item -> item.onSettled.run());
+      for (Item item : batch.items()) {
+        if (lacksConfirmation(item)) {
+          item.operation.proposer(quorums).tryAgain();
+        } else {
+          item.onSettled.run();
+        }
+      }
     }
+  }
+
+  private boolean lacksConfirmation(Item item) {
+    if (item.terms == null || !item.terms.needsConfirming) {
+      return false;
+    }
+    Set<NodeId> doubters = unconfirmedBy.getOrDefault(item.change.version().ballot(), Set.of());
+    return stored.size() - doubters.size() < MAJORITY;
   }
 
   /** True the first time. The exchange stays open a little, to hear that the third is alive. */

@@ -20,6 +20,7 @@ import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Stamp;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.coordinator.Batcher.Batch;
+import quillstone.replication.coordinator.ReadRepair.Goal;
 import quillstone.replication.message.Exchanges;
 import quillstone.replication.message.Exchanges.Exchange;
 import quillstone.replication.message.Reply;
@@ -51,6 +52,9 @@ final class VersionRound {
   /** The places in the batch of the operations that have not gone on to their next step. */
   private final List<Integer> waiting = new ArrayList<>();
 
+  /** For each operation, the place of its claim among those of the request, or -1. */
+  private final int[] claimPlaces;
+
   private final List<Exchange> exchanges = new ArrayList<>();
   private Loop.@Nullable Timer graceTimer;
   private long clock;
@@ -61,6 +65,7 @@ final class VersionRound {
     this.batch = batch;
     this.keys = batch.items().stream().map(Operation::key).toList();
     this.intent = batch.items().stream().map(Operation::intent).max(naturalOrder()).orElseThrow();
+    this.claimPlaces = new int[keys.size()];
     this.startNanos = quorums.loop.nanos();
   }
 
@@ -69,10 +74,28 @@ final class VersionRound {
       waiting.add(i);
       batch.items().get(i).beginVersionRound();
     }
-    clock = intent == Intent.READ ? 0 : quorums.nextClock();
+    boolean onlyReads =
+        intent == Intent.READ && batch.items().stream().noneMatch(Operation::hasProposer);
+    clock = onlyReads ? 0 : quorums.nextClock();
     ask(
-        new Request.ReadVersions(intent, keys, clock),
+        new Request.ReadVersions(intent, keys, clock, claims()),
         (from, reply) -> versionsRead(from, (VersionsRead) reply));
+  }
+
+  private List<Request.Claim> claims() {
+    var claims = new ArrayList<Request.Claim>();
+    for (int i = 0; i < keys.size(); i++) {
+      Operation operation = batch.items().get(i);
+      Request.Claim claim =
+          operation.hasProposer()
+              ? operation.proposer(quorums).nextClaim(i, batch.scope().view(), clock)
+              : null;
+      claimPlaces[i] = claim == null ? -1 : claims.size();
+      if (claim != null) {
+        claims.add(claim);
+      }
+    }
+    return claims;
   }
 
   private void ask(Request request, BiConsumer<NodeId, Reply> onReply) {
@@ -112,7 +135,9 @@ final class VersionRound {
     replies.put(from, reply);
     obstacles.remove(from);
     if (replies.size() == MAJORITY) {
-      if (intent == Intent.READ || replies.values().stream().allMatch(r -> r.clock() < clock)) {
+      boolean needsStamp =
+          intent != Intent.READ && !batch.items().stream().allMatch(Operation::hasProposer);
+      if (!needsStamp || replies.values().stream().allMatch(r -> r.clock() < clock)) {
         raised = MAJORITY;
         proceed();
       } else {
@@ -159,42 +184,98 @@ final class VersionRound {
   /** Stores the writes that need nothing more. The rest hope that the third replica agrees. */
   private void proceed() {
     waiting.forEach(i -> batch.items().get(i).blockedBy(Reason.OVERLOADED));
+    var repairs = new ArrayList<ReadRepair.Item>();
     waiting.removeIf(
         i -> {
+          if (batch.items().get(i).hasProposer()) {
+            return proposeAtOnce(i, repairs);
+          }
           Head read = greatest(i);
-          boolean free = !batch.items().get(i).restsOn(read.version(), batch.group());
+          boolean free = !batch.items().get(i).restsOn(read, batch.group());
           if (free) {
             write(batch.items().get(i), read);
           }
           return free;
         });
+    ReadRepair.start(quorums, batch.scope(), repairs);
     if (waiting.isEmpty() || replies.size() == REPLICAS) {
       settle();
     } else {
       var third = batch.group().seats().stream().filter(s -> !replies.containsKey(s.node()));
-      graceTimer = quorums.grace.after(third.findFirst().orElseThrow(), startNanos, this::settle);
+      graceTimer =
+          quorums.grace.after(third.findFirst().orElseThrow(), startNanos, this::graceEnded);
     }
+  }
+
+  private void graceEnded() {
+    long patienceNanos = 0;
+    for (int i : waiting) {
+      if (grantsFor(i) == MAJORITY - 1) {
+        patienceNanos =
+            Math.max(patienceNanos, batch.items().get(i).proposer(quorums).patienceNanos());
+      }
+    }
+    if (patienceNanos == 0) {
+      settle();
+    } else {
+      graceTimer = quorums.loop.schedule(patienceNanos, this::settle);
+    }
+  }
+
+  private int grantsFor(int index) {
+    int grants = 0;
+    for (VersionsRead reply : replies.values()) {
+      grants += claimPlaces[index] >= 0 && reply.granted().get(claimPlaces[index]) ? 1 : 0;
+    }
+    return grants;
+  }
+
+  private boolean proposeAtOnce(int index, List<ReadRepair.Item> repairs) {
+    Proposer proposer = batch.items().get(index).proposer(quorums);
+    Reading reading = readingOf(index);
+    boolean free = !proposer.awaitsThird(reading);
+    if (free) {
+      proposer.proceed(reading, repairs::add);
+    }
+    return free;
   }
 
   private void settle() {
     var items = new ArrayList<ReadRepair.Item>();
     for (int i : waiting) {
       Operation operation = batch.items().get(i);
-      Head read = greatest(i);
-      List<NodeId> holders =
-          replies.entrySet().stream()
-              .filter(reply -> reply.getValue().heads().get(i).equals(read))
-              .map(Map.Entry::getKey)
-              .toList();
-      boolean everywhere =
-          holders.size() == replies.size()
-              && replies.values().stream().allMatch(reply -> reply.isEverywhere(i));
-      items.add(
-          new ReadRepair.Item(
-              operation, read, holders, everywhere, c -> conclude(operation, read, c)));
+      Reading reading = readingOf(i);
+      if (operation.needsProposerFor(reading.version())) {
+        operation.proposer(quorums).proceed(reading, items::add);
+      } else {
+        Goal goal = intent == Intent.READ ? Goal.DECIDE : Goal.SETTLE;
+        items.add(
+            new ReadRepair.Item(
+                operation, reading, goal, c -> conclude(operation, reading.head(), c)));
+      }
     }
     end();
     ReadRepair.start(quorums, batch.scope(), items);
+  }
+
+  private Reading readingOf(int index) {
+    Head read = greatest(index);
+    var holders = new ArrayList<NodeId>(REPLICAS);
+    var standings = new ArrayList<Reply.Standing>(REPLICAS);
+    int everywhere = 0;
+    for (var entry : replies.entrySet()) {
+      VersionsRead reply = entry.getValue();
+      if (reply.heads().get(index).equals(read)) {
+        holders.add(entry.getKey());
+        everywhere += reply.isEverywhere(index) ? 1 : 0;
+        if (read.version().ballot() != null) {
+          standings.add(reply.standings().get(index));
+        }
+      }
+    }
+    boolean settled = everywhere == replies.size() || holders.size() == REPLICAS;
+    return new Reading(
+        batch.group(), read, holders, settled, standings, grantsFor(index) >= MAJORITY);
   }
 
   private void conclude(Operation operation, Head read, Change settled) {
@@ -208,28 +289,20 @@ final class VersionRound {
   }
 
   private void write(Operation operation, Head read) {
-    Outcome.Refused refusal = operation.refusal(read.version());
+    Outcome.Refused refusal = operation.refusal(read);
     if (refusal != null) {
       operation.progressed();
       operation.finish(refusal);
       return;
     }
     var stamp = Stamp.of(batch.scope().view(), clock, quorums.loop.random().nextLong());
-    Change change = operation.change(read.version(), stamp, batch.group());
+    Change change = operation.change(read.version(), stamp, /* ballot= */ null, batch.group());
     if (change.version().isAbove(read.version())) {
       quorums.store(
           new StoreRound.Item(
-              operation, change, true, () -> operation.acknowledge(change, read.live())));
-    } else if (read.version().stamp().view() <= stamp.view()) {
-      // Another write took its stamp later, and was stored before this one's look-up.
-      quorums.heardOf(read.version().stamp().clock());
-      quorums.readVersions(operation);
+              operation, change, true, null, () -> operation.acknowledge(change, read.live())));
     } else {
-      operation.finish(
-          new Outcome.Refused(
-              Reason.NO_MAJORITY,
-              "[%s] was written in a later view than the controllers know of, so they have lost entries: only a takedown can replace it"
-                  .formatted(read.key().id())));
+      quorums.startAgainAbove(operation, read.version(), stamp.view());
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
+import quillstone.model.document.Stamp;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.wire.Added;
@@ -19,14 +20,37 @@ public sealed interface Reply {
    * @param clock the highest of the keys' clocks before they were raised
    * @param nodeClock the highest of any key's, from which to make the next guess
    * @param everywhere for each head, whether both peers are known to have it in this view
+   * @param granted for each claim, whether it was
+   * @param standings one for each head, or none if no head has a ballot
    */
   @Tag(1)
   record VersionsRead(
-      List<Head> heads, long clock, long nodeClock, @Added(1) List<Boolean> everywhere)
+      List<Head> heads,
+      long clock,
+      long nodeClock,
+      @Added(1) List<Boolean> everywhere,
+      @Added(2) List<Boolean> granted,
+      @Added(3) List<Standing> standings)
       implements Reply {
     public boolean isEverywhere(int index) {
       return index < everywhere.size() && everywhere.get(index);
     }
+  }
+
+  /**
+   * What a replica knows of the rivals of a version with a ballot. A rival is a higher ballot that
+   * it promised before it had the version, and whose write may therefore ignore that.
+   */
+  enum Standing {
+    /** There may be one. */
+    @Tag(0)
+    CHALLENGED,
+    /** It knows of none, but its memory does not go back to the ballot's view. */
+    @Tag(1)
+    UNCHALLENGED,
+    /** There is none. */
+    @Tag(2)
+    CONFIRMED
   }
 
   /** Answers a {@link Request.Raise} or a {@link Request.Hello}. */
@@ -37,9 +61,11 @@ public sealed interface Reply {
    * The changes are durable and searchable, and in the log by this position.
    *
    * @param overtook whether puts before that position are not searchable yet
+   * @param unconfirmed those of the changes' ballots that may have a {@linkplain Standing rival}
    */
   @Tag(3)
-  record Stored(LogPosition position, boolean overtook) implements Reply {}
+  record Stored(LogPosition position, boolean overtook, @Added(1) List<Stamp> unconfirmed)
+      implements Reply {}
 
   /** Not yet an answer: the changes have been taken, and the log and the index are moving. */
   @Tag(11)

@@ -1,10 +1,14 @@
 package quillstone.replication.message;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.List;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
+import quillstone.model.document.Stamp;
 import quillstone.model.freshness.LogPosition;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /** What a replica may be asked. Each is safe to repeat. */
@@ -25,9 +29,26 @@ public sealed interface Request {
     PUT
   }
 
-  /** Reads the keys' versions and clocks, and raises the clocks to {@code clock}. */
+  /**
+   * Asks for a promise to confirm no lower ballot among one id's versions of one external number.
+   *
+   * @param place that of the id among the request's keys
+   * @param renewal whether a change has been sent under this ballot, perhaps in an earlier view. It
+   *     is granted if that change would be confirmed.
+   */
+  record Claim(int place, long external, Stamp ballot, boolean renewal) {
+    /** For how long a claim that was granted keeps others out, unless its change arrives. */
+    public static final long LEASE_NANOS = MILLISECONDS.toNanos(500);
+  }
+
+  /** Reads the keys' versions and clocks, after raising the clocks and judging the claims. */
   @Tag(1)
-  record ReadVersions(Intent intent, List<Key> keys, long clock) implements FromCoordinator {}
+  record ReadVersions(Intent intent, List<Key> keys, long clock, @Added(1) List<Claim> claims)
+      implements FromCoordinator {}
+
+  /** Takes back claims under which nothing was sent, or ever will be. It gets no reply. */
+  @Tag(20)
+  record Release(List<Key> keys, List<Claim> claims) implements FromCoordinator {}
 
   /** Raises the keys' clocks, after a version round whose guess was too low. */
   @Tag(2)

@@ -1,10 +1,12 @@
 package quillstone.replication.replica;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
+import quillstone.model.document.Stamp;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.message.Ports;
@@ -23,19 +26,23 @@ import quillstone.replication.message.Protocols.Return;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Reply.Obstacle;
 import quillstone.replication.message.Request;
+import quillstone.replication.message.Request.Claim;
 import quillstone.replication.message.Request.Intent;
 import quillstone.replication.storage.History;
+import quillstone.replication.storage.Promises;
 
 /** Answers coordinators and peers. */
 final class Responder {
   private final ReplicaContext local;
   private final Clocks clocks;
+  private final Promises promises;
   private final Exports exports;
   private final Lookups lookups;
   private final Ports<Return> ports;
 
   Responder(ReplicaContext local) {
     this.local = local;
+    this.promises = local.intake.promises();
     this.exports = new Exports(local);
     this.lookups = new Lookups(local.loop, local.settings.intakeBytes());
     local.meters.gauge("quillstone.replica.lookup.bytes", lookups, Lookups::heldBytes);
@@ -67,6 +74,11 @@ final class Responder {
     }
 
     void start() {
+      if (call.request() instanceof Request.Release(List<Key> keys, List<Claim> claims)) {
+        // Promises outlast their view, so this holds in any.
+        claims.forEach(claim -> promises.release(keys.get(claim.place()), claim));
+        return;
+      }
       local.placement.catchUpWith(call.scope().view());
       Obstacle obstacle = unfit();
       if (obstacle != null) {
@@ -79,6 +91,7 @@ final class Responder {
           var _ = clocks.raise(keys, clock);
           reply(new Reply.Done());
         }
+        case Request.Release _ -> {}
         case Request.Store store when store.onlyRemoves() -> remove(store.changes());
         case Request.Store store -> screen(store);
         case Request.Read(List<Key> keys) -> readBodies(keys);
@@ -118,15 +131,48 @@ final class Responder {
         declineAsBusy();
       } else if (mayLookUp(Lookups.shareOf(readVersions.intent(), readVersions.keys()))) {
         long before = clocks.raise(readVersions.keys(), readVersions.clock());
+        List<Boolean> granted = grant(readVersions);
+        long askedAt = promises.moment();
         Consumer<List<Head>> then =
             heads ->
-                reply(new Reply.VersionsRead(heads, before, clocks.highest(), everywhere(heads)));
+                reply(
+                    new Reply.VersionsRead(
+                        heads,
+                        before,
+                        clocks.highest(),
+                        everywhere(heads),
+                        granted,
+                        standings(heads, readVersions.claims(), askedAt)));
         if (readVersions.intent() == Intent.PUT) {
           local.screen.readVersions(readVersions.keys(), then, () -> decline(Obstacle.NOT_READY));
         } else {
           await(local.store.heads(readVersions.keys()), then);
         }
       }
+    }
+
+    private List<Boolean> grant(Request.ReadVersions request) {
+      var granted = new ArrayList<Boolean>();
+      for (Claim claim : request.claims()) {
+        granted.add(promises.grant(request.keys().get(claim.place()), claim, call.scope().view()));
+      }
+      return granted;
+    }
+
+    private List<Reply.Standing> standings(List<Head> heads, List<Claim> claims, long askedAt) {
+      if (heads.stream().allMatch(head -> head.version().ballot() == null)) {
+        return List.of();
+      }
+      var claimed = new Stamp[heads.size()];
+      claims.forEach(claim -> claimed[claim.place()] = claim.ballot());
+      return IntStream.range(0, heads.size())
+          .mapToObj(i -> promises.standingOf(heads.get(i), askedAt, claimed[i]))
+          .toList();
+    }
+
+    /** Even a change that is screened out counts, since this replica has it or a greater one. */
+    private Supplier<List<Stamp>> acceptBallots() {
+      return promises.accept(((Request.Store) call.request()).changes(), call.scope().view());
     }
 
     /** Which of these versions, just read from the index, both peers have taken from the log. */
@@ -163,10 +209,14 @@ final class Responder {
       if (local.intake.removalBytes() > 2 * local.settings.intakeBytes()) {
         declineAsBusy();
       } else {
+        Supplier<List<Stamp>> unconfirmed = acceptBallots();
         local.intake.takeRemovals(
             shards,
             changes,
-            position -> reply(new Reply.Stored(position, local.intake.end().isBefore(position))));
+            position ->
+                reply(
+                    new Reply.Stored(
+                        position, local.intake.end().isBefore(position), unconfirmed.get())));
       }
     }
 
@@ -226,7 +276,8 @@ final class Responder {
         long ticket =
             Math.max(local.intake.take(shards, changes, inBulk), local.intake.ticketOfAllShown());
         sayQueuedFromTimeToTime();
-        local.intake.after(ticket, this::confirmPuts);
+        Supplier<List<Stamp>> unconfirmed = acceptBallots();
+        local.intake.after(ticket, () -> confirmPuts(unconfirmed.get()));
       }
     }
 
@@ -242,9 +293,9 @@ final class Responder {
               });
     }
 
-    private void confirmPuts() {
+    private void confirmPuts(List<Stamp> unconfirmed) {
       Objects.requireNonNull(queuedTimer).cancel();
-      reply(new Reply.Stored(local.intake.end(), /* overtook= */ false));
+      reply(new Reply.Stored(local.intake.end(), /* overtook= */ false, unconfirmed));
     }
 
     private void readBodies(List<Key> keys) {

@@ -69,6 +69,7 @@ public final class Intake {
   private final History history;
   private final RecentChanges recent;
   private final LatestChanges latest;
+  private final Promises promises;
   private final BatchTimer beat;
   private final long boot;
   private final long frameBytes;
@@ -106,12 +107,17 @@ public final class Intake {
     this.history = history;
     this.recent = new RecentChanges(settings.recentChanges());
     this.latest = new LatestChanges(boot, settings.clockSlots());
+    this.promises = new Promises(loop, settings.recentChanges() / 8);
     this.frameBytes = settings.batchBytes();
   }
 
   /** Names the one listener, which runs whenever changes have become searchable. */
   public void watch(Runnable listener) {
     onChanges = listener;
+  }
+
+  public Promises promises() {
+    return promises;
   }
 
   /** Notes that a search has come. */
@@ -252,6 +258,7 @@ public final class Intake {
   /** Does the same, and records that the log no longer explains what these shards hold. */
   public void recordRebuilt(ShardSet shards, Runnable then) {
     recent.clear();
+    promises.interrupt(shards);
     Draft draft = openDraft();
     draft.rebuilt = draft.rebuilt.union(shards);
     draft.waiters.add(then);

@@ -59,6 +59,9 @@ public sealed interface Event {
   /** The receipts of this run's keys. The list is {@code whole} if its last page was reached. */
   record Listed(long id, long micros, List<Receipt> receipts, boolean whole) implements Answer {}
 
+  /** All that several clients asked of one id, which nothing else touches. */
+  record Raced(String document, List<RaceStep> steps) implements Event {}
+
   /** A file in a node's folder has text of these keys. */
   record OnDisk(String file, List<Integer> keys) implements Event {}
 

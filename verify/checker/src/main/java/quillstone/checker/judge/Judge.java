@@ -46,6 +46,7 @@ public final class Judge implements Consumer<Event> {
   private final BadInput badInput = new BadInput();
   private final Map<Integer, Long> writesByStatus = new TreeMap<>();
   private final Map<Integer, Long> searchesByStatus = new TreeMap<>();
+  private final Map<Integer, Long> raceStepsByStatus = new TreeMap<>();
   private Register[] registers = new Register[0];
   private int shards;
   private boolean local;
@@ -55,6 +56,7 @@ public final class Judge implements Consumer<Event> {
   private long hits;
   private long gets;
   private long wholeLists;
+  private long races;
   private long writes;
   private long writesWithoutMajority;
 
@@ -85,6 +87,7 @@ public final class Judge implements Consumer<Event> {
         violations.about(this::where);
         badInput.judge(mistaken, violations);
       }
+      case Event.Raced race -> raced(race);
       case Garbled garbled -> report(Promise.WELL_FORMED, garbled);
       case Breach breach -> report(breach.promise(), breach);
       case Stuck stuck -> report(Promise.PROGRESS, stuck);
@@ -108,6 +111,14 @@ public final class Judge implements Consumer<Event> {
   private void report(Promise promise, Event event) {
     violations.about(this::where);
     violations.add(promise, event::toString);
+  }
+
+  private void raced(Event.Raced race) {
+    races++;
+    race.steps().forEach(step -> raceStepsByStatus.merge(step.status(), 1L, Long::sum));
+    if (!RaceCheck.isLinearizable(race.steps())) {
+      report(Promise.LINEARIZABLE_UPDATES, race);
+    }
   }
 
   private void enter(Phase phase) {
@@ -250,6 +261,9 @@ public final class Judge implements Consumer<Event> {
             .formatted(
                 searches + gets + writes, searches, hits, gets, writes, writesWithoutMajority));
     out.accept("Checked %,d whole lists of takedowns.".formatted(wholeLists));
+    out.accept(
+        "Checked %,d races of conditional writes, by status %s."
+            .formatted(races, raceStepsByStatus));
     out.accept(badInput.summary());
     out.accept(
         "By status (0: no reply, 1: not sent), searches %s and writes %s."

@@ -11,10 +11,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import quillstone.checker.history.Event;
 import quillstone.checker.history.Read;
@@ -42,6 +45,9 @@ public final class Clients {
 
   private record Items<T>(long micros, List<T> items) {}
 
+  /** A status, and the body if there was one. */
+  record Answered(int status, JsonNode body) {}
+
   public Clients(String collection, String tag, Consumer<Event> history) {
     requests = new Requests(collection, new Documents(tag));
     answers = new Answers(new Documents(tag));
@@ -55,6 +61,27 @@ public final class Clients {
         exchange(id, via, requests.writes(writes), writes.size(), (_, s, _) -> s, s -> s);
     history.accept(new Event.Written(id, got.micros(), got.items()));
     return got.items();
+  }
+
+  /** Runs a race on an id of its own, and records it once it is over. */
+  void race(long serial, Supplier<List<Endpoint>> coordinators, BooleanSupplier goesOn) {
+    String id = requests.documents().tag() + "_race" + serial;
+    history.accept(
+        new Race(this, requests.collection(), id, coordinators, goesOn)
+            .run(new SplittableRandom(serial)));
+  }
+
+  /** Checks only the form of the answer, and leaves the record to the caller. */
+  Answered send(Endpoint via, Call call) {
+    return exchange(
+            ids.incrementAndGet(),
+            via,
+            call,
+            1,
+            (_, status, body) -> new Answered(status, body),
+            status -> new Answered(status, MissingNode.getInstance()))
+        .items()
+        .getFirst();
   }
 
   /** Sends a request that is wrong. The write in it is recorded like any other. */

@@ -36,7 +36,7 @@ enum Mistake {
       case REASON_TOO_LONG ->
           withBody(good, good.body().replace("\"}", " sealed".repeat(600) + "\"}"));
       case VERSION_ZERO -> withQuery(good, "version_type=external&version=0");
-      case UNSUPPORTED_OPTION -> withQuery(good, "routing=elsewhere");
+      case UNSUPPORTED_OPTION -> withQuery(good, "pipeline=elsewhere");
       case PUT_IN_BROKEN_BULK, DELETE_IN_BROKEN_BULK, TAKEDOWN_IN_BROKEN_BULK ->
           requests.post("_bulk", requests.bulkAction(write) + "no action\n");
     };

@@ -21,6 +21,7 @@ public final class Workload implements AutoCloseable {
   private static final double WRITES_PER_SEARCH = 0.24;
   private static final double GETS_PER_SEARCH = 0.1;
   private static final int SEARCHES_PER_MISTAKE = 200;
+  private static final int SEARCHES_PER_RACE = 400;
   private static final List<Mistake> MISTAKES = List.of(Mistake.values());
   private static final long NANOS_BETWEEN_LISTS = SECONDS.toNanos(3);
   private static final int SURGE = 20;
@@ -51,6 +52,7 @@ public final class Workload implements AutoCloseable {
   private long writes;
   private long gets;
   private long mistakes;
+  private long races;
   private long offered;
   private long dropped;
 
@@ -127,6 +129,10 @@ public final class Workload implements AutoCloseable {
       Mistake mistake = MISTAKES.get((int) (mistakes++ % MISTAKES.size()));
       Write write = mix.doomed(mistake.kind);
       offer(via -> clients.blunder(via, mistake, write));
+    }
+    if (races < searches / SEARCHES_PER_RACE) {
+      long serial = races++;
+      senders.execute(() -> clients.race(serial, coordinators, () -> writing && !closed));
     }
     return asked.size();
   }

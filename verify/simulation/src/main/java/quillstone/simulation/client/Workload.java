@@ -7,11 +7,15 @@ import static quillstone.testkit.world.Delay.SECONDS;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Condition;
+import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
@@ -30,6 +34,7 @@ import quillstone.testkit.world.Delay;
 public final class Workload {
   private static final long FULL_TIMEOUT_NANOS = 2 * SECONDS;
   private static final Delay CHALLENGE_DELAY = Delay.anyScale(10 * MICROS, 100 * MILLIS);
+  private static final Delay THINKING_TIME = Delay.anyScale(10 * MICROS, 800 * MILLIS);
 
   /** So much text that a coordinator fetches it in a round of its own. */
   private static final Fetch COSTLY_TEXT =
@@ -66,11 +71,12 @@ public final class Workload {
           case SMALL, RESTORE -> dice.oneOf(1, 2, 4, 8, 12);
           case ERASURE, COLLECTIONS -> dice.oneOf(4, 8, 12);
           case OVERRIDE -> dice.oneOf(2, 4, 12);
+          case CONDITIONS -> dice.oneOf(1, 1, 2, 4);
         };
     ids = IntStream.range(0, count).mapToObj(i -> "doc" + i).toList();
     externalPercent = scale == Scale.OVERRIDE ? dice.oneOf(30, 60, 90) : dice.oneOf(0, 0, 20, 60);
     takedownPercent =
-        scale == Scale.OVERRIDE
+        scale == Scale.OVERRIDE || scale == Scale.CONDITIONS
             ? dice.oneOf(0, 1)
             : (scale == Scale.ERASURE ? 2 : dice.oneOf(0, 1, 2)) * Math.min(count, 12);
     timeout = dice.oneOf(Delay.fixed(FULL_TIMEOUT_NANOS), Delay.anyScale(2 * MILLIS, 500 * MILLIS));
@@ -105,16 +111,71 @@ public final class Workload {
       return;
     }
     Client client = dice.among(clients);
+    if (scale == Scale.CONDITIONS && dice.oneIn(2)) {
+      update(client, dice.among(ids));
+      return;
+    }
     if (dice.oneIn(3)) {
       read(client);
       return;
     }
     var writes = Stream.generate(this::write).limit(dice.oneOf(1, 1, 1, 1, 2, 4)).toList();
-    var answered = client.write(writes, timeoutNanos(client));
-    demand(client, answered, Workload::served);
+    var answered = send(client, writes);
     if (dice.oneIn(2)) {
       var _ = answered.thenRun(() -> cluster.world().after(0, this::readAnywhere));
     }
+  }
+
+  /**
+   * An exclusive write learns its outcome from two replicas that remember it. Beside the bad node
+   * there are not two, if a good one loses its seat meanwhile.
+   */
+  private CompletableFuture<List<Outcome>> send(Client client, List<Write> writes) {
+    long beganNanos = cluster.world().nanos();
+    BiPredicate<Write, Outcome> excused =
+        (write, outcome) ->
+            write.isExclusive()
+                && outcome instanceof Outcome.Unknown
+                && cluster.register().unseatedSince(beganNanos).anyMatch(mustServe);
+    var answered = client.write(writes, timeoutNanos(client));
+    demand(
+        client,
+        answered,
+        outcomes ->
+            IntStream.range(0, writes.size())
+                .allMatch(
+                    i ->
+                        served(List.of(outcomes.get(i)))
+                            || excused.test(writes.get(i), outcomes.get(i))));
+    return answered;
+  }
+
+  /** Reads the id, and then has up to three clients race to replace what was read. */
+  private void update(Client reader, String id) {
+    var got = reader.get(List.of(id), timeoutNanos(reader));
+    demand(reader, got, Workload::served);
+    var _ =
+        got.thenAccept(
+            outcomes -> {
+              if (outcomes.getFirst() instanceof Outcome.Found(Change read)) {
+                for (int rivals = dice.below(4); rivals > 0; rivals--) {
+                  cluster.world().after(dice.nanos(THINKING_TIME), () -> replace(read.head()));
+                }
+              }
+            });
+  }
+
+  private void replace(Head read) {
+    List<Client> clients = Client.all(cluster);
+    if (clients.isEmpty()) {
+      return;
+    }
+    String id = read.key().id();
+    Write write =
+        read.live() && dice.oneIn(4) ? new Write(Action.DELETE, id, 0, new byte[0]) : put(id, 0);
+    Condition condition =
+        read.live() ? Condition.Unchanged.since(read.version()) : new Condition.Absent();
+    var _ = send(dice.among(clients), List.of(write.onCondition(condition)));
   }
 
   /** A put that no other write can be mistaken for. */
@@ -210,6 +271,11 @@ public final class Workload {
     if (scale == Scale.OVERRIDE && external != 0 && dice.oneIn(3)) {
       external = 1L + dice.below((int) external); // A feed replays an old version.
     }
-    return dice.oneIn(4) ? new Write(Action.DELETE, id, external, new byte[0]) : put(id, external);
+    Write write =
+        dice.oneIn(4) ? new Write(Action.DELETE, id, external, new byte[0]) : put(id, external);
+    if (scale == Scale.CONDITIONS && write.action() == Action.PUT && dice.oneIn(3)) {
+      return write.onCondition(external == 0 ? new Condition.Absent() : new Condition.NotNewer());
+    }
+    return write;
   }
 }

@@ -46,6 +46,10 @@ final class Attempt {
     floorAtStart = Version.NONE;
   }
 
+  long ended() {
+    return ended;
+  }
+
   boolean refused() {
     return outcome instanceof Outcome.Refused;
   }
@@ -92,11 +96,26 @@ final class Attempt {
     if (overriddenAt < other.ended) {
       return false;
     }
-    boolean outranks =
-        write.action() == Action.TAKEDOWN
-            || write.externalVersion() > otherVersion.external()
-            || (write.isPlain() && ranWhileAwaitingCopies && !other.write.isPlain());
-    return earlier && (acknowledged() || !outranks);
+    if (otherVersion.ballot() != null && !other.acknowledged()) {
+      // It may have lost to a rival, and then it never took effect.
+      return false;
+    }
+    if (!acknowledged()
+        && otherVersion.ballot() != null
+        && !own.stamp().equals(otherVersion.stamp())) {
+      // An exclusive write ranks just above what it found, and so below a write that it did not.
+      return earlier
+          && !other.write.isConditional()
+          && write.condition() == null
+          && !outranks(other, otherVersion);
+    }
+    return earlier && (acknowledged() || !outranks(other, otherVersion));
+  }
+
+  private boolean outranks(Attempt other, Version otherVersion) {
+    return write.action() == Action.TAKEDOWN
+        || write.externalVersion() > otherVersion.external()
+        || (write.isPlain() && ranWhileAwaitingCopies && !other.write.isPlain());
   }
 
   @Override

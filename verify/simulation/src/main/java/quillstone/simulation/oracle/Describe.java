@@ -11,7 +11,14 @@ public final class Describe {
 
   public static String write(Write write) {
     String external = write.externalVersion() == 0 ? "" : " external " + write.externalVersion();
-    return write.action() + " " + write.id() + external + " " + new String(write.body(), UTF_8);
+    String condition = write.condition() == null ? "" : " if " + write.condition();
+    return write.action()
+        + " "
+        + write.id()
+        + external
+        + condition
+        + " "
+        + new String(write.body(), UTF_8);
   }
 
   static String change(Change change) {

@@ -1,6 +1,7 @@
 package quillstone.simulation.oracle;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static quillstone.simulation.oracle.Promise.A_WRITE_TAKES_EFFECT_ONCE;
 import static quillstone.simulation.oracle.Promise.LINEARIZABLE_GET;
 import static quillstone.simulation.oracle.Promise.REFUSALS_ARE_TRUE;
@@ -10,6 +11,7 @@ import static quillstone.simulation.oracle.Promise.WRITES_KEEP_THEIR_ORDER;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -30,6 +32,7 @@ final class History {
   private final Key key;
   private final List<Attempt> attempts = new ArrayList<>();
   private final NavigableMap<Version, Change> versions = new TreeMap<>();
+  private final Succession succession = new Succession(versions);
   private Version floor = Version.NONE;
   private long overriddenAt;
   private boolean awaitingCopies;
@@ -102,6 +105,8 @@ final class History {
           "GET gave " + Describe.change(change) + ", which is below " + floorAtStart);
     }
     raiseFloor(change.version(), began);
+    succession.shown(change.head(), began);
+    checkSuccession();
   }
 
   void saw(Change change) {
@@ -131,9 +136,7 @@ final class History {
     Version version = written.head().version();
     Version before = attempt.floorAtStart;
     boolean conflicts =
-        write.externalVersion() != 0
-            && visibleFrom(before).stream()
-                .allMatch(seen -> write.externalVersion() <= seen.version().external());
+        visibleFrom(before).stream().allMatch(seen -> !Succession.mayFollow(write, seen.head()));
     if (write.action() != Action.TAKEDOWN && (conflicts || !version.isAbove(before))) {
       throw WRITES_KEEP_THEIR_ORDER.broken(attempt + " began after " + before + " was safe");
     }
@@ -157,20 +160,39 @@ final class History {
       throw LINEARIZABLE_GET.broken(attempt + " is wrong about what it replaced: " + before);
     }
     raiseFloor(version, attempt.started);
+    if (!written.overwritten()) {
+      attempt.version = version;
+      succession.shown(written.head(), attempt.started);
+    }
+    checkSuccession();
+  }
+
+  /** An override gives up writes, so that others may follow the same version. */
+  private void checkSuccession() {
+    if (overriddenAt == 0) {
+      succession.check(attempts);
+    }
   }
 
   private void refused(Attempt attempt, Outcome.Reason reason) {
-    long external = attempt.write.externalVersion();
     switch (reason) {
       case TAKEN_DOWN -> vouchFor(attempt, Version::takenDown);
-      case VERSION_CONFLICT ->
-          vouchFor(
-              attempt,
-              v ->
-                  (attempt.write.restored() && external == 0)
-                      ? !v.equals(Version.NONE)
-                      : (external != 0 && v.external() >= external));
+      case VERSION_CONFLICT -> conflicted(attempt);
       case NO_MAJORITY, OVERLOADED, DISK_FULL, RESTORING, INDEX_CHANGED -> {}
+    }
+  }
+
+  private void conflicted(Attempt attempt) {
+    Write write = attempt.write;
+    Predicate<Version> forbids =
+        v -> !Succession.mayFollow(write, requireNonNull(versions.get(v)).head());
+    if (write.restored() && write.externalVersion() == 0) {
+      vouchFor(attempt, v -> !v.equals(Version.NONE));
+    } else if (write.isConditional()) {
+      vouchFor(attempt, forbids.and(v -> !attempt.floorAtStart.isAbove(v)));
+      succession.refused(attempt);
+    } else {
+      vouchFor(attempt, forbids);
     }
   }
 
@@ -192,16 +214,22 @@ final class History {
   }
 
   private static void settleVersion(Attempt attempt, Version version) {
-    if (attempt.version != null && !attempt.version.equals(version)) {
+    if (attempt.version != null && !isSameWrite(attempt.version, version)) {
       throw A_WRITE_TAKES_EFFECT_ONCE.broken(
           attempt + " is at both " + attempt.version + " and " + version);
     }
-    attempt.version = version;
+    attempt.version = requireNonNullElse(attempt.version, version);
+  }
+
+  /** Only a write with a ballot may be stored again, and {@link Succession} judges that. */
+  private static boolean isSameWrite(Version one, Version other) {
+    return one.equals(other)
+        || (one.ballot() != null && other.ballot() != null && one.writeId() == other.writeId());
   }
 
   /** Each version must come from a write that was not refused, and that may rank so high. */
   void checkAuthors() {
-    int unclaimedDeletes = 0;
+    var unclaimedDeletes = new HashSet<Long>();
     for (Change change : versions.tailMap(Version.NONE, false).values()) {
       var claimants = new ArrayList<Attempt>();
       var suspects = new ArrayList<Attempt>();
@@ -209,17 +237,17 @@ final class History {
         if (!attempt.refused() && attempt.mayHaveMade(change)) {
           if (attempt.version == null) {
             suspects.add(attempt);
-          } else if (attempt.version.equals(change.version())) {
+          } else if (isSameWrite(attempt.version, change.version())) {
             claimants.add(attempt);
           }
         }
       }
       checkOrder(change, claimants.isEmpty() ? suspects : claimants);
       if (claimants.isEmpty() && change.action() == Action.DELETE) {
-        unclaimedDeletes++;
+        unclaimedDeletes.add(change.version().writeId());
       }
     }
-    if (unclaimedDeletes > 1 && unclaimedDeletes > undecidedDeletes()) {
+    if (unclaimedDeletes.size() > 1 && unclaimedDeletes.size() > undecidedDeletes()) {
       throw REFUSED_WRITES_NEVER_TAKE_EFFECT.broken(key + " has more deletes than " + attempts);
     }
   }

@@ -1,0 +1,66 @@
+# Conditional writes without a leader
+
+## The problem
+
+A job that refreshed citation counts undid an acknowledged redaction in 35 of 200 races, since it could only read and put. Two puts of one external version both succeeded.
+A fix had to leave plain puts, deletes and takedowns their two round trips, and their indifference to any one node.
+
+| option | against it |
+| --- | --- |
+| A sequencer for each shard | It stalls whenever its node pauses, and needs failover. Not built. |
+| Merging field by field | It gives neither `_create` nor compare-and-set. Not built. |
+| Promises, and a new stamp | A plain put can rank between the version that was read and the result. A small model broke in 395 of 60,000 histories. |
+| Promises, the stamp that was read, and the `GET` unchanged | A `GET` shows a loser, and its rival replaces it later: 747 of 60,000. |
+| **CASPaxos for these writes alone, ranked just above what they read, and a `GET` that decides what it shows** | Chosen: 0 of 500,000. |
+
+[The manual](../docs/replication.md#exclusive-writes) has the protocol. The model left five things open.
+
+## A lost race would be a 500
+
+In plain CASPaxos the later promise wins, and the earlier writer learns that only after it has sent its change. It cannot then say whether it took effect, so healthy contention would give 500s.
+
+| option | against it |
+| --- | --- |
+| The last few writers' ids in each version | Eight bytes each in every such row, and no number of them is enough. |
+| **A promise is also a lease of 500 ms, and an unused one is released** | Chosen. A coordinator that dies between its two rounds holds up that id's exclusive writes for as long. Safety does not rest on the time. |
+
+Of eight rivals, one is acknowledged and seven get 409, also with a replica down.
+
+## A new view would be a 500 too
+
+A plain write is simply sent again in a new view. The model gave up instead. Here a replica that has held the shard all along still knows every promise, so it may confirm an old ballot.
+The writer first renews its promise, so that a majority of the new view knows of it before the change can arrive anywhere.
+
+The simulation demands an answer to every write while one node misbehaves. These seeds got a 500 instead:
+
+| after | of `SMALL` | of `CONDITIONS` |
+| --- | --- | --- |
+| The first build, which kept 16 promises of an id, for 0.5 s | 3 of 3,000 | 2 of 3,000 |
+| Keeping 256, for 4 s | 4 of 20,000 | 6 of 20,000 |
+| Waiting for the third replica when the first two disagree, and claiming again after a slow settling; one case excused | 0 of 20,000 | 1 of 20,000, which was that case, unrecognized |
+
+The case that is excused: the write's mark is late, one of the two good replicas loses its seat to a move, and another write replaces it, all before it is answered.
+Only one replica then remembers it. The old confirmations cannot count, since one may be from a disk that was wiped since. A put with an external version used to be acknowledged there.
+
+## External versions
+
+Writers of different numbers are no rivals, so promises are kept for each id and number. A new number takes one fixed stamp. With a stamp of its own, storing it again under
+a new ballot would either leave it below a stray rival, or lift it over a plain put that had taken on its number. It needs no clock raised either.
+`external_gte` is a plain write with a number. A conditional write learns the number in its first round, and so pays one more on a document that has one.
+
+## Promises cannot all be kept
+
+A load of 100 million creations makes as many. Raising the view to drop them needs the controllers. One floor for all that were dropped is safe, but would make every `GET` of an older version store it again.
+So writers face a floor for each shard, and readers face only dropped promises whose change never came, in 1,024 slots for each shard.
+
+## Where an update merges
+
+`_update` is a `GET` and a conditional put, in the API. That costs a round trip more than merging in the coordinator, but keeps JSON off its loop, and takes the same validation as any put.
+It cuts sources at byte offsets, so numbers keep their spelling and no tree is built. Its race lasts an fsync where OpenSearch's lasts microseconds, so it tries again until its timeout, whatever `retry_on_conflict` says.
+
+## What is given up
+
+- A plain write that got a 500 can still replace a later conditional write. Shutting it out needs a stamp above it, which is the first broken design.
+- When all three replicas show a version and remember no rival, it counts as decided. A rival on a disk that was taken out, and put back after the node had run on another, could still replace it.
+  Both must have got a 500, and every replica that promised the rival must have restarted. The alternative is to store each such document again at its first read after any restart. No seed has met it.
+- With one replica away and another restarted since the write, the first `GET` of such a version stores it again, which needs room on the disks.

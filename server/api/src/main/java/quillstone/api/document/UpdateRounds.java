@@ -1,0 +1,208 @@
+package quillstone.api.document;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import quillstone.api.document.BulkParser.Sendable;
+import quillstone.api.document.BulkParser.Updating;
+import quillstone.api.document.BulkParser.Valid;
+import quillstone.api.index.Index;
+import quillstone.api.index.Indices;
+import quillstone.http.ApiException;
+import quillstone.model.document.Change;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Outcome.Reason;
+import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
+
+/**
+ * Runs actions on one index among which are updates. An update is a read, and then a put on the
+ * condition that nothing has changed. One that loses a race starts again, for as long as there is
+ * time. Each round takes the next update of an id, or all its other actions up to one, so the
+ * actions of an id keep their order. One step runs at a time, on any thread but a core's loop.
+ */
+final class UpdateRounds {
+  private static final int MOST_READS = 1000;
+
+  /** No round begins with less than this share of the time, since it might end in a 500. */
+  private static final int LAST_START_DIVISOR = 4;
+
+  private static final Outcome NO_TIME =
+      new Outcome.Refused(Reason.OVERLOADED, "the timeout passed before the action could begin");
+
+  private final Index index;
+  private final List<? extends Sendable> items;
+  private final WriteTerms terms;
+  private final LongSupplier clock;
+  private final List<WriteResult> results;
+
+  /** For each id, the places of its actions that have no final result yet. */
+  private final Map<String, Queue<Integer>> waiting = new LinkedHashMap<>();
+
+  private int mostReads = MOST_READS;
+  private long startNanos;
+  private boolean progressed;
+  private boolean failing;
+  private long shownBytes;
+
+  /** A write of a round, and what its answer will show of the source. */
+  private record Step(int place, Write write, byte[] shown) {}
+
+  UpdateRounds(Index index, List<? extends Sendable> items, WriteTerms terms, LongSupplier clock) {
+    this.index = index;
+    this.items = items;
+    this.terms = terms;
+    this.clock = clock;
+    this.startNanos = clock.getAsLong();
+    this.results = new ArrayList<>(Collections.nCopies(items.size(), WriteResult.failure(NO_TIME)));
+    for (int place = 0; place < items.size(); place++) {
+      waiting.computeIfAbsent(items.get(place).id(), _ -> new ArrayDeque<>(1)).add(place);
+    }
+  }
+
+  CompletableFuture<List<WriteResult>> run() {
+    var done = new CompletableFuture<List<WriteResult>>();
+    runRounds(done);
+    return done;
+  }
+
+  private void runRounds(CompletableFuture<List<WriteResult>> done) {
+    if (waiting.isEmpty() || leftNanos() < terms.timeoutNanos() / LAST_START_DIVISOR) {
+      done.complete(results);
+      return;
+    }
+    var _ =
+        round()
+            .thenRunAsync(() -> runRounds(done), Indices.OFF_LOOP)
+            .exceptionally(
+                failure -> {
+                  done.completeExceptionally(failure);
+                  return null;
+                });
+  }
+
+  private CompletableFuture<Void> round() {
+    var steps = new ArrayList<Step>();
+    var updates = new ArrayList<Integer>();
+    for (Queue<Integer> places : waiting.values()) {
+      if (updates.size() == mostReads) {
+        break;
+      }
+      if (items.get(places.element()) instanceof Updating) {
+        updates.add(places.element());
+      }
+      for (int place : places) {
+        if (!(items.get(place) instanceof Valid valid)) {
+          break;
+        }
+        steps.add(new Step(place, valid.write(), new byte[0]));
+      }
+    }
+    // A shard that does not answer must leave the others time for their puts.
+    return index
+        .documents()
+        .get(updates.stream().map(place -> items.get(place).id()).toList(), leftNanos() / 2)
+        .thenComposeAsync(
+            read -> {
+              for (int i = 0; i < updates.size(); i++) {
+                follow(updates.get(i), read.get(i), updates.size(), steps);
+              }
+              return write(steps);
+            },
+            Indices.OFF_LOOP);
+  }
+
+  private void follow(int place, Outcome read, int readTogether, List<Step> steps) {
+    switch (read) {
+      case Outcome.Found(Change change) -> merge(place, change, steps);
+      // The documents may be too large to be read together.
+      case Outcome.Refused(Reason reason, _) when reason == Reason.OVERLOADED && readTogether > 1 ->
+          mostReads = readTogether / 2;
+      default -> end(place, WriteResult.failure(read), read);
+    }
+  }
+
+  private void merge(int place, Change read, List<Step> steps) {
+    Update update = ((Updating) items.get(place)).update();
+    try {
+      Write put = update.putAfter(read);
+      byte[] shown =
+          update.shownOf(put == null ? read.body() : new Writes(index).checked(put).body());
+      if (shownBytes + shown.length > Writes.DOCUMENT_BYTES) {
+        throw ApiException.overloaded("the answer has no room for more sources: send this again");
+      }
+      shownBytes += shown.length;
+      if (put == null) {
+        end(place, WriteResult.noop(read.head()).showing(shown));
+      } else {
+        steps.add(new Step(place, put, shown));
+      }
+    } catch (ApiException error) {
+      end(place, new WriteResult.Failed(error));
+    }
+  }
+
+  private CompletableFuture<Void> write(List<Step> steps) {
+    return index
+        .documents()
+        .write(steps.stream().map(Step::write).toList(), terms.withTimeout(leftNanos()))
+        .thenAcceptAsync(
+            outcomes -> {
+              for (int i = 0; i < steps.size(); i++) {
+                written(steps.get(i), outcomes.get(i));
+              }
+              if (terms.patient() && progressed && !failing) {
+                startNanos = clock.getAsLong();
+              }
+              progressed = false;
+            },
+            Indices.OFF_LOOP);
+  }
+
+  private void written(Step step, Outcome outcome) {
+    WriteResult result = WriteResult.of(step.write.action(), outcome).showing(step.shown);
+    if (items.get(step.place) instanceof Updating
+        && outcome instanceof Outcome.Refused(Reason reason, _)
+        && reason == Reason.VERSION_CONFLICT) {
+      results.set(step.place, result); // It stands only if time runs out.
+    } else {
+      end(step.place, result, outcome);
+    }
+  }
+
+  /** If the action has failed for the moment, only takedowns of its id go on. */
+  private void end(int place, WriteResult result, Outcome outcome) {
+    end(place, result);
+    Outcome.Refused refusal = outcome.refusalOfLaterWrites();
+    if (refusal != null) {
+      failing = true;
+      WriteResult failure = WriteResult.failure(refusal);
+      for (int later :
+          List.copyOf(waiting.getOrDefault(items.get(place).id(), new ArrayDeque<>()))) {
+        if (!items.get(later).isTakedown()) {
+          end(later, failure);
+        }
+      }
+    }
+  }
+
+  private void end(int place, WriteResult result) {
+    results.set(place, result);
+    progressed = true;
+    String id = items.get(place).id();
+    Queue<Integer> places = waiting.get(id);
+    if (places != null && places.remove(place) && places.isEmpty()) {
+      waiting.remove(id);
+    }
+  }
+
+  private long leftNanos() {
+    return terms.timeoutNanos() - (clock.getAsLong() - startNanos);
+  }
+}

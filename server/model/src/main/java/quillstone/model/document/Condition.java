@@ -1,0 +1,22 @@
+package quillstone.model.document;
+
+import quillstone.model.wire.Tag;
+
+/** What a put or a delete demands of the version that it replaces. */
+public sealed interface Condition {
+  /** No document has the id. */
+  @Tag(1)
+  record Absent() implements Condition {}
+
+  /** The document is still the one that was read with these numbers. */
+  @Tag(2)
+  record Unchanged(long seqNo, long primaryTerm) implements Condition {
+    public static Unchanged since(Version read) {
+      return new Unchanged(read.seqNo(), read.primaryTerm());
+    }
+  }
+
+  /** Its external version may equal that of the write, where it must otherwise be lower. */
+  @Tag(3)
+  record NotNewer() implements Condition {}
+}

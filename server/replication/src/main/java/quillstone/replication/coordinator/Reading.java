@@ -1,0 +1,46 @@
+package quillstone.replication.coordinator;
+
+import java.util.Collections;
+import java.util.List;
+import quillstone.control.shards.Group;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Head;
+import quillstone.model.document.Version;
+import quillstone.replication.message.Reply.Standing;
+
+/**
+ * What a version round has found of one id.
+ *
+ * @param group as it was in the round's view
+ * @param head the greatest that any replica reported
+ * @param settled whether all three have it, or all who answered have it and know that the others do
+ * @param standings what each of the holders says of its ballot
+ * @param promised whether a majority granted the operation's claim
+ */
+record Reading(
+    Group group,
+    Head head,
+    List<NodeId> holders,
+    boolean settled,
+    List<Standing> standings,
+    boolean promised) {
+  Version version() {
+    return head.version();
+  }
+
+  /**
+   * Whether no write that ignores this version can replace it, once it is settled in this view. A
+   * rival needs the promises of a majority. If those are forgotten, its change would show on one of
+   * the three, since it cannot be sent in this view without a promise of this view.
+   */
+  boolean isUnrivalled() {
+    return version().ballot() == null
+        || Collections.frequency(standings, Standing.CONFIRMED) >= Group.MAJORITY
+        || (holders.size() == Group.REPLICAS && !standings.contains(Standing.CHALLENGED));
+  }
+
+  /** Whether a majority might confirm it, once those that lack it have it. */
+  boolean mayBeConfirmed() {
+    return holders.size() < Group.REPLICAS && standings.contains(Standing.CONFIRMED);
+  }
+}

@@ -1,0 +1,135 @@
+package quillstone.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.simulation.Script.A;
+import static quillstone.simulation.Script.B;
+import static quillstone.simulation.Script.C;
+import static quillstone.simulation.Script.X;
+import static quillstone.simulation.Script.Y;
+import static quillstone.simulation.Script.any;
+import static quillstone.simulation.Script.carrying;
+import static quillstone.simulation.Script.to;
+
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.model.document.Condition;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.replication.message.Reply;
+import quillstone.replication.message.Request;
+import quillstone.testkit.world.Fabric;
+
+class BallotRulesTest {
+  private final Script script = new Script();
+  private final Fabric fabric = script.fabric;
+
+  @Test
+  void ofManyRivalsExactlyOneWinsAndTheOthersAreToldSo() {
+    race(() -> script.put().onCondition(new Condition.Absent()));
+    race(() -> script.put(7));
+    Condition unchanged = Condition.Unchanged.since(script.get().version());
+    script.crash(C);
+    race(() -> script.put().onCondition(unchanged));
+    race(() -> script.put(8));
+  }
+
+  @Test
+  void anUpdateThatIsHeldUpDoesNotUndoARedactionWithAnEarlierStamp() {
+    Condition unchanged = putAndRead();
+    Write redaction = script.put();
+    Write update = script.put().onCondition(unchanged);
+    Fabric.Rule slowRedaction = fabric.hold(carrying(redaction));
+    Fabric.Rule slowUpdate = fabric.hold(carrying(update));
+    var redacted = script.begin(X, redaction);
+    script.await(() -> slowRedaction.count() > 0);
+    script.get();
+    var updated = script.begin(Y, update);
+    script.await(() -> slowUpdate.count() > 0);
+
+    slowRedaction.lift();
+    assertThat(script.world.await(redacted)).isInstanceOf(Outcome.Written.class);
+    slowUpdate.lift();
+    script.world.await(updated);
+
+    assertThat(script.get().body()).isEqualTo(redaction.body());
+  }
+
+  @Test
+  void aWriterWhoseLeaseLapsedIsNotAcknowledgedBesideItsRival() {
+    Write slow = script.put(7);
+    Fabric.Rule delay = fabric.hold(carrying(slow));
+    var first = script.begin(X, slow);
+    script.await(() -> delay.count() > 0);
+
+    assertThat(script.world.await(script.begin(Y, script.put(7))))
+        .isInstanceOf(Outcome.Written.class);
+    delay.lift();
+
+    assertThat(script.world.await(first)).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @ParameterizedTest(name = "promises forgotten: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRivalThatNobodySawCannotReplaceWhatAGetShowed(boolean forgotten) {
+    Condition unchanged = putAndRead();
+    Write shown = script.put().onCondition(unchanged);
+    Fabric.Rule noCopies = script.strandOn(A, shown);
+    Fabric.Rule withoutA = fabric.drop(any(Request.ReadVersions.class).and(to(A)));
+    Fabric.Rule stillNone = script.strandOn(C, script.put().onCondition(unchanged));
+    script.crash(C);
+    List.of(noCopies, withoutA, stillNone).forEach(Fabric.Rule::lift);
+    if (forgotten) {
+      script.restart(B);
+      script.await(() -> script.serves(B));
+    }
+    assertThat(script.get().body()).isEqualTo(shown.body());
+
+    script.healAndRecover();
+
+    assertThat(script.get().body()).isEqualTo(shown.body());
+  }
+
+  @Test
+  void aWriteThatANewViewInterruptsIsAcknowledgedThoughAnotherHasReplacedIt() {
+    Write first = script.put(7);
+    Fabric.Rule unheard = fabric.drop(any(Reply.Stored.class).and(to(X)));
+    var answer = script.begin(X, first);
+    script.await(() -> unheard.count() == 3);
+    script.world.await(script.begin(Y, script.put()));
+
+    script.restart(C, unheard::lift);
+
+    assertThat(script.world.await(answer)).isInstanceOf(Outcome.Written.class);
+  }
+
+  @Test
+  void aGetStoresNothingOnceAllThreeAgreeEvenAfterTheyRestarted() {
+    script.acknowledge(script.put(7));
+    List.of(A, B, C).forEach(script::restart);
+    script.healAndRecover();
+    Fabric.Rule stores = fabric.drop(any(Request.Store.class));
+
+    assertThat(script.get().version().external()).isEqualTo(7);
+
+    assertThat(stores.count()).isZero();
+  }
+
+  private Condition putAndRead() {
+    script.acknowledge(script.put());
+    return Condition.Unchanged.since(script.get().version());
+  }
+
+  private void race(Supplier<Write> rival) {
+    var answers =
+        IntStream.range(0, 8).mapToObj(i -> script.begin(i % 2 == 0 ? X : Y, rival.get())).toList();
+    assertThat(
+            answers.stream().map(script.world::await).filter(o -> !(o instanceof Outcome.Written)))
+        .hasSize(7)
+        .allMatch(
+            o -> o instanceof Outcome.Refused no && no.reason() == Outcome.Reason.VERSION_CONFLICT);
+  }
+}
