@@ -35,6 +35,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Room for collections, and for upgrades](collections-and-feature-version.md)
 - [Collections, lineages and aliases](collections.md)
 - [Mappings that grow](growing-mappings.md)
+- [Reindexing under load](reindexing.md)
 - [Why five controllers formed no cluster of 975 nodes](thousand-nodes.md)
 - [When a node starts to search, and how it stops](starting-and-stopping.md)
 

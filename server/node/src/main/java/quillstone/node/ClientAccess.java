@@ -2,6 +2,7 @@ package quillstone.node;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import quillstone.api.index.Indices;
 import quillstone.model.document.Documents;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -9,10 +10,12 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 import quillstone.model.store.CollectionAccess;
+import quillstone.records.reindex.FollowedDocuments;
 import quillstone.replication.coordinator.Coordinator;
 
 /** The collections as clients' requests reach them. */
-record ClientAccess(CollectionAccess access, SearchContact contact, Coordinator writes)
+record ClientAccess(
+    CollectionAccess access, Indices copies, SearchContact contact, Coordinator writes)
     implements CollectionAccess {
   @Override
   public CollectionCatalog catalog() {
@@ -26,7 +29,7 @@ record ClientAccess(CollectionAccess access, SearchContact contact, Coordinator 
 
   @Override
   public Documents documentsOf(CollectionEntry collection) {
-    return access.documentsOf(collection);
+    return new FollowedDocuments(collection, access, copies);
   }
 
   @Override

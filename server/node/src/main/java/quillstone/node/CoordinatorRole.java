@@ -31,8 +31,14 @@ import quillstone.records.api.BackupApi;
 import quillstone.records.api.ReceiptApi;
 import quillstone.records.api.RestoreApi;
 import quillstone.records.erasure.Registrar;
+import quillstone.records.jobs.ByQueryApi;
+import quillstone.records.jobs.JobInquiries;
+import quillstone.records.jobs.LocalJobs;
+import quillstone.records.jobs.TasksApi;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.listing.Lister;
+import quillstone.records.reindex.ReindexApi;
+import quillstone.records.reindex.WholeCopies;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.coordinator.Coordinator;
 import quillstone.replication.coordinator.MarkReader;
@@ -117,7 +123,10 @@ final class CoordinatorRole {
     var probed = new ProbedCollection(collections);
     var contact = new SearchContact(probed, System::nanoTime);
     var readiness = new ReadinessProbe(probed::get, contact, System::nanoTime);
-    var indices = new Indices(new ClientAccess(collections, contact, coordinator));
+    var indices =
+        new Indices(new ClientAccess(collections, new Indices(collections), contact, coordinator));
+    var copies = new WholeCopies(collections, indices, listings);
+    var jobs = new LocalJobs(network.self());
     // On one core the searches take turns with the compiler and the warm-up.
     Duration longest = Duration.ofSeconds(machine.cores() == 1 ? 25 : 5);
     Thread.ofPlatform()
@@ -135,7 +144,13 @@ final class CoordinatorRole {
                 SharedScrollTokens.start(
                     writes, network, () -> coordinatorsIn(controllers.state()))),
             new IndexAdminApi(indices, collections).routes(),
-            new AliasApi(indices, collections).routes(),
+            new AliasApi(indices, copies).routes(),
+            new ReindexApi(copies, jobs).routes(),
+            new ByQueryApi(indices, jobs).routes(),
+            new TasksApi(
+                    JobInquiries.start(writes, network, jobs),
+                    () -> coordinatorsIn(controllers.state()))
+                .routes(),
             new SettingsApi(new Operator(controllers)).routes(),
             new IndexCatApi(indices, new StatusView(controllers, collection)).routes(),
             new ReceiptApi(indices, collections, listings, controllers).routes(),

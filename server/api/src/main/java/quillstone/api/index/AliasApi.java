@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -20,7 +21,16 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.model.store.CollectionAdmin;
 
 /** Lists and changes aliases. All the actions of one request take effect at once, or none does. */
-public record AliasApi(Indices indices, CollectionAdmin admin) {
+public record AliasApi(Indices indices, Switch aliases) {
+  /** Does what {@link CollectionAdmin#changeAliases} does. */
+  public interface Switch {
+    /**
+     * With {@code catchUp}, a copy that an alias moves to first gets its source's latest writes.
+     */
+    CompletableFuture<Boolean> change(
+        List<Alias.Action> actions, boolean separate, boolean catchUp, CollectionAdmin.Terms terms);
+  }
+
   private static final String ONE = "/{index}/_alias/{name} /{index}/_aliases/{name}";
 
   public List<Route> routes() {
@@ -52,13 +62,14 @@ public record AliasApi(Indices indices, CollectionAdmin admin) {
               return indices.withLatest(
                   names ->
                       IndexChanges.acknowledge(
-                          admin.changeAliases(
+                          aliases.change(
                               parse.apply(request, names),
                               separate,
+                              request.parameters().flag("catch_up", true),
                               IndexChanges.termsOf(request))));
             })
         .taking(IndexChanges.PARAMETERS)
-        .taking(IndexChanges.LINEAGE);
+        .taking(IndexChanges.LINEAGE + " catch_up");
   }
 
   private static Response list(Request request, IndexNames names) {

@@ -109,6 +109,20 @@ public final class IndexNames {
             .formatted(name));
   }
 
+  /** For a call that changes whatever a search of these names finds. */
+  public List<Index> toChange(IndexSelection selection, Caller caller) {
+    return toSearch(selection, caller).stream().map(index -> whole(index, caller)).toList();
+  }
+
+  /** The same collection as it is now, under its own name. */
+  public Index latestOf(CollectionEntry earlier) {
+    List<Index> found = byName.get(earlier.name());
+    if (found == null || found.getFirst().entry().id() != earlier.id()) {
+      throw replaced(earlier.name());
+    }
+    return found.getFirst();
+  }
+
   /** For a call that no filter can limit, such as a backup. */
   public Index toExport(@Nullable String name, Caller caller) {
     return whole(toRead(name, caller), caller);

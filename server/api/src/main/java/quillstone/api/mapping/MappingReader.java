@@ -242,7 +242,7 @@ final class MappingReader {
             });
       }
     } else if (path.isEmpty()) {
-      faults.add("an object must have a name");
+      faults.add("[properties] has an object with no name");
     } else if (flag(property, "enabled", !disabled.contains(path))) {
       if (disabled.contains(path)) {
         faults.add("[enabled] of [" + path + "] cannot be changed");

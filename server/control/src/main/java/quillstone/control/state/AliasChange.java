@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
+import quillstone.model.schema.CopyOrigin;
 
 /**
  * What some actions would make of the aliases, and which of those they would move to other
@@ -58,6 +60,33 @@ public final class AliasChange {
 
   public List<Move> moves() {
     return names.stream().map(this::moveOf).flatMap(Optional::stream).toList();
+  }
+
+  /** The copies to which a name, or the writes through it, would pass from their sources. */
+  public List<CollectionEntry> copiesTakingOver() {
+    return after.values().stream()
+        .filter(copy -> names.stream().anyMatch(name -> takesOver(copy, name)))
+        .toList();
+  }
+
+  private boolean takesOver(CollectionEntry copy, String name) {
+    CopyOrigin origin = copy.origin();
+    CollectionEntry source = origin == null ? null : after.get(origin.source());
+    if (source == null || !copy.aliases().containsKey(name)) {
+      return false;
+    }
+    if (source.aliases().containsKey(name)) {
+      return isWriteIndex(copy, name)
+          && !isWriteIndex(requireNonNull(before.ownerOf(copy.id())), name);
+    }
+    return source.name().equals(name)
+        || requireNonNull(before.ownerOf(source.id())).aliases().containsKey(name)
+        || Objects.equals(before.formerNames().get(name), source.lineage());
+  }
+
+  private static boolean isWriteIndex(CollectionEntry entry, String name) {
+    Alias alias = entry.aliases().get(name);
+    return alias != null && Boolean.TRUE.equals(alias.writeIndex());
   }
 
   /** The collections, as they will be, to which a changed name has led or will lead. */
@@ -128,10 +157,7 @@ public final class AliasChange {
       throw new IllegalArgumentException(
           "[%s] is the name of an index, so it cannot be an alias".formatted(name));
     }
-    if (holders.stream()
-            .filter(entry -> Boolean.TRUE.equals(aliasOf(entry, name).writeIndex()))
-            .count()
-        > 1) {
+    if (holders.stream().filter(entry -> isWriteIndex(entry, name)).count() > 1) {
       throw new IllegalArgumentException(
           "alias [%s] has more than one write index".formatted(name));
     }

@@ -18,6 +18,7 @@ import quillstone.control.state.CollectionCommand.Join;
 import quillstone.control.state.CollectionCommand.Remap;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.CollectionCommand.Settle;
+import quillstone.control.state.CollectionCommand.Track;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
@@ -27,6 +28,8 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.CopyOrigin;
+import quillstone.model.schema.CopyOrigin.Stage;
 import quillstone.model.schema.Mapping;
 
 /**
@@ -45,6 +48,9 @@ final class CatalogTransition {
    */
   private static final Mapping KEEPER_MAPPING =
       new Mapping(List.of(Mapping.Field.of("kind", Mapping.Type.KEYWORD)), 1.2f, 0.75f);
+
+  private static final String COPY_CHANGED =
+      "another reindex or alias change came in between: send the request again";
 
   private final Ledger before;
   private final long presentEra;
@@ -85,6 +91,7 @@ final class CatalogTransition {
           case Join(List<Integer> ids) -> join(ids);
           case Settle settle -> settle(settle);
           case Remap remap -> remap(remap);
+          case Track track -> track(track);
         };
     Ledger after =
         changed.isEmpty()
@@ -117,6 +124,7 @@ final class CatalogTransition {
       case Join(List<Integer> ids) ->
           entries.keySet().containsAll(ids) ? null : "an index has been deleted meanwhile";
       case Settle _ -> null;
+      case Track track -> objectionTo(track);
       case Remap remap ->
           isOutdated(remap) || remap.mapping().continues(entry(remap.id()).spec().mapping())
               ? null
@@ -124,7 +132,27 @@ final class CatalogTransition {
     };
   }
 
+  private @Nullable String objectionTo(Track track) {
+    if (!entries.containsKey(track.id()) || !entries.containsKey(track.source())) {
+      return "an index has been deleted meanwhile";
+    }
+    CopyOrigin origin = entry(track.id()).origin();
+    return track.basis() == (origin == null ? 0 : origin.revision()) ? null : COPY_CHANGED;
+  }
+
+  private boolean isFollowing(int id, long revision) {
+    CopyOrigin origin = entries.containsKey(id) ? entry(id).origin() : null;
+    return origin != null
+        && origin.stage() == Stage.FOLLOWING
+        && origin.revision() == revision
+        && entries.containsKey(origin.source());
+  }
+
   private @Nullable String objectionTo(Rename rename) {
+    if (!rename.caughtUp().entrySet().stream()
+        .allMatch(copy -> isFollowing(copy.getKey(), copy.getValue()))) {
+      return COPY_CHANGED;
+    }
     AliasChange change;
     try {
       change = changeOf(rename);
@@ -222,7 +250,35 @@ final class CatalogTransition {
     affected.stream()
         .filter(CollectionEntry::isClosing)
         .forEach(entry -> unsettle(entry.lineage()));
+    for (int copy : new TreeSet<>(rename.caughtUp().keySet())) {
+      changed = changed.union(swap(copy, requireNonNull(entry(copy).origin()).source()));
+    }
     return changed;
+  }
+
+  /** Each is a copy of the other now, so that the alias can also move back. */
+  private ShardSet swap(int copy, int source) {
+    long view = before.groups().revision() + 1;
+    return renew(
+        List.of(
+            entry(copy).with(new CopyOrigin(source, view, Stage.SWAPPED, view)),
+            entry(source).with(new CopyOrigin(copy, view, Stage.SWAPPED, view))));
+  }
+
+  /** A write that settles in the new view has a coordinator which knows of the copy. */
+  private ShardSet track(Track track) {
+    CollectionEntry copy = entry(track.id());
+    CopyOrigin last = copy.origin();
+    long view = before.groups().revision() + 1;
+    if (last != null && track.stage() == Stage.COPIED) {
+      put(copy.with(last.in(Stage.COPIED)));
+      return copy.shards();
+    }
+    long since = last == null || track.stage() == Stage.COPYING ? view : last.since();
+    return renew(
+        List.of(
+            copy.with(new CopyOrigin(track.source(), since, track.stage(), view)),
+            entry(track.source())));
   }
 
   private boolean isOutdated(Remap remap) {

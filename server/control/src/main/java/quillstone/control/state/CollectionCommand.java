@@ -1,10 +1,13 @@
 package quillstone.control.state;
 
 import java.util.List;
+import java.util.Map;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.CopyOrigin;
 import quillstone.model.schema.Mapping;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /** A change to the {@link quillstone.model.schema.CollectionCatalog}. */
@@ -35,9 +38,16 @@ public sealed interface CollectionCommand {
    * is settled.
    *
    * @param separate whether an alias may move to a lineage that has not been joined with its last
+   * @param caughtUp the copies that have all that was written to their sources, each with the
+   *     revision since which it has been following
    */
   @Tag(2)
-  record Rename(List<Alias.Action> actions, boolean separate) implements CollectionCommand {
+  record Rename(List<Alias.Action> actions, boolean separate, @Added(1) Map<Integer, Long> caughtUp)
+      implements CollectionCommand {
+    public Rename(List<Alias.Action> actions, boolean separate) {
+      this(actions, separate, Map.of());
+    }
+
     public static Rename deleting(List<Integer> ids) {
       return new Rename(ids.stream().<Alias.Action>map(Alias.RemoveIndex::new).toList(), false);
     }
@@ -63,4 +73,13 @@ public sealed interface CollectionCommand {
    */
   @Tag(5)
   record Remap(int id, long revision, Mapping mapping) implements CollectionCommand {}
+
+  /**
+   * Moves a copy to any stage but the last, which a {@link Rename} does.
+   *
+   * @param basis the revision that its origin must still have, or 0 if it must have none
+   */
+  @Tag(6)
+  record Track(int id, int source, CopyOrigin.Stage stage, long basis)
+      implements CollectionCommand {}
 }

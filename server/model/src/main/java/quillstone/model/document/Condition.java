@@ -19,4 +19,11 @@ public sealed interface Condition {
   /** Its external version may equal that of the write, where it must otherwise be lower. */
   @Tag(3)
   record NotNewer() implements Condition {}
+
+  /**
+   * Nothing has been written since this write, which may be a deletion or {@link Version#NONE}.
+   * Only a copy between collections uses it.
+   */
+  @Tag(4)
+  record Follows(long writeId) implements Condition {}
 }

@@ -80,6 +80,8 @@ public record Write(
               ? null
               : "current version [%d] is higher than the one provided [%d]"
                   .formatted(read.external(), externalVersion);
+      case Condition.Follows(long writeId) ->
+          read.writeId() == writeId ? null : "it has been written since it was read";
       case Condition.Absent() ->
           live ? "document already exists (current version [%d])".formatted(read.number()) : null;
       case Condition.Unchanged wanted when live && wanted.equals(Condition.Unchanged.since(read)) ->

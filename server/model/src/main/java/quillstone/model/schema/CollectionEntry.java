@@ -3,7 +3,9 @@ package quillstone.model.schema;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /**
@@ -13,6 +15,7 @@ import quillstone.model.wire.Tag;
  * @param revision the view that its shards were moved to when this entry, or its lineage's members,
  *     last changed
  * @param aliases in order of name
+ * @param origin null unless it is a copy
  */
 public record CollectionEntry(
     CollectionSpec spec,
@@ -20,7 +23,8 @@ public record CollectionEntry(
     int lineage,
     long revision,
     long createdMillis,
-    Map<String, Alias> aliases) {
+    Map<String, Alias> aliases,
+    @Added(1) @Nullable CopyOrigin origin) {
   /** No user's collection has a name that begins with a dot. */
   public static final String KEEPER_NAME = ".takedowns";
 
@@ -37,7 +41,7 @@ public record CollectionEntry(
   }
 
   public static CollectionEntry opening(CollectionSpec spec, int lineage, long createdMillis) {
-    return new CollectionEntry(spec, Phase.OPENING, lineage, 0, createdMillis, Map.of());
+    return new CollectionEntry(spec, Phase.OPENING, lineage, 0, createdMillis, Map.of(), null);
   }
 
   /** Tells it from every other collection that the cluster ever has. */
@@ -72,16 +76,17 @@ public record CollectionEntry(
   }
 
   public CollectionEntry in(Phase next) {
-    return new CollectionEntry(spec, next, lineage, revision, createdMillis, aliases);
+    return new CollectionEntry(spec, next, lineage, revision, createdMillis, aliases, origin);
   }
 
   public CollectionEntry with(Mapping mapping) {
     return new CollectionEntry(
-        spec.with(mapping), phase, lineage, revision, createdMillis, aliases);
+        spec.with(mapping), phase, lineage, revision, createdMillis, aliases, origin);
   }
 
   public CollectionEntry at(int newLineage, long newRevision) {
-    return new CollectionEntry(spec, phase, newLineage, newRevision, createdMillis, aliases);
+    return new CollectionEntry(
+        spec, phase, newLineage, newRevision, createdMillis, aliases, origin);
   }
 
   public CollectionEntry with(Map<String, Alias> others) {
@@ -91,6 +96,11 @@ public record CollectionEntry(
         lineage,
         revision,
         createdMillis,
-        Collections.unmodifiableMap(new TreeMap<>(others)));
+        Collections.unmodifiableMap(new TreeMap<>(others)),
+        origin);
+  }
+
+  public CollectionEntry with(CopyOrigin other) {
+    return new CollectionEntry(spec, phase, lineage, revision, createdMillis, aliases, other);
   }
 }

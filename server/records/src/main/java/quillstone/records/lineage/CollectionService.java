@@ -130,9 +130,15 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   @Override
   public CompletableFuture<Boolean> changeAliases(
       List<Alias.Action> actions, boolean separate, Terms terms) {
+    return rename(new CollectionCommand.Rename(actions, separate), terms);
+  }
+
+  /** As {@link #changeAliases}. */
+  public CompletableFuture<Boolean> rename(CollectionCommand.Rename rename, Terms terms) {
+    List<Alias.Action> actions = rename.actions();
     var call = new Call(terms);
     return completedFuture(actions)
-        .thenCompose(_ -> call.prepare(actions, separate))
+        .thenCompose(_ -> call.prepare(actions, rename.separate()))
         .thenCompose(
             _ ->
                 call.awaitSettled(
@@ -140,7 +146,12 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
                         .filter(Alias.Add.class::isInstance)
                         .map(Alias.Action::collection)
                         .toList()))
-        .thenCompose(_ -> call.rename(new CollectionCommand.Rename(actions, separate)));
+        .thenCompose(_ -> call.rename(rename));
+  }
+
+  /** Completes once this node's catalog has the change. */
+  public CompletableFuture<ShardSet> track(CollectionCommand.Track track) {
+    return new CollectionOrders(means.controllers, Requester.INSIDE).give(track);
   }
 
   private CompletableFuture<Boolean> anyTakedown(CollectionEntry collection, Key after) {

@@ -63,7 +63,15 @@ public final class Lister implements Listings {
 
   @Override
   public CompletableFuture<Page> page(Selection selection, Key after, int endShard) {
-    var walk = new Walk(selection, endShard);
+    return start(new Walk(selection, endShard, 0), after);
+  }
+
+  @Override
+  public CompletableFuture<Page> changedSince(long view, Key after) {
+    return start(new Walk(Selection.EVERYTHING, after.shard() + 1, view), after);
+  }
+
+  private CompletableFuture<Page> start(Walk walk, Key after) {
     loop.execute(
         () -> {
           if (asking.size() < MAX_WALKS) {
@@ -100,6 +108,7 @@ public final class Lister implements Listings {
     final CompletableFuture<Page> result = new CompletableFuture<>();
     private final Selection selection;
     private final int endShard;
+    private final long sinceView;
     private final long startNanos = loop.nanos();
     private final List<Change> found = new ArrayList<>();
     private final ArrayDeque<NodeId> untried = new ArrayDeque<>();
@@ -108,7 +117,8 @@ public final class Lister implements Listings {
     private long askedNanos;
     private Loop.Timer timer = () -> {};
 
-    Walk(Selection selection, int endShard) {
+    Walk(Selection selection, int endShard, long sinceView) {
+      this.sinceView = sinceView;
       this.selection = selection;
       this.endShard = endShard;
     }
@@ -158,7 +168,8 @@ public final class Lister implements Listings {
           evidence.gather(),
           marks ->
               port.send(
-                  node, new Ask(asked, selection, key, marks.about(ShardSet.of(key.shard())))),
+                  node,
+                  new Ask(asked, selection, key, marks.about(ShardSet.of(key.shard())), sinceView)),
           _ -> {});
       timer =
           loop.schedule(

@@ -19,4 +19,7 @@ public interface Listings {
    * nothing: it fails with {@link UnavailableException} instead.
    */
   CompletableFuture<Page> page(Selection selection, Key after, int endShard);
+
+  /** The same for one shard's versions that were stored in this view or a later one. */
+  CompletableFuture<Page> changedSince(long view, Key after);
 }

@@ -5,12 +5,14 @@ import quillstone.model.document.Key;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.runtime.Protocol.Traffic;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
 
 /** What a {@link Lister} and a {@link PageReader} say to each other. */
 final class Messages {
   /** Asks for a page of one shard. */
-  record Ask(long id, Selection selection, Key after, Evidence evidence) {}
+  record Ask(
+      long id, Selection selection, Key after, Evidence evidence, @Added(1) long sinceView) {}
 
   /** The page is null if the replica declines. */
   record Answer(long id, @Nullable Page page) {}

@@ -88,7 +88,10 @@ public final class PageReader {
           },
           heads ->
               readBodies(
-                  heads.stream().map(Head::key).toList(),
+                  heads.stream()
+                      .filter(head -> head.version().latestStamp().view() >= ask.sinceView())
+                      .map(Head::key)
+                      .toList(),
                   heads.size() < PAGE_IDS ? null : heads.getLast().key()));
     }
 

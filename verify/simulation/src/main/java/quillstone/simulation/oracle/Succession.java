@@ -36,6 +36,7 @@ final class Succession {
   static boolean mayFollow(Write write, Head head) {
     long held = head.version().external();
     return switch (write.condition()) {
+      case Condition.Follows _ -> throw new IllegalArgumentException("no client can ask for it");
       case null -> write.externalVersion() == 0 || write.externalVersion() > held;
       case Condition.NotNewer() -> write.externalVersion() >= held;
       case Condition.Absent() -> !head.live();

@@ -1,0 +1,38 @@
+# Reindexing under load
+
+## The problem
+
+OpenSearch's reindex copies a snapshot. What is written between that and the alias swap is lost, unless the application stops or writes twice.
+Here a lost write may be a redaction. So the three usual requests (create, reindex, swap) had to be safe as they are.
+
+## Designs
+
+Only the last was built. The others fell on paper.
+
+| design | why not |
+| --- | --- |
+| Close the source to writes, copy the difference, swap | Finding the difference reads every id, so writes stop for a time that grows with the index. A write that was sent before the closing can still land after it. |
+| Swap, and then copy the difference | Meanwhile searches show deleted documents, and an update builds on an old one. |
+| Write to both from the reindex on | A copy that is kept as a snapshot would follow the source's deletes, and the source would depend on it for ever. |
+| Copy versions unchanged, so that the greatest wins | A stamp from a later view than the target's blocks its clients' writes. A read may store a conditional version again under a new ballot, which then beats the source's next. |
+| **Write to both only during the swap, and copy by compare-and-set** | |
+
+## The design
+
+`DocumentCopier` reads the target, then the source, and writes only if the target is unchanged. So a reindex, a catch-up and any number of writers can copy one id at once.
+A reindex needs neither read for an id that the target never had.
+
+The catalog records a `CopyOrigin`, and the views do the rest:
+
+1. The reindex begins in a new view, V. A write is then in its walk, or has a stamp of V or later, or began before V and settled in it. The coordinator of that last kind knows of V, and copies its own write.
+2. The swap begins another view, from which `FollowedDocuments` copies every write before it is acknowledged.
+3. It copies the ids whose stamps are of V or later. Replicas filter by stamp, so no other document leaves them.
+4. The alias moves in a third view. A write that straddles this is copied only if no client has written the id since.
+
+## Wrong guesses
+
+- *`_create` will do for an absent target.* A copier reads version 1, a delete finds nothing to delete in the target, and the copier creates it. So `Condition.Follows` tells deletion records apart, and a copier writes even what looks the same.
+- *The swap can make the target equal to the source.* That undoes what was corrected in the target after the reindex. Only ids that changed in the source are copied.
+- *A straddling write can simply be made again on the target.* Another copier may have brought it there already, and an update may have followed it.
+- *A reindex always joins lineages.* Opinions and dockets that are copied into one index would then take each other's documents down.
+- *A hit's version can guard a delete by query.* Several writes may have one `_version`. `MatchChanger` reads the versions, searches those ids again, and deletes on condition.

@@ -1,0 +1,127 @@
+package quillstone.records.jobs;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import quillstone.api.document.Receipt;
+import quillstone.api.index.IndexNames;
+import quillstone.api.index.IndexSelection;
+import quillstone.api.index.Indices;
+import quillstone.api.input.Options;
+import quillstone.api.query.QueryParser;
+import quillstone.http.Access;
+import quillstone.http.ApiException;
+import quillstone.http.Caller;
+import quillstone.http.Lane;
+import quillstone.http.Parameters;
+import quillstone.http.Request;
+import quillstone.http.Response;
+import quillstone.http.Route;
+import quillstone.model.document.Action;
+import quillstone.model.document.Write;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.search.Query;
+
+/** Deletes, takes down or indexes again all that a query matches. */
+public record ByQueryApi(Indices indices, LocalJobs jobs) {
+  private static final int USUALLY_PREVIEWED = 100;
+  private static final int MAX_PREVIEWED = 10_000;
+
+  public List<Route> routes() {
+    return List.of(
+        route("delete", Access.WRITE, Action.DELETE),
+        route("update", Access.WRITE, Action.PUT),
+        route("takedown", Access.TAKEDOWN, Action.TAKEDOWN).in(Lane.TAKEDOWNS));
+  }
+
+  private Route route(String verb, Access access, Action action) {
+    return Route.of(
+            "POST",
+            "/{index}/_" + verb + "_by_query",
+            access,
+            request -> indices.withLatest(names -> start(request, names, verb, action)))
+        .taking(JobOptions.PARAMETERS)
+        .taking(QueryParser.PARAMETERS)
+        .taking(IndexSelection.PARAMETERS)
+        .taking("scroll_size dry_run dry_run_size request_cache");
+  }
+
+  private CompletableFuture<Response> start(
+      Request request, IndexNames names, String verb, Action action) {
+    // Its counts tell what a search would.
+    request.caller().require(Access.READ);
+    Parameters url = request.parameters();
+    Options body = Options.parse(verb + " by query", request.body());
+    JobOptions options = JobOptions.read(url, body);
+    int batchSize = JobOptions.batchSize(url, "scroll_size");
+    BiFunction<String, byte[], Write> write = writesOf(action, body, request.caller());
+    List<Matches> all =
+        Matches.in(
+            names.toChange(IndexSelection.of(url), request.caller()), queryOf(url, body, action));
+    body.finish();
+    if (url.flag("dry_run", false)) {
+      return completedFuture(
+          preview(all, url.count("dry_run_size", USUALLY_PREVIEWED, MAX_PREVIEWED)));
+    }
+    return jobs.start(
+        "indices:data/write/" + verb + "/byquery",
+        verb + "-by-query " + all.stream().map(matches -> matches.index().name()).toList(),
+        request.caller(),
+        options,
+        job -> {
+          // Nothing is changed unless every shard of every index has answered.
+          all.forEach(matches -> job.expect(matches.count()));
+          all.forEach(
+              matches ->
+                  matches.walk(
+                      batchSize,
+                      job,
+                      new MatchChanger(indices, matches, job, action, write)::change));
+        });
+  }
+
+  private static Function<QueryParser, Query> queryOf(Parameters url, Options body, Action action) {
+    JsonNode query = body.node("query");
+    boolean inUrl = url.text("q") != null;
+    if (query == null ? !inUrl && action != Action.PUT : inUrl) {
+      throw new ApiException(
+          400, "action_request_validation_exception", "give either a [query] or [q]");
+    }
+    return parser ->
+        query != null ? parser.parse(query) : inUrl ? parser.parse(url) : new Query.MatchAll();
+  }
+
+  private static BiFunction<String, byte[], Write> writesOf(
+      Action action, Options body, Caller caller) {
+    if (action != Action.TAKEDOWN) {
+      return (id, source) -> new Write(action, id, 0, action == Action.PUT ? source : new byte[0]);
+    }
+    try {
+      String reason =
+          new Receipt(Instant.now(), body.text("reason", ""), caller.name(), null).reason();
+      return (id, _) -> new Receipt(Instant.now(), reason, caller.name(), null).takedown(id);
+    } catch (InvalidValueException e) {
+      throw ApiException.badRequest(e.getMessage());
+    }
+  }
+
+  private static Response preview(List<Matches> all, int size) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode().put("dry_run", true);
+    ArrayNode shown =
+        json.put("total", all.stream().mapToLong(Matches::count).sum()).putArray("hits");
+    for (Matches matches : all) {
+      matches
+          .first(size - shown.size())
+          .forEach(id -> shown.addObject().put("_index", matches.index().name()).put("_id", id));
+    }
+    return LocalJobs.respond(200, json);
+  }
+}

@@ -1,0 +1,118 @@
+package quillstone.records.reindex;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import quillstone.api.index.IndexNames;
+import quillstone.http.Access;
+import quillstone.http.ApiException;
+import quillstone.http.Request;
+import quillstone.http.Response;
+import quillstone.http.Route;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.search.Query;
+import quillstone.records.jobs.JobOptions;
+import quillstone.records.jobs.JobProgress;
+import quillstone.records.jobs.LocalJobs;
+import quillstone.records.jobs.Matches;
+import quillstone.records.jobs.Retries;
+
+/** {@code _reindex}. */
+public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
+  public List<Route> routes() {
+    return List.of(
+        Route.of(
+                "POST",
+                "/_reindex",
+                Access.ADMIN,
+                request -> copies.indices().withLatest(names -> start(request, names)))
+            .taking(JobOptions.PARAMETERS)
+            .taking("lineage"));
+  }
+
+  private CompletableFuture<Response> start(Request request, IndexNames names) {
+    ReindexRequest asked = ReindexRequest.read(request, names);
+    boolean joins = request.parameters().choice("lineage", "join", "separate").equals("join");
+    return jobs.start(
+        "indices:data/write/reindex",
+        "reindex from %s to [%s]"
+            .formatted(
+                asked.sources().stream().map(each -> each.index().name()).toList(),
+                asked.target().name()),
+        request.caller(),
+        asked.options(),
+        job -> run(asked, joins, job));
+  }
+
+  private void run(ReindexRequest asked, boolean joins, JobProgress job) {
+    asked.sources().forEach(source -> job.expect(source.count()));
+    if (joins) {
+      joinLineages(asked);
+    }
+    for (Matches source : asked.sources()) {
+      if (joins && asked.whole()) {
+        copies.copy(
+            source.index(),
+            asked.target().entry(),
+            asked.batchSize(),
+            job,
+            listed -> copierOf(asked, source, job).copyListed(listed));
+      } else {
+        source.walk(asked.batchSize(), job, ids -> copierOf(asked, source, job).copy(ids));
+      }
+    }
+  }
+
+  /** A join takes documents down, so it is made only where their ids must be one space. */
+  private void joinLineages(ReindexRequest asked) {
+    CollectionEntry target = asked.target().entry();
+    List<CollectionEntry> sources =
+        asked.sources().stream().map(each -> each.index().entry()).toList();
+    if (sources.stream().anyMatch(source -> source.lineage() != target.lineage())) {
+      boolean alone = copies.collections().catalog().heirsOf(target.lineage()).size() == 1;
+      if (!alone
+          || sources.stream().map(CollectionEntry::lineage).distinct().count() > 1
+          || !(asked.whole()
+              || new Matches(asked.target(), new Query.MatchAll()).first(1).isEmpty())) {
+        throw ApiException.badRequest(
+            "[%s] would hold documents of several lineages. If an id means the same in them all, join them first, with POST /A,B/_lineage. If no takedown is to pass between them, add ?lineage=separate"
+                .formatted(target.name()));
+      }
+    }
+    List<Integer> ids =
+        Stream.concat(sources.stream(), Stream.of(target)).map(CollectionEntry::id).toList();
+    if (!copies.collections().join(ids, WholeCopies.TERMS).join()) {
+      throw new ApiException(
+          503,
+          "unavailable_shards_exception",
+          "[%s] is still taking in the takedowns of its lineage".formatted(target.name()));
+    }
+  }
+
+  private DocumentCopier copierOf(ReindexRequest asked, Matches source, JobProgress job) {
+    var listener =
+        new DocumentCopier.Listener() {
+          @Override
+          public void done(Change original, JobProgress.Count how) {
+            if (original.action() == Action.PUT) {
+              job.count(how);
+            }
+          }
+
+          @Override
+          public void failed(String id, ApiException cause) {
+            job.fail(asked.target().name(), id, cause);
+          }
+        };
+    return new DocumentCopier(
+        copies.collections(),
+        source.index().entry().id(),
+        copies.indices(),
+        asked.target().entry(),
+        _ -> asked.rule(),
+        listener,
+        new Retries());
+  }
+}

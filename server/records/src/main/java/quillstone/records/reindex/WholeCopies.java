@@ -1,0 +1,213 @@
+package quillstone.records.reindex;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.index.AliasApi;
+import quillstone.api.index.Index;
+import quillstone.api.index.Indices;
+import quillstone.control.state.AliasChange;
+import quillstone.control.state.CollectionCommand;
+import quillstone.http.ApiException;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Requester;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.CopyOrigin;
+import quillstone.model.schema.CopyOrigin.Stage;
+import quillstone.model.store.CollectionAdmin;
+import quillstone.records.jobs.JobProgress;
+import quillstone.records.jobs.Retries;
+import quillstone.records.lineage.CollectionService;
+import quillstone.records.listing.Listings;
+import quillstone.records.listing.Page;
+
+/**
+ * Makes whole copies of collections, and brings one up to date when an alias moves to it.
+ * Thread-safe.
+ */
+public record WholeCopies(CollectionService collections, Indices indices, Listings listings)
+    implements AliasApi.Switch {
+  static final CollectionAdmin.Terms TERMS =
+      new CollectionAdmin.Terms(Retries.PATIENCE_NANOS, Requester.INSIDE);
+
+  /** A deletion record that has a version is copied too, since it keeps older puts out. */
+  void copy(
+      Index source,
+      CollectionEntry target,
+      int batchSize,
+      JobProgress job,
+      Consumer<List<Change>> copier) {
+    CopyOrigin origin = indices.known().latestOf(target).entry().origin();
+    if (origin == null || origin.source() != source.entry().id()) {
+      origin = track(target, source.entry().id(), Stage.COPYING, origin);
+    }
+    fence(target, origin);
+    walk(
+        source.spec(),
+        0,
+        job::isOver,
+        changes -> {
+          List<Change> documents =
+              changes.stream().filter(change -> change.action() == Action.PUT).toList();
+          for (int from = 0; from < documents.size(); from += batchSize) {
+            copier.accept(
+                job.admit(documents.subList(from, Math.min(documents.size(), from + batchSize))));
+          }
+          copier.accept(
+              changes.stream()
+                  .filter(
+                      change ->
+                          change.action() == Action.DELETE && change.version().external() != 0)
+                  .toList());
+        });
+    if (origin.stage() == Stage.COPYING && !job.isOver()) {
+      var _ = track(target, origin.source(), Stage.COPIED, origin);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> change(
+      List<Alias.Action> actions, boolean separate, boolean catchUp, CollectionAdmin.Terms terms) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          List<CollectionEntry> copies =
+              new AliasChange(collections.catalog(), actions, Long.MAX_VALUE).copiesTakingOver();
+          var following = new TreeMap<Integer, Long>();
+          try {
+            for (CollectionEntry copy : catchUp ? copies : List.<CollectionEntry>of()) {
+              following.put(copy.id(), catchUp(copy));
+            }
+            return collections
+                .rename(new CollectionCommand.Rename(actions, separate, following), terms)
+                .join();
+          } finally {
+            copies.forEach(this::stopFollowing);
+          }
+        },
+        Indices.OFF_LOOP);
+  }
+
+  /** Gives the revision since which the copy has been following. */
+  private long catchUp(CollectionEntry copy) {
+    CopyOrigin last = requireNonNull(copy.origin());
+    if (last.stage() == Stage.COPYING) {
+      throw refusal(
+          "the reindex into [%s] has not ended well: wait for it, or run it again"
+              .formatted(copy.name()));
+    }
+    CopyOrigin origin =
+        last.stage() == Stage.FOLLOWING ? last : track(copy, last.source(), Stage.FOLLOWING, last);
+    fence(copy, origin);
+    CollectionEntry source = collections.catalog().ownerOf(origin.source());
+    if (source == null) {
+      throw ApiException.badRequest("an index has been deleted meanwhile");
+    }
+    var listener =
+        new DocumentCopier.Listener() {
+          @Override
+          public void done(Change original, JobProgress.Count how) {}
+
+          @Override
+          public void failed(String id, ApiException cause) {
+            throw refusal(
+                "[%s] has been written to [%s] since the reindex, and does not fit [%s]: %s. Correct it"
+                    .formatted(id, source.name(), copy.name(), cause.getMessage()));
+          }
+        };
+    walk(
+        source.spec(),
+        origin.since(),
+        () -> false,
+        changes ->
+            new DocumentCopier(
+                    collections,
+                    source.id(),
+                    indices,
+                    copy,
+                    _ -> DocumentCopier::replacing,
+                    listener,
+                    new Retries())
+                .copy(changes.stream().map(change -> change.key().id()).toList()));
+    return origin.revision();
+  }
+
+  /** If this fails too, writes are only copied for longer than they need be. */
+  private void stopFollowing(CollectionEntry copy) {
+    CollectionEntry now = collections.catalog().ownerOf(copy.id());
+    CopyOrigin origin = now == null ? null : now.origin();
+    if (origin != null && origin.stage() == Stage.FOLLOWING) {
+      var _ =
+          collections
+              .track(
+                  new CollectionCommand.Track(
+                      copy.id(), origin.source(), Stage.COPIED, origin.revision()))
+              .exceptionally(_ -> ShardSet.EMPTY)
+              .join();
+    }
+  }
+
+  private CopyOrigin track(
+      CollectionEntry copy, int source, Stage stage, @Nullable CopyOrigin last) {
+    var _ =
+        collections
+            .track(
+                new CollectionCommand.Track(
+                    copy.id(), source, stage, last == null ? 0 : last.revision()))
+            .join();
+    return requireNonNull(indices.known().latestOf(copy).entry().origin());
+  }
+
+  private void fence(CollectionEntry copy, CopyOrigin origin) {
+    if (!collections.publish(List.of(origin.source()), TERMS).join()) {
+      throw new ApiException(
+          503,
+          "unavailable_shards_exception",
+          "a shard of the source of [%s] has no majority in reach".formatted(copy.name()));
+    }
+  }
+
+  private void walk(
+      CollectionSpec source, long sinceView, BooleanSupplier over, Consumer<List<Change>> action) {
+    JobProgress.inParallel(
+        source.shardCount(),
+        shard -> {
+          for (Key after = new Key(source.firstShard() + shard, "");
+              after != null && !over.getAsBoolean(); ) {
+            Page page = read(sinceView, after);
+            action.accept(page.changes());
+            after = page.next();
+          }
+        });
+  }
+
+  private Page read(long sinceView, Key after) {
+    var retries = new Retries();
+    while (true) {
+      try {
+        return listings.changedSince(sinceView, after).join();
+      } catch (CompletionException e) {
+        retries.pause(
+            new ApiException(
+                503,
+                "unavailable_shards_exception",
+                String.valueOf(requireNonNull(e.getCause()).getMessage())));
+      }
+    }
+  }
+
+  private static ApiException refusal(String why) {
+    return ApiException.badRequest(
+        why + ", or add ?catch_up=false to move the alias to the index as it is");
+  }
+}
