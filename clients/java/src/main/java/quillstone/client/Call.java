@@ -165,7 +165,35 @@ final class Call {
         waitNanos = untilNanos > 0 ? Math.min(waitNanos, untilNanos) : waitNanos;
       }
     }
-    timer = timers.schedule(this::onTimer, waitNanos, NANOSECONDS);
+    watchUntil(nowNanos + waitNanos, nowNanos);
+  }
+
+  /** The timer goes off sooner if the first attempt's coordinator stalls. */
+  private void watchUntil(long dueNanos, long nowNanos) {
+    long lookNanos = untilStalledNanos(nowNanos);
+    timer =
+        lookNanos > 0 && lookNanos < dueNanos - nowNanos
+            ? timers.schedule(() -> lookForStall(dueNanos), lookNanos, NANOSECONDS)
+            : timers.schedule(this::onTimer, dueNanos - nowNanos, NANOSECONDS);
+  }
+
+  private void lookForStall(long dueNanos) {
+    long nowNanos = System.nanoTime();
+    if (untilStalledNanos(nowNanos) <= 0) {
+      onTimer();
+    } else {
+      watchUntil(dueNanos, nowNanos);
+    }
+  }
+
+  private long untilStalledNanos(long nowNanos) {
+    if (!hasAlternative() || out.size() > 1) {
+      return Long.MAX_VALUE;
+    }
+    long leastNanos = Router.MIN_DELAY_NANOS - elapsedNanos(nowNanos);
+    return out.isEmpty()
+        ? leastNanos
+        : Math.max(leastNanos, router.untilStalledNanos(out.getFirst().coordinator, nowNanos));
   }
 
   /** In overload, the time until a search is refused here rather than answered late. */

@@ -33,10 +33,12 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSession;
@@ -47,6 +49,12 @@ import org.jspecify.annotations.Nullable;
  * answer delays no other. Owned by the client's thread.
  */
 final class ConnectionPool {
+  /**
+   * A TLS handshake costs each end as much as ten searches. If every request that met a delay began
+   * one, they would make the delay last.
+   */
+  static final int MAX_HANDSHAKES = 8;
+
   /** Past this, a request fails at once, unsent. */
   private static final int MAX_WAITING = 16_384;
 
@@ -63,6 +71,7 @@ final class ConnectionPool {
   private final int maxConnections;
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private final Map<Exchange, Connection> busy = new HashMap<>();
+  private final Set<Connection> handshaking = new HashSet<>();
   private final SequencedSet<Exchange> waiting = new LinkedHashSet<>();
 
   ConnectionPool(Bootstrap sockets, URI address, ClientOptions options) {
@@ -96,7 +105,7 @@ final class ConnectionPool {
     if (connection != null) {
       connection.take(exchange);
       connection.write();
-    } else if (busy.size() < maxConnections) {
+    } else if (mayOpen()) {
       new Connection().open(exchange);
     } else if (waiting() < MAX_WAITING) {
       waiting.add(exchange);
@@ -120,8 +129,12 @@ final class ConnectionPool {
     return waiting.remove(exchange);
   }
 
+  private boolean mayOpen() {
+    return busy.size() < maxConnections && handshaking.size() < MAX_HANDSHAKES;
+  }
+
   private void sendNextWaiting() {
-    if (!waiting.isEmpty()) {
+    if (!waiting.isEmpty() && (!idle.isEmpty() || mayOpen())) {
       send(waiting.removeFirst());
     }
   }
@@ -182,6 +195,9 @@ final class ConnectionPool {
 
     void open(Exchange first) {
       take(first);
+      if (tls != null) {
+        handshaking.add(this);
+      }
       var _ = host.resolve().whenCompleteAsync(this::resolved, ConnectionPool.this::later);
     }
 
@@ -252,7 +268,9 @@ final class ConnectionPool {
         if (!handshake.isSuccess()) {
           fail(handshake.cause());
         } else if (host.isCheckedByTls() || host.isNamedBy(session)) {
+          handshaking.remove(this);
           write();
+          sendNextWaiting();
         } else {
           fail("its certificate does not name " + host.name());
         }
@@ -310,6 +328,7 @@ final class ConnectionPool {
       Exchange lost = exchange;
       exchange = null;
       idle.remove(this);
+      handshaking.remove(this);
       if (channel != null && channel.isRegistered()) {
         var _ = channel.close();
       }

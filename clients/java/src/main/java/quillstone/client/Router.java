@@ -23,6 +23,9 @@ final class Router {
   /** The least time that a coordinator has to answer a probe. */
   static final long PROBE_NANOS = 100_000_000;
 
+  /** Fewer unanswered calls than this may all just be slow ones. */
+  static final int CALLS_TO_SHOW_A_STALL = 4;
+
   private static final class Coordinator {
     int outstanding;
     long quietSinceNanos;
@@ -104,6 +107,17 @@ final class Router {
     }
     hedges.incrementAndGet();
     return target;
+  }
+
+  /**
+   * The time until the coordinator counts as <i>stalled</i>, for being silent while it owes several
+   * answers. It is at most 0 if it does, and {@link Long#MAX_VALUE} if it owes too few.
+   */
+  long untilStalledNanos(int index, long nowNanos) {
+    Coordinator coordinator = coordinators[index];
+    return coordinator.outstanding < CALLS_TO_SHOW_A_STALL
+        ? Long.MAX_VALUE
+        : untilSilentNanos(coordinator, nowNanos);
   }
 
   /**
@@ -196,7 +210,10 @@ final class Router {
 
   private boolean isSilent(Coordinator coordinator, long nowNanos) {
     return (coordinator.failed && nowNanos - coordinator.failedAtNanos < SHUN_NANOS)
-        || (coordinator.outstanding > 0
-            && nowNanos - coordinator.quietSinceNanos >= hedgeDelayNanos() / 2);
+        || (coordinator.outstanding > 0 && untilSilentNanos(coordinator, nowNanos) <= 0);
+  }
+
+  private long untilSilentNanos(Coordinator coordinator, long nowNanos) {
+    return hedgeDelayNanos() / 2 - (nowNanos - coordinator.quietSinceNanos);
   }
 }

@@ -1,6 +1,7 @@
 package quillstone.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,6 +119,63 @@ class CallTest {
 
       assertThat(loop.submit(() -> throttle.isOn(givenUpNanos)).get()).isFalse();
     }
+  }
+
+  @Test
+  void aReadAtAStalledCoordinatorIsHedgedBeforeTheUsualDelay() throws Exception {
+    try (var silent = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress())) {
+      List<ConnectionPool> pools = List.of(poolOf("http", silent), poolOf("http", silent));
+      var two = new Router(2, true, new SplittableRandom(1));
+      for (int i = 0; i < 100; i++) {
+        two.readTook(i % 2, Router.MAX_DELAY_NANOS);
+      }
+      var hedges = new CompletableFuture<Long>();
+      loop.execute(
+          () -> {
+            two.sent(1, System.nanoTime());
+            read(two, pools);
+            two.withdrawn(1);
+            for (int i = 0; i < Router.CALLS_TO_SHOW_A_STALL; i++) {
+              two.sent(0, System.nanoTime());
+            }
+            two.answered(0, System.nanoTime() - SECONDS.toNanos(1));
+            // Timers run in the order in which they are due, however late.
+            var _ =
+                loop.schedule(
+                    () -> hedges.complete(two.hedges()), Router.MIN_DELAY_NANOS, NANOSECONDS);
+          });
+
+      assertThat(two.hedgeDelayNanos()).isEqualTo(Router.MAX_DELAY_NANOS);
+      assertThat(hedges.get(30, SECONDS)).isOne();
+    }
+  }
+
+  @Test
+  void aCoordinatorThatIsSlowOverHandshakesIsSentOnlyAFew() throws Exception {
+    try (var silent = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress())) {
+      ConnectionPool pool = poolOf("https", silent);
+      var waiting =
+          loop.submit(
+              () -> {
+                for (int i = 0; i < 100; i++) {
+                  read(router, List.of(pool));
+                }
+                return pool.waiting();
+              });
+
+      assertThat(waiting.get(30, SECONDS)).isEqualTo(100 - ConnectionPool.MAX_HANDSHAKES);
+    }
+  }
+
+  private ConnectionPool poolOf(String scheme, ServerSocket server) {
+    var address = URI.create(scheme + "://127.0.0.1:" + server.getLocalPort());
+    var sockets = new Bootstrap().group(loop).channel(NioSocketChannel.class);
+    return new ConnectionPool(sockets, address, ClientOptions.of(List.of(address)));
+  }
+
+  private void read(Router by, List<ConnectionPool> pools) {
+    new Call(Request.read("/"), new BitSet(), new CompletableFuture<>(), by, null, pools, loop)
+        .start();
   }
 
   private static void answerAndAwaitClose(ServerSocket server) throws IOException {

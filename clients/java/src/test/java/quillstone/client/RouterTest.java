@@ -25,6 +25,20 @@ class RouterTest {
   }
 
   @Test
+  void aCoordinatorHasStalledOnlyOnceItIsSilentOverSeveralCalls() {
+    long silenceNanos = router.hedgeDelayNanos() / 2;
+    IntStream.range(1, Router.CALLS_TO_SHOW_A_STALL).forEach(_ -> router.sent(0, 0));
+    assertThat(router.untilStalledNanos(0, silenceNanos)).isEqualTo(Long.MAX_VALUE);
+
+    router.sent(0, 0);
+    router.sent(0, 0);
+    assertThat(router.untilStalledNanos(0, silenceNanos)).isZero();
+
+    router.answered(0, silenceNanos);
+    assertThat(router.untilStalledNanos(0, silenceNanos)).isEqualTo(silenceNanos);
+  }
+
+  @Test
   void aFailedCoordinatorIsTriedAgainLater() {
     router.sent(0, 0);
     router.failed(0, 0);
