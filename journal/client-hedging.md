@@ -39,3 +39,26 @@ A read whose own coordinator is answering is now hedged only if the other's last
 
 In one overload of cold nodes, over 45,000 refusals came late within 15 s. From reading, not confirmed: the throttle ended 250 ms after the last 429, so a stall of the coordinators released the whole flood.
 It then waited in the client's queues, and was sent even for searches that had been given up. A search that is given up now counts as a refusal, and leaves the queue.
+
+## Reads stranded on a wide cluster
+
+On 300 machines the median search takes 60 ms, so a read was hedged after 100, and its coordinator counted as silent after 50. A read that was over 50 ms old when its coordinator stopped
+found it not yet silent, and the others too slow for a hedge. It looked again at 200 ms, too late. By arithmetic that is 0.04% of queries under the standard pauses, of the 0.1% that may miss.
+
+A read now looks again at the moment when its coordinator would fall silent, and is hedged then if it is 50 ms old. Four unanswered calls must show the silence, or at a low rate every slow search would pass for one.
+`CallTest` shows the earlier hedge. Its gain was not measured by itself.
+
+## A storm of handshakes
+
+Every request that finds no idle connection opened one. With TLS that turned a delay into a collapse: the handshakes filled the client's thread, so more requests found none idle.
+Now eight are under way to a coordinator at most, and other requests take whichever connection is free first.
+
+Three one-core nodes with TLS and keys, and a driver on one core of a busy machine, stepped from 1,000 to 4,000 queries a second for 12 s, which is past what either can do. By turns:
+
+| | good | median, ms |
+| --- | --- | --- |
+| no bound | 0%, 0% and 62% | 13,200, 13,200 and 82 |
+| eight | 34%, 24% and 44% | 183, 235 and 83 |
+
+So the bound ends the collapse, though the one run without it that did not collapse was the best of all. A distant client now opens only eight connections in each two or three round trips.
+Other clients can still raise such a storm, and a node does their handshakes on the threads that send its answers.

@@ -75,3 +75,8 @@ Each ran as one node of three, at 2,000 queries a second. The cost is a warm nod
 | Generational Shenandoah | 5% more, and 5% for collecting | |
 
 Turning off Netty's leak detection changed nothing that we could measure. Huge pages already cover the heap and the code. The sizes of thread pools were not varied.
+
+## A leaf alone
+
+`perf/scripts/leaf --cold` restarts a data node on one core and asks it 5,000 queries a second with slow shards. In one run, before the table of young documents, it completed 16% in the first 5 s, 99% after 20 s and all after 55.
+The compilers took 22 s of its first 75. That is the floor worked out above, so we changed nothing in the warm-up: it is for the askers to give such a node only what it can take.
