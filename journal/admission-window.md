@@ -37,7 +37,7 @@ That serves nobody more, and only keeps the deadline. ZGC also cut the slowest a
 
 ## Relays that are the bottleneck
 
-With 30 µs for each item of a message (`-DitemMicros=30`), simulated relays jam first. Their repeats then add to the jam, and they report their queue only when they answer.
+With 30 µs for each item of a message (`-DitemNanos=30000`), simulated relays jam first. Their repeats then add to the jam, and they report their queue only when they answer.
 
 | signal | partial, at 3 and 10 times |
 | --- | --- |

@@ -58,7 +58,7 @@ final class Clients {
   private final Set<NodeId> shunned = new HashSet<>();
   private double perSecond;
   private double hugeShare;
-  private boolean surveyed = true;
+  private int surveyedOneIn = 1;
 
   Clients(ModelCluster cluster, double perSecond) {
     this.cluster = cluster;
@@ -79,7 +79,12 @@ final class Clients {
 
   /** Without surveys, as when all statistics are cached, a ranking is a query's only round. */
   void setSurveyed(boolean surveyed) {
-    this.surveyed = surveyed;
+    surveyedOneIn = surveyed ? 1 : Integer.MAX_VALUE;
+  }
+
+  /** As when the table of common words has the statistics of all other queries. */
+  void surveyOneIn(int queries) {
+    surveyedOneIn = queries;
   }
 
   Stream<Call> dueBetween(long fromNanos, long toNanos) {
@@ -107,7 +112,7 @@ final class Clients {
     float cost = (float) Math.min(15, StrictMath.exp(random.nextGaussian() - 0.5));
     var any = new Query.Bool(List.of(), words, List.of(), List.of(), 0);
     Search search = Search.top(new Query.Boost(any, huge ? HUGE_COST : cost), 20, Fetch.NOTHING);
-    return surveyed ? search : search.scoredOn(Statistics.NONE);
+    return calls.size() % surveyedOneIn == 0 ? search : search.scoredOn(Statistics.NONE);
   }
 
   private void send(Call call, Search search) {

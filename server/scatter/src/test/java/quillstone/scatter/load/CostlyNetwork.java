@@ -16,7 +16,7 @@ final class CostlyNetwork implements Network {
   private static final long MESSAGE_NANOS = Long.getLong("messageMicros", 20) * MICROS;
 
   /** Coding one errand or piece, and the bookkeeping and merging that go with it. */
-  private static final long ITEM_NANOS = Long.getLong("itemMicros", 2) * MICROS;
+  private static final long ITEM_NANOS = Long.getLong("itemNanos", 2 * MICROS);
 
   private final Network network;
   private final Loop thread;

@@ -45,6 +45,9 @@ final class ModelNode implements ShardSearcher, Prover {
   private final Loop loop;
   private final Shape shape;
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
+  private final ArrayDeque<Queued> urgent = new ArrayDeque<>();
+  private boolean urgentFirst;
+  private double slowness = 1;
   private int idleCores;
   private long owedNanos;
   private long owedAtNanos;
@@ -70,6 +73,16 @@ final class ModelNode implements ShardSearcher, Prover {
     slowNanos = nanos;
   }
 
+  /** All its work takes this many times as long, as on a slow machine or in cold code. */
+  void setSlowness(double times) {
+    slowness = times;
+  }
+
+  /** Lets urgent jobs pass its queue, as a real node does. Without that the case is harder. */
+  void runUrgentFirst() {
+    urgentFirst = true;
+  }
+
   void setLagging(boolean lagging) {
     this.lagging = lagging;
   }
@@ -83,7 +96,7 @@ final class ModelNode implements ShardSearcher, Prover {
   /** Takes processor time away from searching, unless a core is idle. */
   void charge(long nanos) {
     settle();
-    owedNanos += nanos;
+    owedNanos += (long) (slowness * nanos);
   }
 
   /** Gives no marks to route by, and declines only when patience has run out: the hardest case. */
@@ -105,8 +118,11 @@ final class ModelNode implements ShardSearcher, Prover {
 
   @Override
   public void search(List<? extends Job> jobs) {
-    jobs.forEach(job -> queue.addLast(new Queued(job, lagging ? STALE_MATCHES : 0)));
-    while (idleCores > 0 && !queue.isEmpty()) {
+    for (Job job : jobs) {
+      (urgentFirst && job.urgent() ? urgent : queue)
+          .addLast(new Queued(job, lagging ? STALE_MATCHES : 0));
+    }
+    while (idleCores > 0 && hasWork()) {
       runOnIdleCore();
     }
   }
@@ -114,6 +130,10 @@ final class ModelNode implements ShardSearcher, Prover {
   @Override
   public int parallelism() {
     return shape.cores();
+  }
+
+  private boolean hasWork() {
+    return !queue.isEmpty() || !urgent.isEmpty();
   }
 
   private void settle() {
@@ -127,10 +147,10 @@ final class ModelNode implements ShardSearcher, Prover {
     long busyNanos = owedNanos;
     owedNanos = 0;
     var done = new ArrayList<Queued>();
-    while (busyNanos < GRAIN_NANOS && !queue.isEmpty()) {
-      Queued next = queue.removeFirst();
+    while (busyNanos < GRAIN_NANOS && hasWork()) {
+      Queued next = (urgent.isEmpty() ? queue : urgent).removeFirst();
       if (!next.job.abandoned()) {
-        long costNanos = costNanos(next.job);
+        long costNanos = (long) (slowness * costNanos(next.job));
         next.job.spent(next.job.shards(), costNanos);
         busyNanos += costNanos;
       }

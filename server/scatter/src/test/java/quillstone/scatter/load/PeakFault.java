@@ -1,0 +1,66 @@
+package quillstone.scatter.load;
+
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import quillstone.model.cluster.NodeId;
+
+/** What may befall a wide cluster at its peak, beside slow shards. */
+enum PeakFault {
+  NONE,
+  PAUSES,
+  RACK,
+  LAG,
+  /** One node in a hundred has a stalled disk, and one is cut off. */
+  DISKS_AND_CUTS,
+  /** Two replicas of one copyset are killed. */
+  SURVIVOR,
+  /** Two replicas of one copyset are paused for half a second. */
+  BURST,
+  /** A rack returns after a second, twenty times slower. */
+  COLD_RACK;
+
+  void inflict(ModelCluster cluster, Clients clients, long forNanos) {
+    List<NodeId> pair = cluster.map.copysets().getFirst().nodes().subList(0, 2);
+    switch (this) {
+      case NONE -> {}
+      case PAUSES -> Scenario.PAUSES.inflict(cluster, clients, 0, forNanos);
+      case RACK -> Scenario.RACK.inflict(cluster, clients, 0, forNanos);
+      case LAG -> Scenario.LAG.inflict(cluster, clients, 0, forNanos);
+      case DISKS_AND_CUTS -> stallAndCut(cluster);
+      case SURVIVOR -> pair.forEach(node -> cluster.world.machine(node).kill());
+      case BURST -> pair.forEach(node -> cluster.world.machine(node).pauseFor(SECONDS / 2));
+      case COLD_RACK -> {
+        for (NodeId id : cluster.firstRack()) {
+          ModelNode node = cluster.dataNodes.get(id);
+          if (node != null) {
+            cluster.world.machine(id).pauseFor(SECONDS);
+            node.setSlowness(20);
+          }
+        }
+      }
+    }
+  }
+
+  private static void stallAndCut(ModelCluster cluster) {
+    int each = Math.ceilDiv(cluster.dataNodes.size(), 100);
+    List<NodeId> apart = sharingNoCopyset(cluster);
+    Slowdown.of(_ -> apart.subList(0, each), 1, 3_000).accept(cluster);
+    List<NodeId> cut = apart.subList(each, 2 * each);
+    var _ = cluster.world.fabric().drop(e -> cut.contains(e.from()) || cut.contains(e.to()));
+  }
+
+  private static List<NodeId> sharingNoCopyset(ModelCluster cluster) {
+    var chosen = new ArrayList<NodeId>();
+    for (NodeId node : cluster.dataNodes.keySet()) {
+      if (cluster.map.copysets().stream()
+          .filter(copyset -> copyset.nodes().contains(node))
+          .allMatch(copyset -> Collections.disjoint(copyset.nodes(), chosen))) {
+        chosen.add(node);
+      }
+    }
+    return chosen;
+  }
+}
