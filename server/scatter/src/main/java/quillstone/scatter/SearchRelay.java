@@ -1,5 +1,6 @@
 package quillstone.scatter;
 
+import quillstone.model.cluster.ShardTally;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.function.Supplier;
@@ -44,7 +45,13 @@ public final class SearchRelay implements RequestServer.Worker {
 
   @Override
   public void work(Evidence evidence, List<ShardJob> jobs) {
-    jobs.forEach(job -> new RelayedJob(job, evidence).start());
+    for (ShardJob job : jobs) {
+      if (ShardTally.fits(job.shards())) {
+        new RelayedJob(job, evidence).start();
+      } else {
+        job.decline(job.shards());
+      }
+    }
   }
 
   @Override
@@ -74,7 +81,7 @@ public final class SearchRelay implements RequestServer.Worker {
     RelayedJob(ShardJob job, Evidence evidence) {
       this.job = job;
       task = job.task().task();
-      held = new PartMerger(task);
+      held = new PartMerger(task, job.shards());
       boolean urgent = task instanceof Task.Measure;
       gather =
           new Gather(job.task(), job.shards(), () -> evidence, job.cutoffNanos(), urgent, this);
@@ -96,7 +103,7 @@ public final class SearchRelay implements RequestServer.Worker {
 
     @Override
     public ScoreFloor floor() {
-      return job.floor().max(held.merged().bar(task));
+      return job.floor().max(held.bar());
     }
 
     @Override
@@ -114,7 +121,7 @@ public final class SearchRelay implements RequestServer.Worker {
     private void release() {
       holding = false;
       job.answer(held.merged());
-      held = new PartMerger(task);
+      held = new PartMerger(task, job.shards());
     }
   }
 }

@@ -167,6 +167,29 @@ class RoutingTest {
   }
 
   @Test
+  void aSurvivorThatStallsIsNotAskedForItsWorkASecondTime() {
+    replicas.subList(1, 3).forEach(node -> cluster.world.machine(node).pause());
+    cluster.world.runFor(100 * MILLIS);
+    cluster.world.machine(replicas.getFirst()).pauseFor(100 * MILLIS);
+    cluster.searchers.get(replicas.getFirst()).setLatency(Delay.fixed(10 * MILLIS));
+
+    searchExactly(1);
+
+    assertThat(asked).filteredOn(replicas::contains).hasSize(1);
+  }
+
+  @Test
+  void noPathToALeafIsLeftUnusedForLong() {
+    cluster.world.runFor(60 * SECONDS);
+    var reached = new ArrayList<NodeId>();
+    cluster.world.fabric().watch(e -> reached.add(e.to()));
+
+    cluster.world.runFor(15 * SECONDS);
+
+    assertThat(reached).containsAll(cluster.searchers.keySet()).hasSizeLessThan(30);
+  }
+
+  @Test
   void errandsLostOnTheWayToLiveNodesAreSentAgain() {
     Fabric.Rule loss = cluster.world.fabric().drop(RoutingTest::hasErrands);
     var answer = cluster.start(ALL);
@@ -210,7 +233,6 @@ class RoutingTest {
   }
 
   @Test
-  @KnownBug("two-slow-nodes-of-three-cost-the-first-searches")
   void soAreTwoSuchNodes() {
     var three = new SearchCluster(1, 3, 48);
     three.write(three.corpus.add(30));

@@ -264,6 +264,11 @@ public final class ShardSet implements Iterable<Integer> {
     return text.toString();
   }
 
+  /** Not to be changed. */
+  int[] edges() {
+    return edges;
+  }
+
   /**
    * The place of the first run from {@code run} on that ends after the number. Walks over scattered
    * sets mostly find it in a step or two, where a binary search took three times as long.

@@ -4,24 +4,21 @@ import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.ScoreFloor;
 
-/** Some of a gather's shards, asked of one peer. */
+/** Some of a gather's shards, which wait in a queue and are then asked of one peer. */
 final class Attempt {
   final Gather gather;
-  final Peer peer;
+  final Reason reason;
 
-  /** Whether it follows another attempt. */
-  final boolean repeated;
-
-  /** Its place in its call, once it is sent. */
-  int item;
+  /** Surveys, pilots and repeats have a queue of their own at a leaf, ahead of the other. */
+  final boolean urgent;
 
   ShardSet asked;
 
   /** The shards that are neither answered nor declined. */
   ShardSet pending;
 
-  /** The shards that no other attempt has taken over. */
-  ShardSet unrepeated;
+  /** The shards that another attempt has taken over. */
+  ShardSet repeated = ShardSet.EMPTY;
 
   /** The shards for which its peer has been found slow. */
   ShardSet blamed = ShardSet.EMPTY;
@@ -29,8 +26,11 @@ final class Attempt {
   /** The floor that it was sent with, if above the task's own. */
   @Nullable ScoreFloor floor;
 
-  /** Whether the peer has finished later work, so that this is not merely in its queue. */
-  boolean overtaken;
+  /** Its number in its peer's {@link CallLog}, once it is sent. */
+  long place;
+
+  /** Whether it has let a tick pass. */
+  boolean hasWaited;
 
   /** Whether the peer has answered some of the shards, so that the others are slow. */
   boolean partlyAnswered;
@@ -38,40 +38,30 @@ final class Attempt {
   /** Whether the peer last said that it is computing on the task. */
   boolean computing;
 
-  Attempt(Gather gather, Peer peer, ShardSet shards, boolean repeated) {
-    this.peer = peer;
+  Attempt(Gather gather, ShardSet shards, Reason reason) {
     this.gather = gather;
-    this.repeated = repeated;
+    this.reason = reason;
+    urgent = reason != Reason.FIRST || gather.isUrgent();
     asked = shards;
     pending = shards;
-    unrepeated = shards;
   }
 
-  /** Takes on the shards of a further copyset, before it is sent. */
-  void widen(ShardSet more) {
-    asked = asked.union(more);
-    pending = asked;
-    unrepeated = asked;
+  /** Changes its shards, before it is sent. */
+  void ask(ShardSet shards) {
+    asked = shards;
+    pending = shards;
   }
 
-  /**
-   * Surveys, pilots and repeated attempts have a queue of their own at a leaf, ahead of the other.
-   */
-  boolean isUrgent() {
-    return repeated || gather.isUrgent();
+  boolean isRepeat() {
+    return reason != Reason.FIRST;
   }
 
   boolean isWanted() {
-    return gather.wants(pending);
-  }
-
-  /** Whether it is still in the peer's queue, as far as is known. */
-  boolean isQueued() {
-    return !overtaken && !partlyAnswered;
+    return !pending.isEmpty() && gather.wants(pending);
   }
 
   /** The missing shards that rest on this attempt alone. */
   ShardSet unbacked() {
-    return unrepeated.intersect(pending).intersect(gather.missing());
+    return gather.missingOf(pending.minus(repeated));
   }
 }

@@ -12,7 +12,7 @@ final class Call {
   private final List<Attempt> open;
 
   /**
-   * Numbers the attempts as the request's items.
+   * Takes the attempts in the order of the request's items.
    *
    * @param sentNanos on the {@link Ticker#awakeNanos} clock
    */
@@ -21,9 +21,6 @@ final class Call {
     this.sentNanos = sentNanos;
     this.attempts = attempts;
     open = new ArrayList<>(attempts);
-    for (int i = 0; i < attempts.size(); i++) {
-      attempts.get(i).item = i;
-    }
   }
 
   long id() {

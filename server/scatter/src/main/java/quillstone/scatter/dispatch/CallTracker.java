@@ -27,42 +27,28 @@ final class CallTracker {
   /** Returns whether the reply leaves shards to be asked for again, or lets a scout go. */
   boolean receive(Peer peer, ShardReply reply, long nowNanos) {
     peer.heard(reply, nowNanos);
-    boolean more = peer.trials().heard(reply);
+    boolean more = peer.trials.heard(reply);
     for (long id : reply.unknown()) {
-      Call lost = peer.call(id);
+      Call lost = peer.calls.find(id);
       if (lost != null) {
-        peer.calls().remove(lost);
         for (Attempt attempt : lost.attempts()) {
-          hedger.reroute(attempt, nowNanos);
+          hedger.reroute(attempt, peer, attempt.unbacked(), nowNanos);
           attempt.pending = ShardSet.EMPTY;
         }
         more = true;
       }
     }
-    Call call = peer.call(reply.call());
-    int reached = -1;
-    int reachedUrgent = -1;
+    Call call = peer.calls.find(reply.call());
+    boolean delivered = false;
     for (ShardReply.Result result : reply.results()) {
-      if (result.finding() != null) {
-        peer.delivered(result.finding());
-        peer.trials().served(reply.call());
-      }
+      delivered |= result.finding() != null;
       if (call != null && result.item() < call.attempts().size()) {
-        Attempt attempt = call.attempts().get(result.item());
-        more |= take(attempt, result, peer, call, nowNanos);
-        if (result.finding() != null && attempt.isUrgent()) {
-          reachedUrgent = Math.max(reachedUrgent, result.item());
-        } else if (result.finding() != null) {
-          reached = Math.max(reached, result.item());
-        }
+        more |= take(call.attempts().get(result.item()), result, peer, call, nowNanos);
       }
     }
-    if (call != null && reachedUrgent >= 0) {
-      peer.overtake(call, reachedUrgent, Attempt::isUrgent);
-    }
-    if (call != null && reached >= 0) {
-      peer.overtake(call, reached, _ -> true);
-      peer.timed(call, nowNanos);
+    if (delivered) {
+      peer.liveness.delivered();
+      peer.trials.served(reply.call());
     }
     return more;
   }
@@ -77,22 +63,26 @@ final class CallTracker {
     Gather gather = attempt.gather;
     Finding finding = result.finding();
     // A node with no room for a hedge says nothing of the one that has the first attempt.
-    if (finding == null || (attempt.repeated && finding.equals(Finding.Rejected.BUSY))) {
-      return declined(attempt, shards, peer, nowNanos);
+    if (finding == null || (attempt.isRepeat() && finding.equals(Finding.Rejected.BUSY))) {
+      return declined(attempt, shards, peer, call, nowNanos);
     }
-    if (!result.proving()) {
+    peer.calls.answered(attempt);
+    if (!attempt.urgent) {
+      peer.wait.served(call, nowNanos);
+    }
+    if (!result.proving() && !attempt.pending.isEmpty()) {
       attempt.partlyAnswered = true;
       gather.noteStragglers(attempt.pending);
     }
     if (gather.wants(shards)) {
       var part = new Part(shards, finding, floor(attempt, result));
       if (!gather.hasAnswer()) {
-        hedger.blameOutrun(gather, shards, nowNanos);
+        hedger.blameOutrun(gather, shards);
       }
       if (!gather.accept(part, nowNanos - call.sentNanos())) {
         // It overlaps the result of another attempt. If that still runs the rest, asking again
         // would be a hedge, and must wait for the budget.
-        ShardSet unbacked = shards.intersect(attempt.unrepeated).intersect(gather.missing());
+        ShardSet unbacked = gather.missingOf(shards.minus(attempt.repeated));
         router.enqueue(gather, gather.hedges().handBack(unbacked), Reason.REROUTE, false);
         return true;
       }
@@ -100,18 +90,17 @@ final class CallTracker {
     return attempt.isWanted();
   }
 
-  private boolean declined(Attempt attempt, ShardSet shards, Peer peer, long nowNanos) {
+  private boolean declined(Attempt attempt, ShardSet shards, Peer peer, Call call, long nowNanos) {
     Gather gather = attempt.gather;
     if (!gather.wants(shards)) {
       return false;
     }
     // What a relay declines has no replica that it can ask, which is no fault of the relay's.
-    if (peer.level() == Level.LEAF) {
-      peer.declined(nowNanos);
+    if (peer.level == Level.LEAF) {
+      peer.declined(call, nowNanos);
     }
     gather.noteFailure(peer, shards, true, nowNanos);
-    ShardSet unbacked = shards.intersect(attempt.unrepeated).intersect(gather.missing());
-    router.enqueue(gather, unbacked, Reason.REROUTE, false);
+    router.enqueue(gather, gather.missingOf(shards.minus(attempt.repeated)), Reason.REROUTE, false);
     return true;
   }
 

@@ -31,12 +31,13 @@ public final class Dispatcher {
   private final Network.Port<ShardRequest> relays;
   private final Ticker ticker;
   private final ShardRouter router;
+  private final AskedShards asked;
   private final Hedger hedger;
   private final CallTracker tracker;
   private Consumer<Runnable> beforeTick = Runnable::run;
   private ShardSet sample = ShardSet.EMPTY;
   private long nextId;
-  private long ticks;
+  private long gathers;
   private long queueNanos;
   private long relayedQueueNanos;
   private Outlook outlook = Outlook.CLEAR;
@@ -55,7 +56,8 @@ public final class Dispatcher {
     leaves = network.port(Level.LEAF.requests());
     relays = network.port(Level.RELAY.requests());
     ticker = new Ticker(loop, () -> beforeTick.accept(this::tick));
-    router = new ShardRouter(network.self(), level, loop, maps, settings, meters);
+    router = new ShardRouter(network.self(), level, loop, maps, settings);
+    asked = new AskedShards(level, meters);
     hedger = new Hedger(router, meters);
     tracker = new CallTracker(router, hedger);
   }
@@ -161,7 +163,7 @@ public final class Dispatcher {
   }
 
   private void start(Gather gather, boolean byRelays) {
-    gather.start(loop);
+    gather.start(loop, gathers++);
     if (!gather.isOver()) {
       router.enqueue(gather, gather.missing(), Reason.FIRST, byRelays);
       ticker.request(gather.remainingNanos(loop.nanos()) / 4);
@@ -184,21 +186,20 @@ public final class Dispatcher {
     sample = ShardSet.EMPTY;
     ticker.setInterval(router.topology().tickNanos());
     List<Peer> peers = router.peers();
-    peers.forEach(peer -> peer.review(awakeNanos));
-    long tick = ++ticks;
-    peers.forEach(peer -> hedger.repeatOverdue(peer, tick, awakeNanos));
+    peers.forEach(peer -> peer.wait.waiting(peer.calls.review(awakeNanos), awakeNanos));
+    peers.forEach(peer -> hedger.repeatOverdue(peer, awakeNanos));
     queueNanos =
         Math.max(router.queueNanos(awakeNanos), relayedQueueNanos) + ticker.latenessNanos();
     relayedQueueNanos /= 2;
     outlook = router.outlook(awakeNanos);
-    router.assign(tick, awakeNanos);
+    router.assign(awakeNanos);
     boolean busy = router.hasWaiting();
     var silent = new ArrayList<NodeId>();
     for (Peer peer : peers) {
       send(peer, awakeNanos);
-      busy |= !peer.calls().isEmpty();
-      if (peer.isOutOfReach(awakeNanos)) {
-        silent.add(peer.node());
+      busy |= !peer.calls.awaited().isEmpty();
+      if (peer.level == Level.LEAF && peer.is(Liveness.State.OUT_OF_REACH, awakeNanos)) {
+        silent.add(peer.node);
       }
     }
     outOfReach = silent;
@@ -208,18 +209,19 @@ public final class Dispatcher {
 
   private void send(Peer peer, long awakeNanos) {
     boolean probe = peer.needsProbe(awakeNanos);
-    if (!probe && peer.outbox().isEmpty()) {
+    if (!probe && peer.outbox.isEmpty()) {
       return;
     }
-    Outbox.Load load = peer.outbox().take(loop.nanos());
+    long mostJoined = ShardQueue.LONG_JOB_NANOS / Math.max(1, peer.costNanos(1));
+    Outbox.Load load = peer.outbox.take(mostJoined, loop.nanos());
+    asked.count(load.attempts());
     worked |= !load.attempts().isEmpty();
-    long[] awaited = new long[peer.calls().size()];
-    Arrays.setAll(awaited, i -> peer.calls().get(i).id());
+    long[] awaited = peer.calls.awaitedIds();
     var call = new Call(nextId++, awakeNanos, load.attempts());
     peer.sent(call, probe, awakeNanos);
-    (peer.level() == Level.LEAF ? leaves : relays)
+    (peer.level == Level.LEAF ? leaves : relays)
         .send(
-            peer.node(),
+            peer.node,
             new ShardRequest(
                 level,
                 call.id(),
@@ -227,6 +229,6 @@ public final class Dispatcher {
                 load.batches(),
                 awaited,
                 probe,
-                peer.trials().take(call.id(), awakeNanos)));
+                peer.trials.take(call.id(), awakeNanos)));
   }
 }

@@ -1,5 +1,6 @@
 package quillstone.scatter.dispatch;
 
+import quillstone.model.cluster.ShardTally;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -53,14 +54,14 @@ public final class Gather {
   private final QueryEvidence evidence;
   private final long cutoffNanos;
   private final boolean urgent;
-  private final int size;
   private final List<Failure> failures = new ArrayList<>(0);
-  private final Hedges hedges;
-  private ShardSet missing;
+  private final Hedges hedges = new Hedges();
+  private final ShardTally missing;
+  private final List<ShardSet> stragglers = new ArrayList<>(0);
+  private long number;
   private Loop.Timer cutoff = () -> {};
   private long paceNanos = -1;
   private boolean paceSettled;
-  private ShardSet stragglers = ShardSet.EMPTY;
   private ShardSet stranded = ShardSet.EMPTY;
   private long strandedTick;
   private boolean worthWaiting;
@@ -72,6 +73,7 @@ public final class Gather {
   /**
    * Makes one that has not started.
    *
+   * @param shards of one collection
    * @param urgent whether another round waits for this one, so that it passes the leaves' queues
    */
   public Gather(
@@ -82,9 +84,7 @@ public final class Gather {
       boolean urgent,
       Listener listener) {
     this.task = task;
-    this.missing = shards;
-    this.size = shards.size();
-    this.hedges = new Hedges(size);
+    this.missing = new ShardTally(shards);
     this.evidence = evidence;
     this.cutoffNanos = cutoffNanos;
     this.listener = listener;
@@ -92,12 +92,12 @@ public final class Gather {
   }
 
   public ShardSet missing() {
-    return missing;
+    return missing.left();
   }
 
   /** Whether all that is missing was left out of some answer, and so has been through a queue. */
   public boolean lacksOnlyStragglers() {
-    return stragglers.containsAll(missing);
+    return missing.leftCount() == 0 || ShardSet.unionOf(stragglers, each -> each).containsAll(missing());
   }
 
   public boolean isOver() {
@@ -124,17 +124,23 @@ public final class Gather {
     var text = new StringJoiner("; ");
     failures.reversed().stream()
         .limit(MAX_NAMED_LAGGARDS)
-        .forEach(failure -> text.add(failure.shards + " on " + failure.peer.node()));
+        .forEach(failure -> text.add(failure.shards + " on " + failure.peer.node));
     return text.toString();
   }
 
-  void start(Loop loop) {
+  /** Gathers are numbered in the order in which they start. */
+  void start(Loop loop, long number) {
+    this.number = number;
     long remainingNanos = remainingNanos(loop.nanos());
-    if (remainingNanos <= 0 || missing.isEmpty()) {
+    if (remainingNanos <= 0 || missing.leftCount() == 0) {
       end();
     } else {
       cutoff = loop.schedule(remainingNanos, this::end);
     }
+  }
+
+  long number() {
+    return number;
   }
 
   boolean isUrgent() {
@@ -154,7 +160,11 @@ public final class Gather {
   }
 
   boolean wants(ShardSet shards) {
-    return !isOver() && missing.intersects(shards);
+    return !isOver() && missing.countLeftOf(shards) > 0;
+  }
+
+  ShardSet missingOf(ShardSet shards) {
+    return missing.leftOf(shards);
   }
 
   /** The floor that the task carries. */
@@ -192,18 +202,17 @@ public final class Gather {
   boolean accept(Part part, long tookNanos) {
     if (part.finding() instanceof Finding.Rejected) {
       // One rejection rejects the whole task, so no other answer is waited for.
-      part = new Part(missing, part.finding());
+      part = new Part(missing(), part.finding());
     }
-    if (!missing.containsAll(part.shards())) {
+    if (!missing.tryTickOff(part.shards())) {
       return false;
     }
-    missing = missing.minus(part.shards());
     if (!paceSettled) {
       paceNanos = tookNanos;
-      paceSettled = 4 * (size - missing.size()) >= size;
+      paceSettled = 3 * missing.doneCount() >= missing.leftCount();
     }
     requireNonNull(listener).found(part);
-    if (missing.isEmpty()) {
+    if (missing.leftCount() == 0) {
       end();
     }
     return true;
@@ -211,7 +220,7 @@ public final class Gather {
 
   /** Notes the shards that a peer has left out of its answer. */
   void noteStragglers(ShardSet shards) {
-    stragglers = stragglers.union(shards);
+    stragglers.add(shards);
   }
 
   void noteFailure(Peer peer, ShardSet shards, boolean declined, long nowNanos) {
@@ -255,7 +264,7 @@ public final class Gather {
     }
     stranded = stranded.union(shards);
     worthWaiting |= mayRecover;
-    if (!stranded.containsAll(missing)) {
+    if (missing.countLeftOf(stranded) < missing.leftCount()) {
       return;
     }
     if (!worthWaiting) {

@@ -1,5 +1,6 @@
 package quillstone.scatter.dispatch;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.Arrays;
 
 /**
@@ -14,8 +15,11 @@ final class HedgeBudget {
   /** Slow shards need a hundredth. The rest is for nodes that stall briefly. */
   private static final double SHARE = 0.1;
 
-  /** At 2,500 queries a second for each asker, this is all the work of 16 ms. */
+  /** So many can be saved up at any rate. */
   private static final int SAVED_QUERIES = 40;
+
+  /** At a high rate it keeps what it earns in this time, which pays for all the work of 100 ms. */
+  private static final double KEPT_NANOS = SECONDS.toNanos(1);
 
   /** Two slow peers then leave half of the budget for hedges of hedges, and for scouts. */
   private static final double PEER_SHARE = 0.25;
@@ -23,6 +27,8 @@ final class HedgeBudget {
   private final double most;
   private final double[] accounts;
   private double saved;
+  private double recent;
+  private long earnedNanos;
 
   HedgeBudget(int copysetShards, int peers) {
     most = (double) SAVED_QUERIES * copysetShards;
@@ -32,8 +38,11 @@ final class HedgeBudget {
   }
 
   /** Notes shard searches that were needed anyway. */
-  void earn(int shards) {
-    saved = Math.min(most, saved + SHARE * shards);
+  void earn(int shards, long nowNanos) {
+    double lapsed = Math.min(1, (double) (nowNanos - earnedNanos) / KEPT_NANOS);
+    earnedNanos = nowNanos;
+    recent += SHARE * shards - lapsed * recent;
+    saved = Math.min(Math.max(most, recent), saved + SHARE * shards);
     for (int peer = 0; peer < accounts.length; peer++) {
       accounts[peer] = Math.min(PEER_SHARE * most, accounts[peer] + PEER_SHARE * SHARE * shards);
     }

@@ -1,19 +1,25 @@
 package quillstone.scatter.dispatch;
 
+import static quillstone.scatter.dispatch.WaitEstimate.PATIENCE_NANOS;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import quillstone.model.cluster.ShardSet;
+import quillstone.scatter.dispatch.Hedges.Hedged;
+import quillstone.scatter.dispatch.Liveness.State;
 import quillstone.scatter.message.Level;
 
 /**
- * Finds the attempts that will not come in time, queues their shards again, and blames the peers
- * that were slow where a fellow was not.
+ * Finds the attempts that another peer would finish sooner, queues their shards again, and blames
+ * the peers that were slow where a fellow was not.
  */
 final class Hedger {
   /** An attempt is overdue once it has taken this many times as long as its gather's others. */
   private static final int PACES = 2;
+
+  /** So few may all be slow by chance. More, with no answer for any, are a job that still runs. */
+  private static final int FEW_SHARDS = 2;
 
   private final ShardRouter router;
   private final Counter hedgesRefused;
@@ -26,19 +32,19 @@ final class Hedger {
   }
 
   /** After its review, queues again all that a silent peer owes, or a live one is overdue with. */
-  void repeatOverdue(Peer peer, long tick, long nowNanos) {
-    boolean silent = peer.isSilent(nowNanos);
+  void repeatOverdue(Peer peer, long nowNanos) {
+    boolean silent = peer.is(State.SILENT, nowNanos);
     boolean rerouted = false;
-    for (Call call : peer.calls()) {
+    for (Call call : peer.calls.awaited()) {
       for (Attempt attempt : call.open()) {
-        if (!attempt.unrepeated.intersects(attempt.pending)) {
+        if (attempt.repeated.containsAll(attempt.pending)) {
           continue;
         }
         if (silent) {
-          reroute(attempt, nowNanos);
-          rerouted = true;
+          leaveSilent(attempt, peer, nowNanos);
+          rerouted |= attempt.repeated.containsAll(attempt.pending);
         } else {
-          judge(attempt, call, tick, nowNanos);
+          judge(attempt, peer, call, nowNanos);
         }
       }
     }
@@ -47,129 +53,123 @@ final class Hedger {
     }
   }
 
-  /** Gives up on an attempt whose peer is silent, or never got it. */
-  void reroute(Attempt attempt, long nowNanos) {
-    ShardSet shards = attempt.unbacked();
-    attempt.unrepeated = ShardSet.EMPTY;
+  /** Gives up on these shards of an attempt whose peer is silent, or never got it. */
+  void reroute(Attempt attempt, Peer peer, ShardSet shards, long nowNanos) {
+    attempt.repeated = attempt.repeated.union(shards);
     if (attempt.gather.wants(shards)) {
-      attempt.gather.noteFailure(attempt.peer, shards, false, nowNanos);
-      router.enqueue(attempt.gather, shards, Reason.REROUTE, attempt.peer.level() == Level.RELAY);
+      attempt.gather.noteFailure(peer, shards, false, nowNanos);
+      router.enqueue(attempt.gather, shards, Reason.REROUTE, peer.level == Level.RELAY);
     }
   }
 
   /** Hears of a gather's first answer. An attempt that a scout has outrun was slow, not costly. */
-  void blameOutrun(Gather gather, ShardSet answered, long nowNanos) {
-    for (Attempt attempt : gather.hedges().attempts()) {
+  void blameOutrun(Gather gather, ShardSet answered) {
+    for (Hedged each : gather.hedges().all()) {
+      Attempt attempt = each.attempt();
       if (attempt.pending.intersects(answered)) {
-        divide(attempt, attempt.pending, (queue, slow) -> blame(attempt, queue, slow, nowNanos));
+        divide(each.peer(), attempt.pending, (queue, slow) -> queue.blame(attempt, each.peer(), slow));
       }
-    }
-  }
-
-  private void judge(Attempt attempt, Call call, long tick, long nowNanos) {
-    long ageNanos = nowNanos - call.sentNanos();
-    Gather gather = attempt.gather;
-    if (gather.hasAnswer() && (attempt.repeated || ageNanos > Peer.PATIENCE_NANOS)) {
-      strandIfStuck(attempt, tick, nowNanos);
-    }
-    if (gather.isOver()) {
-      return;
-    }
-    if (attempt.repeated && attempt.isQueued() && ageNanos > Peer.PATIENCE_NANOS) {
-      attempt.peer.missedHedge();
-    }
-    if (attempt.peer.level() == Level.RELAY) {
-      // It hedges slow leaves for itself, so only its own links and loop count against it.
-      if (ageNanos > Peer.PATIENCE_NANOS && attempt.peer.lags(nowNanos)) {
-        hedge(attempt, /* blame= */ true, _ -> true, nowNanos);
-      } else if (ageNanos > Peer.PATIENCE_NANOS && attempt.peer.outlook(nowNanos).unreached() > 0) {
-        hedge(
-            attempt, /* blame= */ true, queue -> queue.hasNearer(attempt.peer, nowNanos), nowNanos);
-      }
-    } else if (gather.hasAnswer() && isBehindOthers(attempt, ageNanos)) {
-      hedge(attempt, /* blame= */ true, _ -> true, nowNanos);
-    } else if (!gather.hasAnswer() && gather.hedges().isScoutDue(attempt, ageNanos)) {
-      int before = attempt.unbacked().size();
-      hedge(
-          attempt,
-          /* blame= */ false,
-          queue -> queue.findQuicker(attempt.peer, call.id(), nowNanos),
-          nowNanos);
-      int scouted = before - attempt.unbacked().size();
-      if (scouted > 0) {
-        gather.hedges().noteScout(call.id(), scouted);
-      }
-    }
-  }
-
-  /** A gather that waits only for stuck copysets must not keep other queries from starting. */
-  private void strandIfStuck(Attempt attempt, long tick, long nowNanos) {
-    if (attempt.peer.isStuck(nowNanos)) {
-      divide(
-          attempt,
-          attempt.unbacked(),
-          (queue, shards) -> {
-            if (queue.isStuck(nowNanos)) {
-              attempt.gather.strand(shards, /* mayRecover= */ true, tick);
-            }
-          });
     }
   }
 
   /**
-   * A shard is compared with the same task's other shards, never with other tasks. A costly task is
-   * slow on every replica, and a hedge would only double it.
+   * Work stays with a silent leaf while its fellows are silent too. It may be their survivor, and
+   * only busy, and must not then get all of its work a second time.
    */
-  private static boolean isBehindOthers(Attempt attempt, long ageNanos) {
-    if (attempt.partlyAnswered) {
-      return true;
-    }
-    long paceNanos = attempt.gather.paceNanos();
-    if (attempt.overtaken && paceNanos > 0 && attempt.asked.size() <= Hedges.FEW_SHARDS) {
-      // A hedge is small and passes the queue, so it should be far quicker than the others were.
-      return ageNanos > (attempt.repeated ? paceNanos / PACES : PACES * paceNanos);
-    }
-    return ageNanos > Math.max(PACES * paceNanos, Peer.PATIENCE_NANOS);
-  }
-
-  /** Leaves out the shards of any queue that has no better peer for them. */
-  private void hedge(
-      Attempt attempt, boolean blame, Predicate<ShardQueue> hasBetter, long nowNanos) {
-    Gather gather = attempt.gather;
+  private void leaveSilent(Attempt attempt, Peer peer, long nowNanos) {
     divide(
-        attempt,
+        peer,
         attempt.unbacked(),
         (queue, shards) -> {
-          if (!hasBetter.test(queue)) {
-            return;
-          }
-          // Where every peer is late none is worse than its fellows, and a hedge would only wait.
-          boolean room = queue.hasRoom(nowNanos) || (attempt.partlyAnswered && !queue.isRelayed());
-          if (room && blame) {
-            blame(attempt, queue, shards, nowNanos);
-          }
-          if (room && queue.tryHedge(shards)) {
-            gather.hedges().add(attempt, shards);
-            gather.noteFailure(attempt.peer, shards, false, nowNanos);
-            queue.add(gather, shards, Reason.HEDGE);
+          if (queue.isRelayed() || !queue.allAre(State.SILENT, nowNanos)) {
+            reroute(attempt, peer, shards, nowNanos);
           } else {
-            hedgesRefused.increment();
+            router.strand(attempt.gather, shards, !queue.allAre(State.GONE, nowNanos));
           }
         });
   }
 
-  private static void blame(Attempt attempt, ShardQueue queue, ShardSet shards, long nowNanos) {
-    if (!attempt.blamed.intersects(shards)) {
-      attempt.blamed = attempt.blamed.union(shards);
-      queue.blame(attempt.peer, shards);
-      if (attempt.isQueued()) {
-        attempt.peer.satOnWork(nowNanos);
-      }
+  private void judge(Attempt attempt, Peer peer, Call call, long nowNanos) {
+    long ageNanos = nowNanos - call.sentNanos();
+    boolean straggles = peer.level == Level.LEAF && straggles(attempt, peer, ageNanos);
+    boolean overdue = ageNanos > PATIENCE_NANOS;
+    Gather gather = attempt.gather;
+    if (gather.hasAnswer() && (overdue || attempt.isRepeat()) && peer.is(State.STUCK, nowNanos)) {
+      strandWhereAllAreStuck(attempt, peer, nowNanos);
     }
+    if (gather.isOver() || !(straggles || overdue)) {
+      return;
+    }
+    divide(
+        peer,
+        attempt.unbacked(),
+        (queue, shards) -> {
+          if (straggles || hasBetter(queue, gather, peer, ageNanos, nowNanos)) {
+            queue.blame(attempt, peer, shards);
+            if (tryHedge(attempt, peer, queue, shards, nowNanos)) {
+              queue.add(gather, shards, Reason.HEDGE);
+            }
+          } else if (!queue.isRelayed() && !gather.hasAnswer() && gather.hedges().mayScout(attempt)) {
+            Peer quicker = queue.findScout(gather, shards, peer, call.id(), nowNanos);
+            if (quicker != null && tryHedge(attempt, peer, queue, shards, nowNanos)) {
+              gather.hedges().noteScouted(attempt);
+              quicker.outbox.add(new Attempt(gather, shards, Reason.HEDGE));
+            }
+          }
+        });
   }
 
-  /** Hands the shards to the action by their queues, at the level of the attempt's peer. */
-  private void divide(Attempt attempt, ShardSet shards, BiConsumer<ShardQueue, ShardSet> action) {
-    var _ = router.topology().divide(shards, attempt.peer.level() == Level.RELAY, action);
+  /** Whether its shards have been through the leaf's queue, and are slow by themselves. */
+  private static boolean straggles(Attempt attempt, Peer peer, long ageNanos) {
+    long paceNanos = attempt.gather.paceNanos();
+    // A hedge is small and passes the queue, so it should be far quicker than the others were.
+    return attempt.partlyAnswered
+        || (paceNanos > 0
+            && attempt.asked.size() <= FEW_SHARDS
+            && peer.calls.isOvertaken(attempt)
+            && ageNanos > (attempt.isRepeat() ? paceNanos / PACES : PACES * paceNanos));
+  }
+
+  /**
+   * A relay hedges slow leaves for itself, so only its own links and loop count against it. A leaf
+   * is compared with the same task's other leaves, never with other tasks: a costly task is slow on
+   * every replica, and a hedge would only double it.
+   */
+  private static boolean hasBetter(
+      ShardQueue queue, Gather gather, Peer peer, long ageNanos, long nowNanos) {
+    if (peer.level == Level.RELAY) {
+      return queue.hasNearer(peer, nowNanos);
+    }
+    return gather.hasAnswer()
+        && ageNanos > PACES * gather.paceNanos()
+        && queue.hasFellowWithin(ageNanos / PACES, peer, nowNanos);
+  }
+
+  /** A gather that waits only for stuck copysets must not keep other queries from starting. */
+  private void strandWhereAllAreStuck(Attempt attempt, Peer peer, long nowNanos) {
+    divide(
+        peer,
+        attempt.unbacked(),
+        (queue, shards) -> {
+          if (queue.allAre(State.STUCK, nowNanos)) {
+            router.strand(attempt.gather, shards, /* mayRecover= */ true);
+          }
+        });
+  }
+
+  private boolean tryHedge(
+      Attempt attempt, Peer peer, ShardQueue queue, ShardSet shards, long nowNanos) {
+    if (!queue.trySpend(shards)) {
+      hedgesRefused.increment();
+      return false;
+    }
+    attempt.gather.hedges().add(attempt, peer, shards);
+    attempt.gather.noteFailure(peer, shards, false, nowNanos);
+    return true;
+  }
+
+  /** Hands the shards to the action by their queues, at the peer's level. */
+  private void divide(Peer peer, ShardSet shards, BiConsumer<ShardQueue, ShardSet> action) {
+    var _ = router.topology().divide(shards, peer.level == Level.RELAY, action);
   }
 }

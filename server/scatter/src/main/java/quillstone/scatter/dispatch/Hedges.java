@@ -13,52 +13,29 @@ import quillstone.model.cluster.ShardSet;
  * judged by.
  */
 final class Hedges {
-  /** The second is for a first that met another slow replica. */
-  private static final int MOST_SCOUTS = 2;
+  /** An attempt, and the peer that was slow at it. */
+  record Hedged(Attempt attempt, Peer peer) {}
 
-  /** So few may all be slow by chance. More, with no answer for any, are a job that still runs. */
-  static final int FEW_SHARDS = 2;
+  private final List<Hedged> hedged = new ArrayList<>(0);
+  private ShardSet scouted = ShardSet.EMPTY;
 
-  private final List<Attempt> hedged = new ArrayList<>(0);
-  private int scouts;
-  private long scoutedCall = -1;
-
-  /** Scouts at most double a task, but a few shards may be tried on every replica. */
-  private int scoutShardsLeft;
-
-  Hedges(int gatherShards) {
-    scoutShardsLeft = Math.max(gatherShards, MOST_SCOUTS * FEW_SHARDS);
-  }
-
-  List<Attempt> attempts() {
+  List<Hedged> all() {
     return hedged;
   }
 
   /** Notes that another attempt takes over these shards. */
-  void add(Attempt attempt, ShardSet shards) {
-    attempt.unrepeated = attempt.unrepeated.minus(shards);
-    if (!hedged.contains(attempt)) {
-      hedged.add(attempt);
-    }
+  void add(Attempt attempt, Peer peer, ShardSet shards) {
+    attempt.repeated = attempt.repeated.union(shards);
+    hedged.add(new Hedged(attempt, peer));
   }
 
-  /** Whether the attempt is to be the next scout. Each waits twice as long as the last. */
-  boolean isScoutDue(Attempt attempt, long ageNanos) {
-    return scouts < MOST_SCOUTS
-        && !attempt.computing
-        && ageNanos > Peer.PATIENCE_NANOS << scouts
-        && attempt.unbacked().size() <= scoutShardsLeft;
+  /** Only one attempt's shards are scouted, on each of their other replicas in turn. */
+  boolean mayScout(Attempt attempt) {
+    return !attempt.computing && (scouted.isEmpty() || scouted.containsAll(attempt.asked));
   }
 
-  /** The call that the latest scout repeats, or -1. */
-  long scoutedCall() {
-    return scoutedCall;
-  }
-
-  void noteScout(long call, int shards) {
-    scoutedCall = call;
-    scouts++;
-    scoutShardsLeft -= shards;
+  void noteScouted(Attempt attempt) {
+    scouted = scouted.union(attempt.asked);
   }
 
   /**
@@ -67,9 +44,9 @@ final class Hedges {
    */
   ShardSet handBack(ShardSet shards) {
     ShardSet left = shards;
-    for (Attempt attempt : hedged.reversed()) {
-      ShardSet running = left.intersect(attempt.pending);
-      attempt.unrepeated = attempt.unrepeated.union(running);
+    for (Hedged each : hedged.reversed()) {
+      ShardSet running = left.intersect(each.attempt.pending);
+      each.attempt.repeated = each.attempt.repeated.minus(running);
       left = left.minus(running);
     }
     return left;

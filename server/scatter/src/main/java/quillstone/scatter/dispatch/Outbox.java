@@ -1,5 +1,7 @@
 package quillstone.scatter.dispatch;
 
+import java.util.Comparator;
+import java.util.Objects;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayDeque;
@@ -22,8 +24,16 @@ final class Outbox {
     static final Load NONE = new Load(ShardSet.EMPTY, List.of(), List.of());
   }
 
-  private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
-  private IdentityHashMap<Gather, Attempt> latest = new IdentityHashMap<>();
+  /**
+   * A repeat's query is older than the new ones, and their answers will show if it is slow again.
+   */
+  private static final Comparator<Attempt> ORDER =
+      (a, b) ->
+          a.isRepeat() == b.isRepeat()
+              ? Long.compare(a.gather.number(), b.gather.number())
+              : Boolean.compare(b.isRepeat(), a.isRepeat());
+
+  private final List<Attempt> attempts = new ArrayList<>();
   private int shardCount;
 
   int shardCount() {
@@ -34,46 +44,59 @@ final class Outbox {
     return attempts.isEmpty();
   }
 
-  /** An item runs on one thread, so only those with few enough shards are joined. */
-  void add(Gather gather, Peer peer, ShardSet shards, Reason reason, int mostJoined) {
-    shardCount += shards.size();
-    Attempt attempt = latest.get(gather);
-    if (attempt != null && attempt.asked.size() + shards.size() <= mostJoined) {
-      attempt.widen(shards);
-      return;
-    }
-    attempt = new Attempt(gather, peer, shards, reason != Reason.FIRST);
-    latest.put(gather, attempt);
-    if (reason == Reason.FIRST) {
-      attempts.addLast(attempt);
-    } else {
-      // Its query is older than the new ones, and their answers will show if it is slow again.
-      attempts.addFirst(attempt);
-    }
+  void add(Attempt attempt) {
+    shardCount += attempt.asked.size();
+    attempts.add(attempt);
   }
 
-  Load take(long nowNanos) {
+  /** An item runs on one thread, so only those with few enough shards are joined. */
+  Load take(long mostJoined, long nowNanos) {
     if (attempts.isEmpty()) {
       return Load.NONE;
     }
-    ShardSet usual = attempts.getLast().asked;
-    var left = new ArrayList<>(attempts);
+    List<Attempt> left = joined(mostJoined);
     attempts.clear();
-    latest = new IdentityHashMap<>(left.size());
     shardCount = 0;
+    ShardSet usual = left.getLast().asked;
     var batches = new ArrayList<Batch>(1);
     var ordered = new ArrayList<Attempt>(left.size());
     while (!left.isEmpty()) {
       // A proof depends only on what the evidence says, so equal evidence can be sent once.
       Evidence evidence = left.getFirst().gather.evidence();
-      int first = ordered.size();
-      left.removeIf(each -> each.gather.evidence().equals(evidence) && ordered.add(each));
-      List<Attempt> batch = ordered.subList(first, ordered.size());
-      var items = new ArrayList<Item>(batch.size());
-      batch.forEach(attempt -> items.add(item(attempt, usual, nowNanos)));
-      batches.add(new Batch(evidence.about(ShardSet.unionOf(batch, each -> each.asked)), items));
+      var items = new ArrayList<Item>(left.size());
+      var others = new ArrayList<Attempt>(0);
+      ShardSet shards = ShardSet.EMPTY;
+      for (Attempt attempt : left) {
+        if (Objects.equals(attempt.gather.evidence(), evidence)) {
+          ordered.add(attempt);
+          items.add(item(attempt, usual, nowNanos));
+          shards = shards.union(attempt.asked);
+        } else {
+          others.add(attempt);
+        }
+      }
+      batches.add(new Batch(evidence.about(shards), items));
+      left = others;
     }
     return new Load(usual, batches, ordered);
+  }
+
+  private List<Attempt> joined(long mostShards) {
+    attempts.sort(ORDER);
+    var joined = new ArrayList<Attempt>(attempts.size());
+    Attempt last = null;
+    for (Attempt attempt : attempts) {
+      if (last != null
+          && last.gather.equals(attempt.gather)
+          && last.reason == attempt.reason
+          && last.asked.size() + attempt.asked.size() <= mostShards) {
+        last.ask(last.asked.union(attempt.asked));
+      } else {
+        joined.add(attempt);
+        last = attempt;
+      }
+    }
+    return joined;
   }
 
   private static Item item(Attempt attempt, ShardSet usual, long nowNanos) {
@@ -83,6 +106,6 @@ final class Outbox {
         attempt.asked.equals(usual) ? null : attempt.asked,
         attempt.floor,
         NANOSECONDS.toMicros(attempt.gather.remainingNanos(nowNanos)),
-        attempt.isUrgent());
+        attempt.urgent);
   }
 }

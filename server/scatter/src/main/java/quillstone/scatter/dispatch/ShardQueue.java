@@ -1,33 +1,22 @@
 package quillstone.scatter.dispatch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static quillstone.scatter.dispatch.WaitEstimate.LATE_NANOS;
+import static quillstone.scatter.dispatch.WaitEstimate.PATIENCE_NANOS;
+import static quillstone.scatter.dispatch.WaitEstimate.WORST_NANOS;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.freshness.Evidence;
+import quillstone.scatter.dispatch.Liveness.State;
 import quillstone.scatter.message.Level;
 
 /** The work that waits for one copyset's replicas, or one cell's relays, and who gets it next. */
 final class ShardQueue {
-  /** Some of a gather's shards, all in one queue. */
-  record Entry(Gather gather, ShardSet shards, Reason reason, boolean hasWaited) {}
-
-  /** Hears what becomes of each entry. */
-  interface Outcome {
-    void assigned(Entry entry, Peer peer);
-
-    /** No peer can be asked. Returns whether the entry is to stay. */
-    boolean stranded(Entry entry, ShardQueue queue);
-  }
-
-  // What counts against a peer. One that has failed these shards is worse than a busy one, and
-  // better than one that is likely to be behind or stopped.
-  private static final int BUSY = 1;
-  private static final int FAILED = 2;
-  private static final int DOUBTFUL = 5;
+  /** A job that needs this long on average is too long for one thread: the dearest need 20 times. */
+  static final long LONG_JOB_NANOS = MILLISECONDS.toNanos(3);
 
   /**
    * A message is full with work for its peer's share of this time, and the next peer gets one too.
@@ -46,11 +35,12 @@ final class ShardQueue {
   private final List<Peer> peers;
   private final HedgeBudget budget;
   private final long fullNanos;
-  private List<Entry> waiting = new ArrayList<>();
+  private final List<Attempt> firsts = new ArrayList<>();
+  private final List<Attempt> repeats = new ArrayList<>();
   private int turn;
 
   ShardQueue(ShardSet shards, List<Peer> peers, int firstTurn, long tickNanos) {
-    fullNanos = Math.max(FULL_NANOS, FULL_TICKS * (tickNanos - FULL_NANOS));
+    fullNanos = Math.max(FULL_NANOS, FULL_TICKS * (tickNanos - FULL_NANOS)) / peers.size();
     this.shards = shards;
     this.peers = peers;
     this.budget = new HedgeBudget(shards.size(), peers.size());
@@ -61,252 +51,248 @@ final class ShardQueue {
     return shards;
   }
 
-  List<Peer> peers() {
-    return peers;
-  }
-
   boolean isRelayed() {
-    return peers.getFirst().level() == Level.RELAY;
+    return peers.getFirst().level == Level.RELAY;
   }
 
   boolean isEmpty() {
-    return waiting.isEmpty();
+    return firsts.isEmpty() && repeats.isEmpty();
   }
 
   void add(Gather gather, ShardSet wanted, Reason reason) {
-    // A task that is too long for one thread is cut up among the peers.
-    long costNanos = Long.MAX_VALUE;
-    for (Peer peer : peers) {
-      costNanos = Math.min(costNanos, peer.costNanos(wanted.size()));
-    }
-    // A piece of a scout would spoil the result of the attempt that it repeats, by overlapping it.
-    if (costNanos < Peer.LONG_JOB_NANOS || (reason == Reason.HEDGE && !gather.hasAnswer())) {
-      waiting.add(new Entry(gather, wanted, reason, false));
-    } else {
-      wanted.cut(peers.size()).forEach(part -> waiting.add(new Entry(gather, part, reason, false)));
-    }
+    (reason == Reason.FIRST ? firsts : repeats).add(new Attempt(gather, wanted, reason));
   }
 
-  List<Entry> takeAll() {
-    List<Entry> entries = waiting;
-    waiting = new ArrayList<>();
-    return entries;
-  }
-
-  /** Whether a hedge could start at once. */
-  boolean hasRoom(long nowNanos) {
+  /** New tasks come first and choose the peer, so that a hedge's constraints do not bind them. */
+  List<Attempt> takeAll() {
+    var all = new ArrayList<Attempt>(firsts.size() + repeats.size());
+    long shardNanos = Long.MAX_VALUE;
     for (Peer peer : peers) {
-      if (peer.hasRoom(nowNanos)) {
-        return true;
-      }
+      shardNanos = Math.min(shardNanos, peer.costNanos(1));
     }
-    return false;
+    moveWanted(firsts, all, shardNanos);
+    moveWanted(repeats, all, shardNanos);
+    return all;
   }
 
   /**
-   * Whether a fellow of the leaf has finished a search that was asked for after this call. If none
-   * has, those with room get a trial.
+   * Gives all that waits to one peer, until its message is full. An attempt which that peer has
+   * failed waits one tick for a better one, and only then costs a message of its own.
+   *
+   * @param stays hears of an attempt that no peer can take, and says whether to keep it
    */
-  boolean findQuicker(Peer slow, long call, long nowNanos) {
-    for (Peer peer : peers) {
-      if (!peer.equals(slow) && peer.trials().hasServedSince(call)) {
-        return true;
+  void drain(Predicate<Attempt> stays, long nowNanos) {
+    Peer target = null;
+    int room = 0;
+    int needed = 0;
+    for (Attempt attempt : takeAll()) {
+      Peer peer = target;
+      if (peer == null || (attempt.isRepeat() && attempt.gather.failures(peer, attempt.asked) > 0)) {
+        peer = choose(attempt, nowNanos);
+      }
+      if (peer == null) {
+        if (stays.test(attempt)) {
+          attempt.hasWaited = true;
+          (attempt.isRepeat() ? repeats : firsts).add(attempt);
+        }
+      } else if (target != null && peer.outbox.isEmpty() && !attempt.hasWaited) {
+        attempt.hasWaited = true;
+        repeats.add(attempt);
+      } else {
+        needed += attempt.isRepeat() ? 0 : attempt.asked.size();
+        peer.outbox.add(attempt);
+        if (target == null) {
+          target = peer;
+          room = messageShards(peer);
+          turn = peers.indexOf(peer) + 1;
+        }
+        target = target.outbox.shardCount() < room ? target : null;
       }
     }
-    for (Peer peer : peers) {
-      if (!peer.equals(slow) && peer.hasRoom(nowNanos)) {
-        peer.trials().want(shards, call, nowNanos);
-      }
-    }
-    return false;
+    budget.earn(needed, nowNanos);
   }
 
-  /** Whether a fellow of the relay reaches more of the copysets. */
-  boolean hasNearer(Peer relay, long nowNanos) {
-    int unreached = relay.outlook(nowNanos).unreached();
-    return peers.stream()
-        .anyMatch(peer -> peer.hasRoom(nowNanos) && peer.outlook(nowNanos).unreached() < unreached);
+  boolean allAre(State orWorse, long nowNanos) {
+    return !any(peer -> !peer.is(orWorse, nowNanos));
   }
 
   /** Whether every peer trails its probes. */
   boolean isUnreached(long nowNanos) {
-    for (Peer peer : peers) {
-      if (!peer.lags(nowNanos)) {
-        return false;
-      }
+    return !any(peer -> !peer.liveness.lags(nowNanos));
+  }
+
+  /** Whether a fellow of the leaf has no queue as long as this. */
+  boolean hasFellowWithin(long waitNanos, Peer slow, long nowNanos) {
+    return any(peer -> isFellow(peer, slow, nowNanos) && !peer.wait.hasLateWork() && (peer.wait.nanos(nowNanos) < waitNanos || !peer.showsItsQueue(nowNanos)));
+  }
+
+  /** Whether a fellow of the relay is quicker to reach, or reaches more of the copysets. */
+  boolean hasNearer(Peer relay, long nowNanos) {
+    int unreached =
+        relay.liveness.lags(nowNanos) ? Integer.MAX_VALUE : relay.outlook(nowNanos).unreached();
+    return any(peer -> !peer.liveness.lags(nowNanos) && peer.outlook(nowNanos).unreached() < unreached);
+  }
+
+  /**
+   * A fellow of the leaf that has not had these shards, and has finished a search that was asked
+   * for after this call. If there is none, those that might be get a trial.
+   */
+  @Nullable Peer findScout(Gather gather, ShardSet wanted, Peer slow, long call, long nowNanos) {
+    var scout = new Attempt(gather, wanted, Reason.HEDGE);
+    Predicate<Peer> untried = peer -> isFellow(peer, slow, nowNanos) && gather.failures(peer, wanted) == 0;
+    Peer best = choose(scout, untried.and(peer -> peer.trials.hasServedSince(call)), nowNanos);
+    if (best == null) {
+      peers.stream().filter(untried).forEach(peer -> peer.trials.want(shards, call, nowNanos));
     }
-    return true;
+    return best;
   }
 
   /** Whether the budget allows a hedge. Then it is charged. */
-  boolean tryHedge(ShardSet wanted) {
+  boolean trySpend(ShardSet wanted) {
     return budget.trySpend(wanted.size());
   }
 
-  /** Notes that the peer was slow at these shards, whether or not they are hedged. */
-  void blame(Peer peer, ShardSet slow) {
+  /** Notes, once, that the peer was slow at these shards, whether or not they are hedged. */
+  void blame(Attempt attempt, Peer peer, ShardSet slow) {
     int index = peers.indexOf(peer);
-    if (index >= 0) {
+    if (index >= 0 && !attempt.blamed.intersects(slow)) {
+      attempt.blamed = attempt.blamed.union(slow);
       budget.charge(index, slow.size());
     }
   }
 
-  /** Whether no peer delivers anything. That is no queue, since less work would not shorten it. */
-  boolean isStuck(long nowNanos) {
-    for (Peer peer : peers) {
-      if (!peer.isStuck(nowNanos) && !peer.isSilent(nowNanos)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Whether answers are late here for some other reason than a queue. */
   boolean isHeldUp(long nowNanos) {
-    boolean some = false;
-    for (Peer peer : peers) {
-      if (isRelayed()) {
-        some |= peer.outlook(nowNanos).heldUp() && !peer.lags(nowNanos);
-      } else if (peer.isHeldUp(nowNanos)) {
-        some = true;
-      } else if (showsItsQueue(peer, nowNanos)) {
-        return false;
-      }
+    if (isRelayed()) {
+      return any(peer -> peer.outlook(nowNanos).heldUp() && !peer.liveness.lags(nowNanos));
     }
-    return some;
+    return any(peer -> peer.isHeldUp(nowNanos))
+        && !any(peer -> !peer.isHeldUp(nowNanos) && peer.showsItsQueue(nowNanos));
   }
 
   /** How long new work would wait at the best peer that is fit to take it, or 0 if none is. */
   long queueNanos(long nowNanos) {
-    if (isStuck(nowNanos)) {
-      return 0;
-    }
     long least = Long.MAX_VALUE;
     for (Peer peer : peers) {
-      if (showsItsQueue(peer, nowNanos)) {
-        least = Math.min(least, peer.delayNanos(nowNanos));
+      if (peer.showsItsQueue(nowNanos)) {
+        least = Math.min(least, peer.wait.nanos(nowNanos));
       }
     }
-    return least == Long.MAX_VALUE ? 0 : least;
-  }
-
-  private static boolean showsItsQueue(Peer peer, long nowNanos) {
-    return peer.delayNanos(nowNanos) >= 0
-        && !peer.isSilent(nowNanos)
-        && !peer.isLateWithoutQueue(nowNanos);
+    return least == Long.MAX_VALUE || allAre(State.STUCK, nowNanos) ? 0 : least;
   }
 
   /** The share of the peers that would rather get no work. */
   double reluctantShare(long nowNanos) {
     int reluctant = 0;
     for (int i = 0; i < peers.size(); i++) {
-      Peer peer = peers.get(i);
-      reluctant += peer.isLate() || peer.isSuspect() || isAvoided(i, nowNanos) ? 1 : 0;
+      reluctant += lateNanos(peers.get(i), nowNanos) > 0 || budget.isOverdrawn(i) ? 1 : 0;
     }
     return (double) reluctant / peers.size();
   }
 
   /** Whether some peer is worth waiting for, though none can be asked now. */
-  boolean mayRecover(Entry entry, long remainingNanos, long nowNanos) {
-    return peers.stream()
-        .anyMatch(
-            peer ->
-                !peer.isGone(nowNanos)
-                    && entry.gather.refusalNanos(peer, entry.shards, nowNanos) < remainingNanos);
+  boolean mayRecover(Attempt attempt, long remainingNanos, long nowNanos) {
+    return any(
+        peer ->
+            !peer.is(State.GONE, nowNanos)
+                && attempt.gather.refusalNanos(peer, attempt.asked, nowNanos) < remainingNanos);
   }
 
-  /**
-   * Gives all that waits to one peer, until its message is full. An entry which that peer has
-   * failed waits one tick for a better one, and only then costs a message of its own.
-   */
-  void drain(Outcome outcome, long nowNanos) {
-    List<Entry> entries = takeAll();
-    entries.removeIf(entry -> !entry.gather.wants(entry.shards));
-    // New tasks choose the peer, so that a hedge's constraints do not bind them.
-    entries.sort(Comparator.comparing(entry -> entry.reason != Reason.FIRST));
-    Peer target = null;
-    for (Entry entry : entries) {
-      Peer peer = target;
-      if (entry.reason != Reason.FIRST) {
-        ShardSet left = entry.shards.intersect(entry.gather.missing());
-        entry = new Entry(entry.gather, left, entry.reason, entry.hasWaited);
+  /** A task that is too long for one thread is cut up among the peers. */
+  private void moveWanted(List<Attempt> from, List<Attempt> to, long shardNanos) {
+    for (Attempt attempt : from) {
+      if (attempt.isRepeat()) {
+        attempt.ask(attempt.gather.missingOf(attempt.asked));
       }
-      if (peer == null || (entry.reason != Reason.FIRST && failures(entry, peer) > 0)) {
-        peer = choose(entry, nowNanos);
+      if (attempt.gather.isOver() || attempt.asked.isEmpty()) {
+        continue;
       }
-      if (peer == null) {
-        if (outcome.stranded(entry, this)) {
-          waiting.add(entry);
-        }
-      } else if (target != null && peer.outbox().isEmpty() && !entry.hasWaited) {
-        waiting.add(new Entry(entry.gather, entry.shards, entry.reason, true));
+      if (attempt.hasWaited || shardNanos * attempt.asked.size() < LONG_JOB_NANOS) {
+        to.add(attempt);
       } else {
-        budget.earn(entry.reason == Reason.FIRST ? entry.shards.size() : 0);
-        outcome.assigned(entry, peer);
-        if (target == null) {
-          target = peer;
-          turn = peers.indexOf(peer) + 1;
+        for (ShardSet piece : attempt.asked.cut(peers.size())) {
+          to.add(new Attempt(attempt.gather, piece, attempt.reason));
         }
-        target = isFull(target) ? null : target;
       }
     }
+    from.clear();
   }
 
-  /** For a scout it counts twice that a peer has not shown itself quicker than the slow one. */
-  private static int failures(Entry entry, Peer peer) {
-    Gather gather = entry.gather;
-    boolean untried =
-        entry.reason == Reason.HEDGE
-            && peer.level() == Level.LEAF
-            && !gather.hasAnswer()
-            && !peer.trials().hasServedSince(gather.hedges().scoutedCall());
-    return gather.failures(peer, entry.shards) + (untried ? 2 : 0);
+  /** A peer that is much slower than a fellow, as a cold one is, gets smaller messages. */
+  private int messageShards(Peer peer) {
+    double ownNanos = peer.shardDurationNanos();
+    double leastNanos = ownNanos;
+    for (Peer fellow : peers) {
+      leastNanos = Math.min(leastNanos, fellow.shardDurationNanos());
+    }
+    return (int) Math.ceil(Math.min(fullNanos / ownNanos, MESSAGE_NANOS / (ownNanos - leastNanos)));
   }
 
-  private boolean isAvoided(int index, long nowNanos) {
-    return budget.isOverdrawn(index) || peers.get(index).isAvoided(nowNanos);
+  private @Nullable Peer choose(Attempt attempt, long nowNanos) {
+    return choose(
+        attempt,
+        peer ->
+            !peer.is(State.SILENT, nowNanos)
+                && attempt.gather.refusalNanos(peer, attempt.asked, nowNanos) == 0,
+        nowNanos);
   }
 
-  private boolean isFull(Peer peer) {
-    return peer.durationNanos(peer.outbox().shardCount()) * peers.size() >= fullNanos;
-  }
-
-  /** Its queue, and the cost of a message if it would get none otherwise. */
-  private long backlogNanos(Peer peer) {
-    boolean shares = !peer.outbox().isEmpty() && !isFull(peer);
-    long messageNanos = shares ? 0 : peer.isLocal() ? MESSAGE_NANOS / 2 : MESSAGE_NANOS;
-    return peer.costNanos(peer.queuedShards()) + peer.queuedShards() + messageNanos;
-  }
-
-  /** The peer with least against it, then with the least backlog, and then the next in turn. */
-  private @Nullable Peer choose(Entry entry, long nowNanos) {
-    Evidence evidence = entry.gather.evidence();
+  /** The peer that is likely to be done first, and of equals the next in turn. */
+  private @Nullable Peer choose(Attempt attempt, Predicate<Peer> eligible, long nowNanos) {
     Peer best = null;
     long least = Long.MAX_VALUE;
     for (int i = 0; i < peers.size(); i++) {
       int index = (turn + i) % peers.size();
       Peer peer = peers.get(index);
-      if (peer.isSilent(nowNanos) || entry.gather.refusalNanos(peer, entry.shards, nowNanos) > 0) {
-        continue;
-      }
-      boolean hedge = entry.reason == Reason.HEDGE;
-      boolean doubtful =
-          (hedge ? peer.isAvoided(nowNanos) : isAvoided(index, nowNanos))
-              || (!isRelayed() && evidence.doubts(peer.node()).intersects(entry.shards));
-      // An old fault must not send a hedge back to the peer that is slow now.
-      boolean wasSlow = hedge && (budget.isOverdrawn(index) || peer.isUnfitForHedges());
-      long against =
-          (doubtful ? DOUBTFUL : 0)
-              + (peer.isSuspect() ? DOUBTFUL - 1 : 0)
-              + (wasSlow ? BUSY : 0)
-              + (peer.isLate() || isFull(peer) ? BUSY : 0)
-              + FAILED * (long) failures(entry, peer);
-      long rank = (against << 40) + backlogNanos(peer);
-      if (rank < least) {
-        least = rank;
-        best = peer;
+      if (eligible.test(peer)) {
+        long nanos = lateNanos(peer, nowNanos) + backlogNanos(peer) + riskNanos(attempt, index);
+        if (nanos < least) {
+          least = nanos;
+          best = peer;
+        }
       }
     }
     return best;
+  }
+
+  /** One that has not answered its probe may have stopped. */
+  private static long lateNanos(Peer peer, long nowNanos) {
+    long waitNanos = peer.wait.isLate(nowNanos) ? peer.wait.nanos(nowNanos) - LATE_NANOS : 0;
+    return waitNanos + (peer.liveness.isSuspect() ? PATIENCE_NANOS : 0);
+  }
+
+  /** This asker's own work there, and the cost of a message if it would get none otherwise. */
+  private long backlogNanos(Peer peer) {
+    int unsent = peer.outbox.shardCount();
+    boolean shares = unsent > 0 && unsent < messageShards(peer);
+    long messageNanos = shares ? 0 : peer.local ? MESSAGE_NANOS / 2 : MESSAGE_NANOS;
+    int queued = peer.calls.queuedShards() + unsent;
+    return peer.costNanos(queued) + queued + messageNanos;
+  }
+
+  /** The time that is lost if the peer fails the attempt, as far as there is reason to expect it. */
+  private long riskNanos(Attempt attempt, int index) {
+    Peer peer = peers.get(index);
+    long nanos = PATIENCE_NANOS * attempt.gather.failures(peer, attempt.asked);
+    if (budget.isOverdrawn(index)) {
+      // An old fault must not send a hedge back to the peer that is slow now.
+      nanos += attempt.reason == Reason.HEDGE ? LATE_NANOS : 2 * PATIENCE_NANOS;
+    }
+    boolean marked =
+        !isRelayed() && attempt.gather.evidence().doubts(peer.node).intersects(attempt.asked);
+    return nanos + (marked ? WORST_NANOS : 0);
+  }
+
+  private static boolean isFellow(Peer peer, Peer of, long nowNanos) {
+    return !peer.equals(of) && !peer.is(State.SILENT, nowNanos);
+  }
+
+  private boolean any(Predicate<Peer> test) {
+    for (int i = 0; i < peers.size(); i++) {
+      if (test.test(peers.get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -16,7 +16,6 @@ import quillstone.model.cluster.ShardMap;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.scatter.ScatterSettings;
-import quillstone.scatter.dispatch.ShardQueue.Entry;
 import quillstone.scatter.message.Level;
 import quillstone.scatter.message.ShardReply.Outlook;
 
@@ -30,7 +29,7 @@ final class ShardRouter {
   private final Supplier<ShardMap> maps;
   private final ScatterSettings settings;
   private final Map<Address, Peer> byAddress = new LinkedHashMap<>();
-  private final Map<Reason, Counter> asked = new EnumMap<>(Reason.class);
+  private long ticks;
   private List<Peer> peers = List.of();
   private @Nullable Topology topology;
   private @Nullable ShardMap latest;
@@ -40,19 +39,12 @@ final class ShardRouter {
       Level level,
       Loop loop,
       Supplier<ShardMap> maps,
-      ScatterSettings settings,
-      MeterRegistry meters) {
+      ScatterSettings settings) {
     this.self = self;
     this.level = level;
     this.loop = loop;
     this.maps = maps;
     this.settings = settings;
-    for (Reason reason : Reason.values()) {
-      asked.put(
-          reason,
-          meters.counter(
-              "quillstone.search.shards.asked", "by", tag(level), "reason", tag(reason)));
-    }
   }
 
   /** The topology as of the last tick. */
@@ -116,46 +108,44 @@ final class ShardRouter {
     if (!old.fits(map)) {
       adopt(map);
       for (ShardQueue queue : old.queues()) {
-        for (Entry entry : queue.takeAll()) {
-          enqueue(entry.gather(), entry.shards(), entry.reason(), queue.isRelayed());
+        for (Attempt attempt : queue.takeAll()) {
+          enqueue(attempt.gather, attempt.asked, attempt.reason, queue.isRelayed());
         }
       }
     }
   }
 
-  void assign(long tick, long nowNanos) {
-    var outcome =
-        new ShardQueue.Outcome() {
-          @Override
-          public void assigned(Entry entry, Peer peer) {
-            requireNonNull(asked.get(entry.reason())).increment(entry.shards().size());
-            peer.assign(entry.gather(), entry.shards(), entry.reason());
-          }
+  /** Notes that no replica is likely to answer for these shards at this tick. */
+  void strand(Gather gather, ShardSet shards, boolean mayRecover) {
+    gather.strand(shards, mayRecover, ticks);
+  }
 
-          @Override
-          public boolean stranded(Entry entry, ShardQueue queue) {
-            if (queue.isRelayed()) {
-              enqueue(entry.gather(), entry.shards(), entry.reason(), false);
-              return false;
-            }
-            Gather gather = entry.gather();
-            long remainingNanos = gather.remainingNanos(loop.nanos());
-            gather.strand(entry.shards(), queue.mayRecover(entry, remainingNanos, nowNanos), tick);
-            return true;
-          }
-        };
+  /** Ends a tick's routing. */
+  void assign(long nowNanos) {
     topology().shuffle(loop.random());
     for (ShardQueue queue : topology().queues()) {
       if (!queue.isEmpty()) {
-        queue.drain(outcome, nowNanos);
+        queue.drain(attempt -> keepStranded(attempt, queue, nowNanos), nowNanos);
       }
     }
+    ticks++;
+  }
+
+  private boolean keepStranded(Attempt attempt, ShardQueue queue, long nowNanos) {
+    Gather gather = attempt.gather;
+    if (queue.isRelayed()) {
+      enqueue(gather, attempt.asked, attempt.reason, false);
+      return false;
+    }
+    long remainingNanos = gather.remainingNanos(loop.nanos());
+    strand(gather, attempt.asked, queue.mayRecover(attempt, remainingNanos, nowNanos));
+    return true;
   }
 
   private Topology adopt(ShardMap map) {
     var known = new LinkedHashMap<>(byAddress);
     // A node that has lost its seats is kept until the next change, for the answers that it owes.
-    byAddress.values().removeIf(peer -> peer.calls().isEmpty());
+    byAddress.values().removeIf(peer -> peer.calls.awaited().isEmpty());
     var next =
         new Topology(
             map,
@@ -176,9 +166,5 @@ final class ShardRouter {
   private Peer newPeer(NodeId node, Level peerLevel) {
     boolean local = level == Level.COORDINATOR && peerLevel == Level.LEAF && node.equals(self);
     return new Peer(node, peerLevel, local);
-  }
-
-  private static String tag(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT);
   }
 }

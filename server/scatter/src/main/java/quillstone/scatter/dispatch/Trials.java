@@ -23,7 +23,7 @@ final class Trials {
 
   /** Asks for a trial of these shards, unless one that is later than the request is still young. */
   void want(ShardSet shards, long sinceId, long nowNanos) {
-    if (lastId < sinceId || nowNanos - lastNanos >= Peer.PATIENCE_NANOS) {
+    if (lastId < sinceId || nowNanos - lastNanos >= WaitEstimate.PATIENCE_NANOS) {
       wanted = shards;
     }
   }
@@ -52,7 +52,7 @@ final class Trials {
     boolean passed =
         reply.results().isEmpty() && reply.activity() == null && reply.call() <= lastId;
     if (passed) {
-      served(reply.call() == 0 ? lastId : reply.call());
+      served(reply.call());
     }
     return passed;
   }

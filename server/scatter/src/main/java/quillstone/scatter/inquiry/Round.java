@@ -24,7 +24,9 @@ final class Round implements Gather.Listener {
   private Runnable onStall = () -> {};
   private Once<Round> late = new Once<>(_ -> {});
   private long heldBytes;
-  private Part exact;
+
+  /** The result before the floor last rose, or before an earlier rise if that was spoilt. */
+  private Part earlier;
 
   Round(
       Task task,
@@ -38,8 +40,8 @@ final class Round implements Gather.Listener {
     this.memory = memory;
     this.onEnd = onEnd;
     gather = new Gather(new EncodedTask(task), shards, evidence, cutoffNanos, urgent, this);
-    all = new PartMerger(task);
-    exact = all.merged();
+    all = new PartMerger(task, shards);
+    earlier = all.merged();
   }
 
   Gather gather() {
@@ -86,12 +88,13 @@ final class Round implements Gather.Listener {
 
   /** The widest result that no floor has spoilt. */
   Part exact() {
-    return exact;
+    Part merged = all.merged();
+    return merged.isExact(task) ? merged : earlier;
   }
 
   /** Whether shards answered that {@link #exact} lacks, because their floor was too high. */
   boolean floorWasTooHigh() {
-    return !exact.shards().equals(answered());
+    return exact().shards().size() < all.shardCount();
   }
 
   @Override
@@ -103,17 +106,18 @@ final class Round implements Gather.Listener {
       }
       heldBytes += bytes;
     }
-    all.add(part);
-    if (all.merged().isExact(task)) {
-      exact = all.merged();
+    // Further hits only raise the bar, so nothing but a higher floor can spoil a result.
+    if (part.floor().isAbove(all.floor())) {
+      earlier = exact();
     }
+    all.add(part);
     onPart.run();
   }
 
   /** Invariant: it rests only on parts that are counted, and those are never taken back. */
   @Override
   public ScoreFloor floor() {
-    return all.merged().bar(task);
+    return all.bar();
   }
 
   @Override

@@ -17,7 +17,7 @@ enum PeakFault {
   DISKS_AND_CUTS,
   /** Two replicas of one copyset are killed. */
   SURVIVOR,
-  /** Two replicas of one copyset are paused for half a second. */
+  /** Two replicas of one copyset are paused for a second. */
   BURST,
   /** A rack returns after a second, twenty times slower. */
   COLD_RACK;
@@ -31,7 +31,7 @@ enum PeakFault {
       case LAG -> Scenario.LAG.inflict(cluster, clients, 0, forNanos);
       case DISKS_AND_CUTS -> stallAndCut(cluster);
       case SURVIVOR -> pair.forEach(node -> cluster.world.machine(node).kill());
-      case BURST -> pair.forEach(node -> cluster.world.machine(node).pauseFor(SECONDS / 2));
+      case BURST -> pair.forEach(node -> cluster.world.machine(node).pauseFor(SECONDS));
       case COLD_RACK -> {
         for (NodeId id : cluster.firstRack()) {
           ModelNode node = cluster.dataNodes.get(id);

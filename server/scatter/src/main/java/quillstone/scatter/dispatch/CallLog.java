@@ -1,0 +1,101 @@
+package quillstone.scatter.dispatch;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one peer owes its asker. */
+final class CallLog {
+  private final List<Call> awaited = new ArrayList<>();
+
+  /** Attempts are numbered in the order in which they were sent. */
+  private long nextPlace;
+
+  // The latest that it has answered, of its ordinary queue and of the one for urgent work.
+  private long answeredPlace;
+  private long answeredUrgentPlace;
+
+  private int queuedShards;
+  private boolean owesCancel;
+
+  /** Oldest first. */
+  List<Call> awaited() {
+    return awaited;
+  }
+
+  long[] awaitedIds() {
+    long[] ids = new long[awaited.size()];
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] = awaited.get(i).id();
+    }
+    return ids;
+  }
+
+  @Nullable Call find(long id) {
+    for (Call call : awaited) {
+      if (call.id() == id) {
+        return call;
+      }
+    }
+    return null;
+  }
+
+  long oldestAgeNanos(long nowNanos) {
+    return awaited.isEmpty() ? 0 : nowNanos - awaited.getFirst().sentNanos();
+  }
+
+  /** Those that it had not begun at the last {@link #review}. */
+  int queuedShards() {
+    return queuedShards;
+  }
+
+  /** Whether it may still be working for a call that nobody waits for. */
+  boolean owesCancel() {
+    return owesCancel;
+  }
+
+  /** Notes a request, which cancels every earlier call that is no longer awaited. */
+  void sent(Call call) {
+    owesCancel = false;
+    if (!call.attempts().isEmpty()) {
+      awaited.add(call);
+      for (Attempt attempt : call.attempts()) {
+        attempt.place = nextPlace++;
+      }
+    }
+  }
+
+  void answered(Attempt attempt) {
+    if (attempt.urgent) {
+      answeredUrgentPlace = Math.max(answeredUrgentPlace, attempt.place);
+    } else {
+      answeredPlace = Math.max(answeredPlace, attempt.place);
+    }
+  }
+
+  /** Whether the peer has finished work that stood behind this. */
+  boolean isOvertaken(Attempt attempt) {
+    return attempt.place < answeredPlace || (attempt.urgent && attempt.place < answeredUrgentPlace);
+  }
+
+  /** Forgets the calls that nobody waits for, and returns the age of the oldest work not begun. */
+  long review(long nowNanos) {
+    long oldestNanos = 0;
+    queuedShards = 0;
+    for (var each = awaited.iterator(); each.hasNext(); ) {
+      Call call = each.next();
+      call.prune();
+      for (Attempt attempt : call.open()) {
+        if (!attempt.partlyAnswered && !isOvertaken(attempt)) {
+          oldestNanos = Math.max(oldestNanos, nowNanos - call.sentNanos());
+          queuedShards += attempt.asked.size();
+        }
+      }
+      if (call.open().isEmpty()) {
+        each.remove();
+        owesCancel |= !call.isFinished();
+      }
+    }
+    return oldestNanos;
+  }
+}
