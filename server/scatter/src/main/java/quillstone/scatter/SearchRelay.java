@@ -1,10 +1,10 @@
 package quillstone.scatter;
 
-import quillstone.model.cluster.ShardTally;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.function.Supplier;
 import quillstone.model.cluster.ShardMap;
+import quillstone.model.cluster.ShardTally;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;

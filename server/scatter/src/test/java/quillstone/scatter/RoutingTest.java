@@ -25,7 +25,6 @@ import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.scatter.message.Level;
 import quillstone.scatter.message.ShardRequest;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.search.MemorySearcher;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Fabric;

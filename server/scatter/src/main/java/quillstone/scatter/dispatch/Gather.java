@@ -1,6 +1,5 @@
 package quillstone.scatter.dispatch;
 
-import quillstone.model.cluster.ShardTally;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.cluster.ShardTally;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Finding;
@@ -97,7 +97,8 @@ public final class Gather {
 
   /** Whether all that is missing was left out of some answer, and so has been through a queue. */
   public boolean lacksOnlyStragglers() {
-    return missing.leftCount() == 0 || ShardSet.unionOf(stragglers, each -> each).containsAll(missing());
+    return missing.leftCount() == 0
+        || ShardSet.unionOf(stragglers, each -> each).containsAll(missing());
   }
 
   public boolean isOver() {

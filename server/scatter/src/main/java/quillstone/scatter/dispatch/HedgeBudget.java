@@ -1,6 +1,7 @@
 package quillstone.scatter.dispatch;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.Arrays;
 
 /**

@@ -67,7 +67,8 @@ final class Hedger {
     for (Hedged each : gather.hedges().all()) {
       Attempt attempt = each.attempt();
       if (attempt.pending.intersects(answered)) {
-        divide(each.peer(), attempt.pending, (queue, slow) -> queue.blame(attempt, each.peer(), slow));
+        divide(
+            each.peer(), attempt.pending, (queue, slow) -> queue.blame(attempt, each.peer(), slow));
       }
     }
   }
@@ -109,7 +110,9 @@ final class Hedger {
             if (tryHedge(attempt, peer, queue, shards, nowNanos)) {
               queue.add(gather, shards, Reason.HEDGE);
             }
-          } else if (!queue.isRelayed() && !gather.hasAnswer() && gather.hedges().mayScout(attempt)) {
+          } else if (!queue.isRelayed()
+              && !gather.hasAnswer()
+              && gather.hedges().mayScout(attempt)) {
             Peer quicker = queue.findScout(gather, shards, peer, call.id(), nowNanos);
             if (quicker != null && tryHedge(attempt, peer, queue, shards, nowNanos)) {
               gather.hedges().noteScouted(attempt);

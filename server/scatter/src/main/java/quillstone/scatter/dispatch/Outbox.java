@@ -1,13 +1,11 @@
 package quillstone.scatter.dispatch;
 
-import java.util.Comparator;
-import java.util.Objects;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
 import quillstone.scatter.message.ShardRequest.Batch;

@@ -15,7 +15,9 @@ import quillstone.scatter.message.Level;
 
 /** The work that waits for one copyset's replicas, or one cell's relays, and who gets it next. */
 final class ShardQueue {
-  /** A job that needs this long on average is too long for one thread: the dearest need 20 times. */
+  /**
+   * A job that needs this long on average is too long for one thread: the dearest need 20 times.
+   */
   static final long LONG_JOB_NANOS = MILLISECONDS.toNanos(3);
 
   /**
@@ -87,7 +89,8 @@ final class ShardQueue {
     int needed = 0;
     for (Attempt attempt : takeAll()) {
       Peer peer = target;
-      if (peer == null || (attempt.isRepeat() && attempt.gather.failures(peer, attempt.asked) > 0)) {
+      if (peer == null
+          || (attempt.isRepeat() && attempt.gather.failures(peer, attempt.asked) > 0)) {
         peer = choose(attempt, nowNanos);
       }
       if (peer == null) {
@@ -123,14 +126,19 @@ final class ShardQueue {
 
   /** Whether a fellow of the leaf has no queue as long as this. */
   boolean hasFellowWithin(long waitNanos, Peer slow, long nowNanos) {
-    return any(peer -> isFellow(peer, slow, nowNanos) && !peer.wait.hasLateWork() && (peer.wait.nanos(nowNanos) < waitNanos || !peer.showsItsQueue(nowNanos)));
+    return any(
+        peer ->
+            isFellow(peer, slow, nowNanos)
+                && !peer.wait.hasLateWork()
+                && (peer.wait.nanos(nowNanos) < waitNanos || !peer.showsItsQueue(nowNanos)));
   }
 
   /** Whether a fellow of the relay is quicker to reach, or reaches more of the copysets. */
   boolean hasNearer(Peer relay, long nowNanos) {
     int unreached =
         relay.liveness.lags(nowNanos) ? Integer.MAX_VALUE : relay.outlook(nowNanos).unreached();
-    return any(peer -> !peer.liveness.lags(nowNanos) && peer.outlook(nowNanos).unreached() < unreached);
+    return any(
+        peer -> !peer.liveness.lags(nowNanos) && peer.outlook(nowNanos).unreached() < unreached);
   }
 
   /**
@@ -139,7 +147,8 @@ final class ShardQueue {
    */
   @Nullable Peer findScout(Gather gather, ShardSet wanted, Peer slow, long call, long nowNanos) {
     var scout = new Attempt(gather, wanted, Reason.HEDGE);
-    Predicate<Peer> untried = peer -> isFellow(peer, slow, nowNanos) && gather.failures(peer, wanted) == 0;
+    Predicate<Peer> untried =
+        peer -> isFellow(peer, slow, nowNanos) && gather.failures(peer, wanted) == 0;
     Peer best = choose(scout, untried.and(peer -> peer.trials.hasServedSince(call)), nowNanos);
     if (best == null) {
       peers.stream().filter(untried).forEach(peer -> peer.trials.want(shards, call, nowNanos));
@@ -270,7 +279,9 @@ final class ShardQueue {
     return peer.costNanos(queued) + queued + messageNanos;
   }
 
-  /** The time that is lost if the peer fails the attempt, as far as there is reason to expect it. */
+  /**
+   * The time that is lost if the peer fails the attempt, as far as there is reason to expect it.
+   */
   private long riskNanos(Attempt attempt, int index) {
     Peer peer = peers.get(index);
     long nanos = PATIENCE_NANOS * attempt.gather.failures(peer, attempt.asked);

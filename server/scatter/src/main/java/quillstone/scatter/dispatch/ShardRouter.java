@@ -1,13 +1,7 @@
 package quillstone.scatter.dispatch;
 
-import static java.util.Objects.requireNonNull;
-
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +29,7 @@ final class ShardRouter {
   private @Nullable ShardMap latest;
 
   ShardRouter(
-      NodeId self,
-      Level level,
-      Loop loop,
-      Supplier<ShardMap> maps,
-      ScatterSettings settings) {
+      NodeId self, Level level, Loop loop, Supplier<ShardMap> maps, ScatterSettings settings) {
     this.self = self;
     this.level = level;
     this.loop = loop;

@@ -10,8 +10,9 @@
  *
  * <p>A {@link Gather} is one task on its way to its shards. It waits in each copyset's {@link
  * ShardQueue} for the {@link Ticker} as an {@link Attempt}, and then goes in a {@link Call} to a
- * {@link Peer}, which is chosen by its {@link Liveness} and its {@link WaitEstimate}. The {@link Hedger} puts the shards of an overdue attempt back in the queue, within
- * that copyset's {@link HedgeBudget}. A cell and its relays have the shape of a copyset and its
- * replicas, so the same rule serves both.
+ * {@link Peer}, which is chosen by its {@link Liveness} and its {@link WaitEstimate}. The {@link
+ * Hedger} puts the shards of an overdue attempt back in the queue, within that copyset's {@link
+ * HedgeBudget}. A cell and its relays have the shape of a copyset and its replicas, so the same
+ * rule serves both.
  */
 package quillstone.scatter.dispatch;

@@ -21,7 +21,10 @@ final class Admission implements Gate {
   /** So many may wait, or as many as the window holds if that is more. */
   private static final double BURST = 256;
 
-  /** In overload only this share of a window waits, which is enough to keep it full. */
+  /**
+   * In overload only this share of a window waits, which is enough to keep it full. That ends with
+   * the queue.
+   */
   private static final double WAITING_IN_OVERLOAD = 0.125;
 
   /** A query is refused once it has waited this share of its time. */
@@ -192,7 +195,8 @@ final class Admission implements Gate {
 
   private boolean isFull(long timeoutNanos, long nowNanos) {
     double size = window.size();
-    double more = strain.isOverload(nowNanos) ? WAITING_IN_OVERLOAD * size : Math.max(BURST, size);
+    boolean overload = strain.isOverload(nowNanos) && !window.seesNoQueue(0, nowNanos);
+    double more = overload ? WAITING_IN_OVERLOAD * size : Math.max(BURST, size);
     return admitted.queries() >= MOST_QUERIES || !admitted.hasRoom(size + more, timeoutNanos);
   }
 
@@ -255,7 +259,7 @@ final class Admission implements Gate {
     window.ended(
         nowNanos - ticket.arrivedNanos,
         ticket.timeoutNanos(),
-        ticket.mayBeQueued && !(heldUp && window.seesNoQueue(queueNanos.getAsLong())),
+        ticket.mayBeQueued && !(heldUp && window.seesNoQueue(queueNanos.getAsLong(), nowNanos)),
         queueNanos.getAsLong(),
         strain.level(nowNanos),
         nowNanos);

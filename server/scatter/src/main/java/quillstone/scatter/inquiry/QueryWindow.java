@@ -35,7 +35,8 @@ final class QueryWindow {
 
   private static final double MEMORY_NANOS = SECONDS.toNanos(1);
 
-  private static final double QUEUE_MEMORY_NANOS = MILLISECONDS.toNanos(250);
+  /** A queue counts for one to two of these. Any longer, and refusals outlast their cause. */
+  private static final long QUEUE_MEMORY_NANOS = MILLISECONDS.toNanos(40);
 
   private static final double MOST_SAVED_PLACES = 32;
 
@@ -43,14 +44,7 @@ final class QueryWindow {
   private double atRest = AT_REST;
   private double size = AT_REST;
 
-  /**
-   * From a rest until a queue first stands, it grows by whole steps, as in TCP's slow start. Going
-   * on until answers are slow would let in more than can finish, since those come too late.
-   */
-  private boolean opening = true;
-
-  /** The longest queue of late, which fades. */
-  private double recentQueueNanos;
+  private final RecentPeak recentQueues;
 
   // Queries that ended, each fading with age, and when the last did.
   private double recentlyEnded;
@@ -61,6 +55,7 @@ final class QueryWindow {
   private long widenedNanos;
 
   QueryWindow(long nowNanos) {
+    recentQueues = new RecentPeak(QUEUE_MEMORY_NANOS, nowNanos);
     widenedNanos = nowNanos;
     endedNanos = nowNanos;
   }
@@ -74,7 +69,6 @@ final class QueryWindow {
     if (running.queries() == 0) {
       atRest = Math.max(AT_REST, AT_REST_PER_LEAF * leaves);
       size = Math.max(size, atRest);
-      opening = true;
     }
   }
 
@@ -86,15 +80,15 @@ final class QueryWindow {
     double earned = size * (double) (nowNanos - widenedNanos) / SLACK_NANOS;
     savedPlaces = Math.min(MOST_SAVED_PLACES, savedPlaces + earned);
     widenedNanos = nowNanos;
-    if (seesNoQueue(queueNanos) && running.taken() >= size && savedPlaces >= 1) {
+    if (seesNoQueue(queueNanos, nowNanos) && running.taken() >= size && savedPlaces >= 1) {
       savedPlaces--;
       size = running.taken() + 1;
     }
   }
 
   /** Whether work waits only briefly at the busiest copyset, now and of late. */
-  boolean seesNoQueue(long queueNanos) {
-    return Math.max((double) queueNanos, recentQueueNanos) < QUEUE_NANOS;
+  boolean seesNoQueue(long queueNanos, long nowNanos) {
+    return recentQueues.with(queueNanos, nowNanos) < QUEUE_NANOS;
   }
 
   static boolean isQueue(long queueNanos) {
@@ -133,13 +127,14 @@ final class QueryWindow {
     double slowness = used / (USED + (USED_IN_OVERLOAD - USED) * strain);
     // Relays tell of their queues only when they answer, which a jammed one seldom does. And a
     // queue may hide from the askers altogether, but not from the deadline.
-    recentQueueNanos =
-        Math.max((double) queueNanos, recentQueueNanos * (1 - gapNanos / QUEUE_MEMORY_NANOS));
+    double recentQueueNanos = (double) recentQueues.with(queueNanos, nowNanos);
     double queued = Math.max((double) queueNanos, strain * recentQueueNanos) / QUEUE_NANOS;
     boolean lost = used >= 1 && mayBeQueued && size > AT_REST / 2;
     double pressure = lost ? slowness : Math.min(slowness, queued);
     double useful = Math.max(recentlyEnded * SLACK_NANOS / MEMORY_NANOS, 2 * running.taken());
-    opening &= queued < 1 && !lost;
+    // With no queue it grows by whole steps, as in TCP's slow start. Going on until answers are
+    // slow would let in more than can finish, since those come too late.
+    boolean opening = recentQueueNanos < QUEUE_NANOS && !lost;
     size += STEP * Places.sizeOf(timeoutNanos) * (opening ? 1 : Math.max(-1, 1 - pressure));
     size = Math.clamp(size, LEAST, Math.max(atRest / 2, useful));
   }

@@ -18,23 +18,15 @@ final class StallMargin {
   /** No margin would absorb much of a longer stall, so it would only cost answers. */
   private static final long LONGEST_NANOS = MILLISECONDS.toNanos(150);
 
-  private long periodNanos;
-  private long currentNanos;
-  private long previousNanos;
+  private final RecentPeak stalls;
   private volatile long longestNanos;
 
   StallMargin(long nowNanos) {
-    periodNanos = nowNanos;
+    stalls = new RecentPeak(PERIOD_NANOS, nowNanos);
   }
 
   void note(long stallNanos, long nowNanos) {
-    if (nowNanos - periodNanos >= PERIOD_NANOS) {
-      periodNanos = nowNanos;
-      previousNanos = currentNanos;
-      currentNanos = 0;
-    }
-    currentNanos = Math.max(currentNanos, stallNanos <= LONGEST_NANOS ? stallNanos : 0);
-    longestNanos = Math.max(currentNanos, previousNanos);
+    longestNanos = stalls.with(stallNanos <= LONGEST_NANOS ? stallNanos : 0, nowNanos);
   }
 
   /** The margin for a query that has this much time left. */

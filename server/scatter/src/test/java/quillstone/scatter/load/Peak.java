@@ -61,7 +61,8 @@ record Peak(List<Call> calls, long startNanos, double searches, double messages)
 
   /** A row under {@link #HEADER}. */
   String row() {
-    long[] waits = calls.stream().filter(c -> !c.shed).mapToLong(c -> c.tookNanos).sorted().toArray();
+    long[] waits =
+        calls.stream().filter(c -> !c.shed).mapToLong(c -> c.tookNanos).sorted().toArray();
     return String.format(
         Locale.ROOT,
         "| %.3f%% | %.3f%% | %.0f | %.0f | %.0f | %.1f%% | %.0f |",
