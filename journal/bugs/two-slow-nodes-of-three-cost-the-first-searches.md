@@ -10,9 +10,10 @@ a probe that has them search for nothing. The first to finish gets the scout.
 
 **Cost.** On an idle cluster a scout leaves a round trip later. `ShardRequest` has an added component. A leaf of an earlier release skips it, and its answer to the probe passes for a trial.
 
-**Still open.** Two nodes that are slow at a real search and quick at one for nothing pass the trial, so a slow shard is not always hedged to its sound replica.
+**What that left.** Two nodes that are slow at a real search and quick at one for nothing pass the trial, so a slow shard was not always hedged to its sound replica.
 We thought that this cost only a first search. In simulation, at a search every 600 ms or so, it cost 14 of the first 30, and some were still partial after 200.
-`RoutingTest.soAreTwoSuchNodes` shows it, and is marked `@KnownBug`. It was not tried on real nodes.
+Now a scout that is itself overdue, on a node that is not computing on it, is followed to the third replica once that has passed a trial.
+So a query is tripled only where two nodes sit on it and the third has shown itself free. `RoutingTest.soAreTwoSuchNodes` shows it. It was not tried on real nodes.
 
 **Test.** `RoutingTest.theOneSoundReplicaIsFoundByTheFirstQuery`, unchanged.
 

@@ -181,11 +181,15 @@ class RoutingTest {
   void noPathToALeafIsLeftUnusedForLong() {
     cluster.world.runFor(60 * SECONDS);
     var reached = new ArrayList<NodeId>();
-    cluster.world.fabric().watch(e -> reached.add(e.to()));
+    var coordinator = new NodeId("c0");
+    cluster
+        .world
+        .fabric()
+        .watch(e -> reached.addAll(e.from().equals(coordinator) ? List.of(e.to()) : List.of()));
 
     cluster.world.runFor(15 * SECONDS);
 
-    assertThat(reached).containsAll(cluster.searchers.keySet()).hasSizeLessThan(30);
+    assertThat(reached).containsAll(cluster.searchers.keySet()).hasSizeLessThanOrEqualTo(12);
   }
 
   @Test

@@ -1,0 +1,34 @@
+package quillstone.scatter.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.testkit.world.Delay.MICROS;
+import static quillstone.testkit.world.Delay.MILLIS;
+
+import org.junit.jupiter.api.Test;
+import quillstone.scatter.ScatterSettings;
+import quillstone.scatter.load.Clients.Call;
+
+/** Thirty leaves that have the load and the ticks of 264, in simulated time. */
+class PeakTest {
+  @Test
+  void aRackThatReturnsColdCostsNoAnswer() {
+    Peak peak = Peak.run(leavesOf(150), 25_000, PeakFault.COLD_RACK, 2, 1);
+
+    assertThat(peak.share(Call::good)).isEqualTo(1);
+    assertThat(peak.searches()).isLessThan(1.1);
+  }
+
+  @Test
+  void aSurvivorThatIsTooSlowServesWhatItCanAndRefusalsEndWithTheBurst() {
+    Peak peak = Peak.run(leavesOf(500), 25_000, PeakFault.BURST, 2, 1);
+
+    assertThat(peak.share(Call::good)).isBetween(0.75, 0.99);
+    assertThat(peak.share(call -> !call.good() && !call.shed)).isLessThan(0.01);
+    assertThat(peak.lastMissNanos()).isLessThan(1_100 * MILLIS);
+  }
+
+  private static Shape leavesOf(long shardNanos) {
+    return new Shape(
+        30, 10, 12, 1, shardNanos, 1, false, new ScatterSettings(17_600 * MICROS, 100, 6));
+  }
+}
