@@ -140,7 +140,7 @@ final class LeafAskers {
     Ranking(Task task, boolean pilot) {
       this.task = task;
       this.pilot = pilot;
-      parts = new PartMerger(task);
+      parts = new PartMerger(task, shards);
       gather =
           new Gather(
               new EncodedTask(task),
