@@ -27,6 +27,11 @@ final class HitFetcher {
   private static final int BATCH = 64;
   private static final byte[] NO_SOURCE = new byte[0];
 
+  private static final int MAX_KEPT_FILTER_BYTES = 1 << 12;
+
+  /** Most searches want the same few fields. */
+  private static volatile SourceFilter lastFilter = new SourceFilter(List.of(), List.of());
+
   private final Snapshot snapshot;
   private final SearchAccount account;
   private final boolean stamped;
@@ -63,8 +68,7 @@ final class HitFetcher {
     this.stamped = stamped;
     firstHits = fetch.firstHits();
     alsoIds = fetch.alsoIds().isEmpty() ? Set.of() : Set.copyOf(fetch.alsoIds());
-    account.charge(SourceFilter.bytesOf(fetch.includes()) + SourceFilter.bytesOf(fetch.excludes()));
-    filter = new SourceFilter(fetch.includes(), fetch.excludes());
+    filter = filterOf(fetch, account);
     summaries = fetch.source() ? new Summary(filter) : null;
     Highlighter wanted =
         fetch.highlights().isEmpty()
@@ -155,5 +159,21 @@ final class HitFetcher {
     byte[] kept = filter.apply(body, account::poll);
     account.refund(workingBytes);
     return kept;
+  }
+
+  /** Any will do for a fetch of no source. */
+  private static SourceFilter filterOf(Fetch fetch, SearchAccount account) {
+    SourceFilter last = lastFilter;
+    if (!fetch.source()
+        || (last.includes().equals(fetch.includes()) && last.excludes().equals(fetch.excludes()))) {
+      return last;
+    }
+    long bytes = SourceFilter.bytesOf(fetch.includes()) + SourceFilter.bytesOf(fetch.excludes());
+    account.charge(bytes);
+    var made = new SourceFilter(fetch.includes(), fetch.excludes());
+    if (bytes <= MAX_KEPT_FILTER_BYTES) {
+      lastFilter = made;
+    }
+    return made;
   }
 }

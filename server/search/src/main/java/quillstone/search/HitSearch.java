@@ -9,7 +9,6 @@ import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
-import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Search;
@@ -244,11 +243,14 @@ final class HitSearch implements SteppedTask {
   private @Nullable Finding fetchSome() {
     if (fetcher == null) {
       List<HitCollector.Candidate> candidates = collector.hits();
+      if (candidates.isEmpty()) {
+        return finding(List.of());
+      }
       fetcher =
           new HitFetcher(
               mapping,
               search.query(),
-              candidates.isEmpty() ? Fetch.NOTHING : search.fetchFrom(share),
+              search.fetchFrom(share),
               false,
               candidates,
               snapshot,

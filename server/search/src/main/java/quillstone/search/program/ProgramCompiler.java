@@ -167,16 +167,13 @@ public final class ProgramCompiler {
   }
 
   private boolean addParts(Query.Phrase phrase) {
-    boolean paired = phrase.slop() == 0 && !mapping.fields().get(field).stacks();
     List<Integer> positions = phrase.positions();
-    boolean inPair = false;
     for (int i = 0; i < positions.size(); i++) {
-      boolean startsPair =
-          paired && i + 1 < positions.size() && positions.get(i + 1) == positions.get(i) + 1;
-      if (startsPair || !inPair) {
-        var _ = node(startsPair ? PAIR : WORD, 0);
-      }
-      inPair = startsPair;
+      boolean isPair =
+          phrase.slop() == 0
+              && i + 1 < positions.size()
+              && positions.get(i + 1) == positions.get(i) + 1;
+      var _ = node(isPair ? PAIR : WORD, 0);
       if (!addWord(phrase.terms().get(i), phrase.terms().get(i).length())) {
         return false;
       }

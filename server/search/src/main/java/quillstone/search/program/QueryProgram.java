@@ -24,7 +24,7 @@ public final class QueryProgram {
   /** Scores its weight wherever its one child matches. */
   public static final byte CONSTANT = 3;
 
-  /** Its children are its <em>parts</em>, all of which a match must hold. */
+  /** Its children are its <em>parts</em>, one for each word. */
   public static final byte PHRASE = 4;
 
   // The kinds from here on have no children, and each stands for a list of documents.

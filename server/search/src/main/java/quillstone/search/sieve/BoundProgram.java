@@ -18,8 +18,8 @@ import java.lang.invoke.VarHandle;
 import quillstone.model.search.Query;
 import quillstone.search.program.QueryProgram;
 import quillstone.search.table.KeyLists;
-import quillstone.search.table.KeyTable;
 import quillstone.search.table.NumberField;
+import quillstone.search.table.TextKeys;
 import quillstone.search.table.WordField;
 import quillstone.search.table.YoungTable;
 
@@ -58,10 +58,14 @@ final class BoundProgram {
   /** The part of a phrase that carries its weight, which is the rarest. */
   final int[] carrier = new int[MAX_NODES];
 
+  /** Whether a part's list is its pair's. Otherwise it is its word's. */
+  final boolean[] isPair = new boolean[MAX_NODES];
+
   /** No list has a later document. */
   int docs;
 
   private float unitsPerScore;
+  private final long[] heads = new long[MAX_NODES];
   private final int[] wordKind = new int[MAX_NODES];
 
   /** The average length under which a list has its impacts. */
@@ -87,7 +91,7 @@ final class BoundProgram {
       return false;
     }
     unitsPerScore = ALL_UNITS / Math.max(total, 1e-20f);
-    findWords(table.keys);
+    findWords(table);
     findLists(table);
     docs = table.size();
     for (int n = program.nodes - 1; n >= 0; n--) {
@@ -117,7 +121,12 @@ final class BoundProgram {
         : ((more << KeyLists.IMPACT_BITS) - 1) / slope[node] + 1;
   }
 
-  Query.Range range(int node) {
+  /** Whether a part is only the second word of the pair before it, and so tells nothing. */
+  boolean isRedundant(int part) {
+    return isPair[part - 1] && !isPair[part];
+  }
+
+  private Query.Range range(int node) {
     return (Query.Range) requireNonNull(program.source[node]);
   }
 
@@ -132,14 +141,14 @@ final class BoundProgram {
     int word = program.word[n];
     int length = program.wordStart[word + 1] - program.wordStart[word];
     tableAverage[kind >= WORD ? program.parent[n] : n] = field.averageLength;
-    wordKind[word + 1] = KeyTable.WORD;
-    wordKind[word] = kind == PREFIX ? KeyTable.PREFIX : KeyTable.WORD;
+    wordKind[word] = kind == PREFIX ? TextKeys.PREFIX : TextKeys.WORD;
     return kind == PREFIX
-        ? field.isText && KeyTable.MIN_PREFIX <= length && length <= KeyTable.MAX_PREFIX
+        ? field.isText && TextKeys.MIN_PREFIX <= length && length <= TextKeys.MAX_PREFIX
         : kind != RANGE;
   }
 
-  private void findWords(KeyTable keys) {
+  private void findWords(YoungTable table) {
+    TextKeys keys = table.texts;
     int[] starts = program.wordStart;
     int loaded = 0;
     for (int w = 0; w < program.words; w++) {
@@ -151,41 +160,49 @@ final class BoundProgram {
           keys.find(program.wordField[w], wordKind[w], program.text, starts[w], starts[w + 1]);
     }
     for (int n = 0; n < program.nodes; n++) {
-      if (program.kind[n] == PAIR) {
-        loaded += keys.touchPair(handle[program.word[n]], handle[program.word[n] + 1]);
+      int word = program.word[n];
+      isPair[n] =
+          program.kind[n] == PAIR && keys.isPaired(handle[word]) && keys.isPaired(handle[word + 1]);
+      if (isPair[n]) {
+        loaded += table.pairs.touch(handle[word], handle[word + 1]);
       }
     }
     touched = loaded;
   }
 
   private void findLists(YoungTable table) {
-    int loaded = 0;
     for (int n = 0; n < program.nodes; n++) {
       int word = program.word[n];
       if (program.kind[n] > RANGE) {
-        long head =
+        heads[n] =
             table.lists.head(
-                program.kind[n] == PAIR
-                    ? table.keys.findPair(handle[word], handle[word + 1])
-                    : handle[word]);
-        VarHandle.acquireFence();
-        address[n] = KeyLists.addressOf(head);
-        count[n] = KeyLists.countOf(head);
-        maxImpact[n] = KeyLists.maxImpactOf(head);
-        dense[n] = table.lists.denseOf(head);
-        loaded += table.memory.get(address[n]);
-      } else if (program.kind[n] == RANGE) {
+                isPair[n] ? table.pairs.find(handle[word], handle[word + 1]) : handle[word]);
+      } else {
+        heads[n] = 0;
+      }
+    }
+    VarHandle.acquireFence();
+    int loaded = 0;
+    for (int n = 0; n < program.nodes; n++) {
+      address[n] = KeyLists.addressOf(heads[n]);
+      count[n] = KeyLists.countOf(heads[n]);
+      maxImpact[n] = KeyLists.maxImpactOf(heads[n]);
+      dense[n] = table.lists.denseOf(heads[n]);
+      loaded += table.lists.touchStart(heads[n]);
+    }
+    touched = loaded;
+    for (int n = 0; n < program.nodes; n++) {
+      if (program.kind[n] == RANGE) {
         findBuckets(table, n);
       }
     }
-    touched = loaded;
   }
 
   private void findBuckets(YoungTable table, int n) {
     var field = (NumberField) table.field(program.field[n]);
     address[n] = field.bucketOf(range(n).min());
     maxImpact[n] = field.bucketOf(range(n).max());
-    dense[n] = field.buckets();
+    dense[n] = field.bytes;
     int postings = 0;
     for (int bucket = address[n]; bucket <= maxImpact[n]; bucket++) {
       postings += KeyLists.countOf(table.lists.head(field.handleOf(bucket)));
@@ -207,7 +224,7 @@ final class BoundProgram {
     int rarest = n + 1;
     int impact = MAX_IMPACT;
     for (int part = n + 1; part < program.end[n]; part++) {
-      rarest = count[part] < count[rarest] ? part : rarest;
+      rarest = count[part] < count[rarest] && !isRedundant(part) ? part : rarest;
       impact = Math.min(impact, maxImpact[part]);
     }
     carrier[n] = rarest;

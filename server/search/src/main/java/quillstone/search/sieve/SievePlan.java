@@ -132,7 +132,9 @@ final class SievePlan {
             && (rivals ? isOnly : need[n] > 0 || (above != ANY && above != BEST && role != MAY));
     clauses[n] = clauses[parent];
     return left[n] >= Math.max(0, need[n])
-        && (above != PHRASE || required[n] || lists.carrier[parent] == n);
+        && (above != PHRASE
+            || (required[n] && !lists.isRedundant(n))
+            || lists.carrier[parent] == n);
   }
 
   private void sortSteps() {

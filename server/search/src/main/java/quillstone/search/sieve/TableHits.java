@@ -33,6 +33,10 @@ final class TableHits {
     barIdStart = floorId == null ? Long.MAX_VALUE : YoungTable.startOf(floorId);
   }
 
+  boolean mayWant(int doc, float score) {
+    return score > barScore || (score == barScore && view.table.idStart(doc) <= barIdStart);
+  }
+
   /** The document must be live. */
   boolean wants(int doc, float score) {
     if (score != barScore) {

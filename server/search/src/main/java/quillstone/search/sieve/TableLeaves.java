@@ -1,26 +1,20 @@
 package quillstone.search.sieve;
 
-import static java.util.Objects.requireNonNull;
 import static quillstone.search.program.ProgramScorer.MAX_DOCS;
 import static quillstone.search.program.ProgramScorer.NO_MATCH;
 
 import java.util.Arrays;
-import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.segment.Occurrences;
 import quillstone.model.schema.Mapping;
-import quillstone.model.search.Query;
-import quillstone.search.match.PhraseCounter;
 import quillstone.search.program.Bm25Formula;
 import quillstone.search.program.ProgramScorer;
 import quillstone.search.program.QueryProgram;
-import quillstone.search.table.NumberField;
 import quillstone.search.table.WordField;
 
 /**
  * Scores the leaves of one ranking in a batch of a table's documents. Impacts leave some
  * frequencies in <em>doubt</em>. It first gives those whatever is best for the document, and reads
- * rows only when it is asked again, for the documents that might then be hits.
+ * the segments only when it is asked again, for the documents that might then be hits.
  */
 final class TableLeaves implements ProgramScorer.Leaves {
   /** The arrays, which outlast a ranking. */
@@ -37,7 +31,7 @@ final class TableLeaves implements ProgramScorer.Leaves {
     private final int[] places = new int[MAX_DOCS];
   }
 
-  /** Whether doubts are settled from the rows. */
+  /** Whether doubts are settled from the segments. */
   boolean exact;
 
   private final TableSearch search;
@@ -45,7 +39,7 @@ final class TableLeaves implements ProgramScorer.Leaves {
   private final QueryProgram program;
   private final ListProber prober;
   private final Batch batch;
-  private @Nullable IntObjectHashMap<PhraseCounter> counters;
+  private @Nullable SegmentChecks checks;
 
   TableLeaves(TableSearch search, BoundProgram lists, ListProber prober, Batch batch) {
     this.search = search;
@@ -66,7 +60,8 @@ final class TableLeaves implements ProgramScorer.Leaves {
       return false;
     } else if (kind == QueryProgram.RANGE) {
       scoreRange(node, held, scores);
-    } else if (program.end[node] > node + 2) {
+    } else if (kind == QueryProgram.PHRASE
+        && (program.end[node] > node + 3 || !lists.isPair[node + 1])) {
       scorePhrase(node, held, scores);
     } else if (program.averageLength[node] > 0) {
       scoreKey(node, held, scores);
@@ -93,14 +88,16 @@ final class TableLeaves implements ProgramScorer.Leaves {
   }
 
   private void scoreRange(int node, int held, float[] scores) {
-    var field = (NumberField) search.table().field(program.field[node]);
-    Query.Range range = lists.range(node);
+    int unsure = 0;
     for (int i = 0; i < held; i++) {
-      int bucket = search.memory().getByte(field.buckets(), batch.holders[i]);
-      if ((lists.address[node] < bucket && bucket < lists.maxImpact[node])
-          || field.hasValueIn(batch.holders[i], range.min(), range.max())) {
-        scores[batch.places[i]] = program.weight[node];
+      int bucket = search.memory().getByte(lists.dense[node], batch.holders[i]);
+      scores[batch.places[i]] = program.weight[node];
+      if (bucket <= lists.address[node] || bucket >= lists.maxImpact[node]) {
+        move(i, unsure++);
       }
+    }
+    if (unsure > 0) {
+      doubt(node, unsure, scores);
     }
   }
 
@@ -108,15 +105,26 @@ final class TableLeaves implements ProgramScorer.Leaves {
   private void scoreKey(int node, int held, float[] scores) {
     WordField field = readNorms(node, held);
     int unsure = 0;
+    // Copies of a form are alike in impact and norm, and come by the thousand.
+    int known = -1;
+    float score = 0;
+    boolean sure = true;
     for (int i = 0; i < held; i++) {
-      int frequency = field.maxFrequency(batch.impacts[i], batch.norms[i]);
-      scores[batch.places[i]] = scoreOf(node, frequency, batch.norms[i]);
-      if (!field.isMinFrequency(frequency, batch.impacts[i], batch.norms[i])) {
+      int impact = batch.impacts[i];
+      int norm = batch.norms[i];
+      if (((impact << Byte.SIZE) | norm) != known) {
+        known = (impact << Byte.SIZE) | norm;
+        int frequency = field.maxFrequency(impact, norm);
+        score = scoreOf(node, frequency, norm);
+        sure = field.isMinFrequency(frequency, impact, norm);
+      }
+      scores[batch.places[i]] = score;
+      if (!sure) {
         move(i, unsure++);
       }
     }
     if (unsure > 0) {
-      doubt(node, field, unsure, scores);
+      doubt(node, unsure, scores);
     }
   }
 
@@ -126,7 +134,7 @@ final class TableLeaves implements ProgramScorer.Leaves {
     Arrays.fill(batch.totals, 0, carried, 0);
     int held = addPart(field, carried);
     for (int part = node + 1; part < program.end[node] && held > 0; part++) {
-      if (part != lists.carrier[node]) {
+      if (part != lists.carrier[node] && !lists.isRedundant(part)) {
         prober.probe(search.memory(), part, batch.holders, held, batch.impacts);
         held = addPart(field, held);
       }
@@ -140,7 +148,7 @@ final class TableLeaves implements ProgramScorer.Leaves {
       scores[batch.places[i]] = scoreOf(node, most, batch.norms[i]);
     }
     if (held > 0) {
-      doubt(node, field, held, scores);
+      doubt(node, held, scores);
     }
   }
 
@@ -172,9 +180,11 @@ final class TableLeaves implements ProgramScorer.Leaves {
   }
 
   /** The first so many holders have only the highest score that they can. */
-  private void doubt(int node, WordField field, int count, float[] scores) {
+  private void doubt(int node, int count, float[] scores) {
     if (exact) {
-      float[] frequencies = countInRows(node, field, count);
+      float[] frequencies = batch.frequencies;
+      checks = checks == null ? new SegmentChecks(search, program) : checks;
+      checks.count(node, batch.holders, count, frequencies);
       for (int i = 0; i < count; i++) {
         scores[batch.places[i]] =
             frequencies[i] == 0 ? NO_MATCH : scoreOf(node, frequencies[i], batch.norms[i]);
@@ -187,32 +197,6 @@ final class TableLeaves implements ProgramScorer.Leaves {
         scores[batch.places[i]] = NO_MATCH;
       }
     }
-  }
-
-  private float[] countInRows(int node, WordField field, int count) {
-    if (program.kind[node] == QueryProgram.PHRASE) {
-      return counterOf(node, field).count(batch.holders, count);
-    }
-    var word = new RowOccurrences(search, field, lists.handle[program.word[node]]);
-    for (int i = 0; i < count; i++) {
-      batch.frequencies[i] = word.countIn(field.row(batch.holders[i]));
-    }
-    return batch.frequencies;
-  }
-
-  private PhraseCounter counterOf(int node, WordField field) {
-    counters = counters == null ? new IntObjectHashMap<>() : counters;
-    PhraseCounter counter = counters.get(node);
-    if (counter == null) {
-      var phrase = (Query.Phrase) requireNonNull(program.source[node]);
-      var words = new Occurrences[phrase.terms().size()];
-      for (int i = 0; i < words.length; i++) {
-        words[i] = new RowOccurrences(search, field, lists.handle[program.word[node] + i]);
-      }
-      counter = PhraseCounter.of(search.account(), phrase, words);
-      counters.put(node, counter);
-    }
-    return counter;
   }
 
   private float scoreOf(int node, float frequency, int norm) {

@@ -165,7 +165,7 @@ public final class TableRanker {
     int unsure = 0;
     for (int i = 0; i < count; i++) {
       int doc = batch.docs[i];
-      if (scores[i] < hits.barScore
+      if (!hits.mayWant(doc, scores[i])
           || (!leaves.exact && (scoredIn[doc] == ranking || !search.view().isLive(doc)))
           || !hits.wants(doc, scores[i])) {
         continue;

@@ -21,11 +21,14 @@ public final class IntMemory implements AutoCloseable {
 
   private static final int MAX_INTS = 1 << 30;
 
+  /** Texts in which no word repeats take many times what was expected. */
+  private static final int MAX_EXCESS = 64;
+
   /** It borrows from the pool so many at a time. */
   private static final int LOAN_INTS = 1 << 18;
 
   /** In less, huge pages would mostly hold nothing. */
-  private static final int MIN_HUGE_INTS = 1 << 23;
+  private static final int MIN_HUGE_BYTES = 8 << 20;
 
   private final Arena arena = Arena.ofShared();
   private final SpareMemory spare;
@@ -36,12 +39,12 @@ public final class IntMemory implements AutoCloseable {
   private int borrowed;
 
   /** Reserves addresses. It borrows the pool's spare memory as it hands them out. */
-  IntMemory(BlockPool pool, long most) {
-    capacity = (int) Math.min(most, MAX_INTS) + top;
+  IntMemory(BlockPool pool, long expectedBytes) {
+    capacity = (int) Math.min(LOAN_INTS + MAX_EXCESS * expectedBytes / Integer.BYTES, MAX_INTS);
     spare = pool.spare();
     var pages = new AnonymousPages();
     segment = pages.reserve(offsetOf(capacity + PADDING_INTS), arena);
-    pages.preferHuge(segment, capacity >= MIN_HUGE_INTS);
+    pages.preferHuge(segment, expectedBytes >= MIN_HUGE_BYTES);
   }
 
   public static long offsetOf(int address) {
@@ -105,13 +108,15 @@ public final class IntMemory implements AutoCloseable {
     return top - (int) count;
   }
 
+  /** They start a cache line. */
+  int allocateLines(long count) {
+    var _ = allocate(-top & (LINE_INTS - 1));
+    return allocate(count);
+  }
+
   /** The address that will be handed out next. */
   int top() {
     return top;
-  }
-
-  double fill() {
-    return (double) top / capacity;
   }
 
   @Override

@@ -17,27 +17,32 @@ final class InvertedField implements SegmentRows.Words {
   /** An occurrence is a term's number and a position. */
   static final int OCCURRENCE_INTS = 2;
 
-  private final FieldIndex field;
   private final IntMemory scratch;
   private final BytesRefArray terms = new BytesRefArray(Counter.newCounter());
   private final BytesRefBuilder text = new BytesRefBuilder();
 
-  /** Where each document's occurrences end so far. */
+  // Where each document's occurrences lie, and in the end its row.
+  private final int[] starts;
   private final int[] ends;
 
   private int[] buffer = new int[0];
 
   InvertedField(FieldIndex field, boolean isText, int docs, IntMemory scratch, Runnable poll) {
-    this.field = field;
     this.scratch = scratch;
     ends = new int[docs];
     for (int doc = 0; doc < docs; doc++) {
       ends[doc] = scratch.allocate((long) OCCURRENCE_INTS * Math.max(0, field.length(doc)));
     }
+    starts = ends.clone();
     int[] holders = new int[docs + Long.SIZE];
     for (TermCursor cursor = field.sortedTerms(); cursor.next(); ) {
       poll.run();
       scatter(terms.append(cursor.term()), cursor.postings(), isText, holders);
+    }
+    for (int doc = 0; doc < docs; doc++) {
+      int[] row = sortOccurrences(doc);
+      scratch.write(starts[doc], row, row.length);
+      ends[doc] = starts[doc] + row.length;
     }
   }
 
@@ -53,9 +58,15 @@ final class InvertedField implements SegmentRows.Words {
 
   @Override
   public int[] row(int doc) {
-    int length = Math.max(0, field.length(doc));
+    int[] row = new int[ends[doc] - starts[doc]];
+    scratch.read(starts[doc], row, row.length);
+    return row;
+  }
+
+  private int[] sortOccurrences(int doc) {
+    int length = (ends[doc] - starts[doc]) / OCCURRENCE_INTS;
     buffer = ArrayUtil.growNoCopy(buffer, OCCURRENCE_INTS * length);
-    scratch.read(ends[doc] - OCCURRENCE_INTS * length, buffer, OCCURRENCE_INTS * length);
+    scratch.read(starts[doc], buffer, OCCURRENCE_INTS * length);
     int[] row = new int[length];
     Arrays.fill(row, -1);
     for (int i = 0; i < length; i++) {

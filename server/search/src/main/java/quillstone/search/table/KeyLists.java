@@ -21,10 +21,12 @@ public final class KeyLists {
   private static final int MIN_DENSE = 64;
 
   private final IntMemory memory;
-  private final int capacity;
+  final int capacity;
+  private final int firstDocs;
 
-  /** The lists are of at most so many documents. */
-  KeyLists(IntMemory memory, int capacity) {
+  /** The lists are of so many documents at first, and of the capacity at most. */
+  KeyLists(IntMemory memory, int capacity, int firstDocs) {
+    this.firstDocs = firstDocs;
     this.memory = memory;
     this.capacity = capacity;
   }
@@ -48,21 +50,39 @@ public final class KeyLists {
 
   /** The address of each document's impact as a byte, or 0 if the key is not dense. */
   public int denseOf(long head) {
-    return (head & DENSE) == 0 ? 0 : memory.get(addressOf(head) - 1);
+    return memory.get((addressOf(head) - 1) & -((int) (head >> IMPACT_BITS) & 1));
   }
 
-  /** Counts a posting that is to come. Until the first does, the count stands for the address. */
-  void expect(int handle) {
-    memory.setLong(handle + HEAD, head(handle) + (1L << Integer.SIZE));
+  /**
+   * Loads the first lines of a list that is not dense. It has no branch, so such misses overlap.
+   */
+  public int touchStart(long head) {
+    int sparse = ((int) (head >> IMPACT_BITS) & 1) - 1;
+    int start = addressOf(head) & sparse;
+    int count = countOf(head) & sparse;
+    return memory.get(start)
+        + memory.get(start + Math.min(count, IntMemory.LINE_INTS))
+        + memory.get(start + Math.min(count, 2 * IntMemory.LINE_INTS))
+        + memory.get(start + Math.min(count, 3 * IntMemory.LINE_INTS));
   }
 
-  /** A key that expects so many postings becomes dense. */
-  void add(int handle, int doc, int impact, int denseCount) {
+  /** Counts postings that are to come. Until the first does, the count stands for the address. */
+  void expect(int handle, int more) {
+    memory.setLong(
+        handle + HEAD, (long) Math.min(firstDocs, expected(handle) + more) << Integer.SIZE);
+  }
+
+  int expected(int handle) {
+    return addressOf(head(handle));
+  }
+
+  /** A key becomes dense if it expects one in so many of the first documents. */
+  void add(int handle, int doc, int impact, int denseOneIn) {
     long head = head(handle);
     int count = countOf(head);
     int end = addressOf(head) + count;
     if (count == 0) {
-      head = open(Math.max(1, end), denseCount);
+      head = open(Math.max(1, end), denseOneIn);
     } else if (end == memory.top() || memory.get(end) != 0) {
       head = move(head);
     }
@@ -81,9 +101,9 @@ public final class KeyLists {
     return memory.get(addressOf(head) + countOf(head));
   }
 
-  private long open(int expected, int denseCount) {
+  private long open(int expected, int denseOneIn) {
     int dense = 0;
-    if (expected >= Math.max(MIN_DENSE, denseCount)) {
+    if (expected >= MIN_DENSE && expected * denseOneIn >= firstDocs) {
       dense = memory.allocate(2 + capacity / Integer.BYTES) + 1;
       memory.set(dense - 1, -1);
     }

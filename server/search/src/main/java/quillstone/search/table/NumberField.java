@@ -7,7 +7,7 @@ import java.util.Arrays;
  * was built. A bucket is a key, and a document's byte names its bucket.
  */
 public final class NumberField extends TableField {
-  /** The byte of a document with several values. One with none has 0. */
+  /** The byte of a document in several buckets. One with none has 0. */
   public static final int SEVERAL = 255;
 
   /** Where each bucket but the first starts. */
@@ -21,8 +21,7 @@ public final class NumberField extends TableField {
     Arrays.setAll(
         picked, i -> sortedSample[(int) ((long) i * sortedSample.length / picked.length)]);
     edges = Arrays.stream(picked).distinct().toArray();
-    int start = memory.allocate((SEVERAL + 1L) * KeyTable.PAIR_SLOT_INTS);
-    slots = start + start % 2;
+    slots = memory.allocateLines(2L * (SEVERAL + 1));
   }
 
   /** From 1 up, in the order of the values. */
@@ -33,31 +32,5 @@ public final class NumberField extends TableField {
 
   public int handleOf(int bucket) {
     return slots + 2 * bucket;
-  }
-
-  /** The address of the documents' bytes. */
-  public int buckets() {
-    return bytes;
-  }
-
-  public int bucketCount() {
-    return edges.length + 1;
-  }
-
-  /** Whether the document has a value from min to max, both included. */
-  public boolean hasValueIn(int doc, long min, long max) {
-    int row = row(doc);
-    for (int at = row, end = row + lengthOf(row); at < end; at += 2) {
-      long value = valueAt(at);
-      if (min <= value && value <= max) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  long valueAt(int address) {
-    return ((long) memory.get(address) << Integer.SIZE)
-        | Integer.toUnsignedLong(memory.get(address + 1));
   }
 }

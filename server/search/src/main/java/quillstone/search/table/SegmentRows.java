@@ -39,11 +39,16 @@ final class SegmentRows implements AutoCloseable {
   }
 
   final Segment segment;
+
+  /** For each field, the {@link TextKeys#entryOf} of each term that has been looked up. */
+  final int[][] handles;
+
   private final @Nullable Words[] fields;
   private @Nullable IntMemory scratch;
 
   /** A write buffer has its rows already. A written segment must then be {@link #invert}ed. */
-  SegmentRows(Mapping mapping, Segment segment) {
+  SegmentRows(Mapping mapping, Segment segment, int[][] handles) {
+    this.handles = handles;
     this.segment = segment;
     fields = new Words[mapping.fields().size()];
     for (int i = 0; i < fields.length; i++) {
@@ -51,6 +56,10 @@ final class SegmentRows implements AutoCloseable {
       DocumentRows rows = field == null ? null : field.rows();
       fields[i] = rows == null ? null : new Buffered(rows);
     }
+  }
+
+  static int[][] noHandles(Mapping mapping) {
+    return new int[mapping.fields().size()][0];
   }
 
   /** How many words the documents from one up to another have, in all fields. */
@@ -74,7 +83,7 @@ final class SegmentRows implements AutoCloseable {
       }
       if (scratch == null) {
         long ints = InvertedField.OCCURRENCE_INTS * countWords(mapping, segment, 0, segment.size());
-        scratch = new IntMemory(pool, ints);
+        scratch = new IntMemory(pool, Integer.BYTES * ints);
       }
       boolean isText = mapping.fields().get(i).type() == Mapping.Type.TEXT;
       try (Lease lease = pool.lease()) {

@@ -87,12 +87,11 @@ final class TableFollower {
   /** Appends all that it lacks of a view, and lets searches in between its documents. */
   void appendAll(SegmentView view, SegmentRows rows, Runnable poll) {
     SegmentMap map = maps.of(WriteBuffer.identityOf(view.segment()));
-    int[][] known = new int[table.mapping.fields().size()][0];
     for (boolean more = true; more; ) {
       poll.run();
       writing.lock();
       try {
-        more = findLacking(map, view) && append(map, rows, known);
+        more = findLacking(map, view) && append(map, rows);
       } finally {
         writing.unlock();
       }
@@ -155,17 +154,14 @@ final class TableFollower {
   private void appendSome(SegmentMap map, SegmentView view, int words) {
     if (!map.equals(handlesOwner)) {
       handlesOwner = map;
-      handles = new int[table.mapping.fields().size()][0];
+      handles = SegmentRows.noHandles(table.mapping);
     }
-    var rows = new SegmentRows(table.mapping, view.segment());
+    var rows = new SegmentRows(table.mapping, view.segment(), handles);
     long left = words;
     do {
       left -= handles.length;
       left -= SegmentRows.countWords(table.mapping, view.segment(), map.checked, map.checked + 1);
-    } while (left >= -OVERRUN * words
-        && append(map, rows, handles)
-        && left > 0
-        && findLacking(map, view));
+    } while (left >= -OVERRUN * words && append(map, rows) && left > 0 && findLacking(map, view));
   }
 
   /** Moves the map on to the view's first live document that the table lacks, if there is one. */
@@ -184,14 +180,13 @@ final class TableFollower {
   }
 
   /** A document that was left half added is in no map, so it is live in no view. */
-  private boolean append(SegmentMap map, SegmentRows rows, int[][] known) {
+  private boolean append(SegmentMap map, SegmentRows rows) {
     if (broken) {
       return false;
     }
     boolean added = false;
     try {
-      int doc = writer.store(rows, map.checked, known);
-      writer.post(doc, false);
+      int doc = writer.add(rows, map.checked);
       map.put(map.checked, doc);
       added = true;
     } catch (TableFullException _) {

@@ -86,6 +86,16 @@ public final class TableView implements AutoCloseable {
     return view != null && local < view.segment().size() && !view.deletions().contains(local);
   }
 
+  /** Live documents are in the order of this by view, and then as in their segment. */
+  public int place(int doc) {
+    return places[doc];
+  }
+
+  /** A number that a live document shares with just those of its view. */
+  public int viewOf(int doc) {
+    return places[doc] >>> LOCAL_BITS;
+  }
+
   /** That of a live document. */
   public Segment segment(int doc) {
     return requireNonNull(covered[places[doc] >>> LOCAL_BITS]).segment();

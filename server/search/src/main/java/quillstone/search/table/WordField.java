@@ -26,17 +26,19 @@ public final class WordField extends TableField {
   public final boolean isText;
 
   public final float averageLength;
-  final boolean hasPairs;
   private final float[] saturations = new float[256];
 
   WordField(IntMemory memory, int capacity, Mapping mapping, int number, float averageLength) {
     super(memory, capacity);
     this.averageLength = averageLength;
-    isText = mapping.fields().get(number).type() == Mapping.Type.TEXT;
-    hasPairs = isText && !mapping.fields().get(number).stacks();
+    isText = isText(mapping, number);
     for (int norm = 0; norm < saturations.length; norm++) {
       saturations[norm] = Bm25Formula.saturation(mapping.k1(), mapping.b(), averageLength, norm);
     }
+  }
+
+  static boolean isText(Mapping mapping, int number) {
+    return mapping.fields().get(number).type() == Mapping.Type.TEXT;
   }
 
   public int norm(int doc) {

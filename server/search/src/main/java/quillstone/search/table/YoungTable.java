@@ -6,11 +6,14 @@ import quillstone.model.schema.Mapping;
 
 /** The memory of one table, and what lies in it. It has a fixed capacity. */
 public final class YoungTable implements AutoCloseable {
+  private static final int BYTES_PER_WORD = 20;
+  private static final int BYTES_PER_FIELD = 16;
   private static final long READERS_POLL_NANOS = 200_000;
 
   public final Mapping mapping;
   public final IntMemory memory;
-  public final KeyTable keys;
+  public final TextKeys texts;
+  public final PairKeys pairs;
   public final KeyLists lists;
 
   /** The most documents that it can take. */
@@ -25,21 +28,27 @@ public final class YoungTable implements AutoCloseable {
 
   private volatile int size;
 
-  YoungTable(Mapping mapping, TableCensus census, IntMemory memory) {
+  YoungTable(
+      Mapping mapping,
+      IntMemory memory,
+      TextKeys texts,
+      PairKeys pairs,
+      KeyLists lists,
+      TableField[] fields) {
     this.mapping = mapping;
-    capacity = census.capacity();
     this.memory = memory;
-    keys = new KeyTable(memory, census.textSlots(), census.pairSlots());
-    lists = new KeyLists(memory, capacity);
-    idStarts = memory.allocate(2L * capacity);
+    this.texts = texts;
+    this.pairs = pairs;
+    this.lists = lists;
+    this.fields = fields;
+    capacity = lists.capacity;
+    idStarts = memory.allocateLines(2L * capacity);
     shards = memory.allocate(capacity);
-    fields = new TableField[mapping.fields().size()];
-    for (int i = 0; i < fields.length; i++) {
-      fields[i] =
-          mapping.fields().get(i).type().isTextual()
-              ? new WordField(memory, capacity, mapping, i, census.averageLength(i))
-              : new NumberField(memory, capacity, census.sortedSample(i));
-    }
+  }
+
+  /** About what a table of so many words and documents takes, with its room to grow. */
+  static long bytesFor(Mapping mapping, long words, int docs) {
+    return BYTES_PER_WORD * words + (long) BYTES_PER_FIELD * (mapping.fields().size() + 1) * docs;
   }
 
   /** An id's first eight bytes, which compare as the ids do unless they are equal. */
@@ -85,7 +94,7 @@ public final class YoungTable implements AutoCloseable {
 
   /** From 0 to 1, at which it takes no more. */
   double fill() {
-    return Math.max((double) size / capacity, Math.max(memory.fill(), keys.fill()));
+    return Math.max((double) size / capacity, Math.max(pairs.fill(), texts.fill()));
   }
 
   /** False if it has been closed. */

@@ -35,10 +35,6 @@ public final class YoungTier implements IndexFollower {
   /** A search appends for about a millisecond at most. */
   private static final int WORDS_PER_SEARCH = 1 << 13;
 
-  // About what a table takes, with its room to grow.
-  private static final int BYTES_PER_WORD = 30;
-  private static final int BYTES_PER_FIELD = 16;
-
   private static final double FILL_TO_REBUILD = 0.95;
   private static final int NEGLIGIBLE_DOCS = 1 << 12;
   private static final long RETRY_NANOS = SECONDS.toNanos(10);
@@ -146,9 +142,9 @@ public final class YoungTier implements IndexFollower {
     long startNanos = clock.getAsLong();
     long restNanos = RETRY_NANOS;
     try (Snapshot snapshot = feed.pin()) {
-      var builder = new TableBuilder(affordable(snapshot.views()));
+      var builder = new TableBuilder(mapping, affordable(snapshot.views()), this::poll);
       building = builder.maps;
-      replace(builder.build(mapping, statistics, feed, this::poll));
+      replace(builder.build(statistics, feed));
       restNanos = 0;
     } catch (TableFullException _) {
       // There may be room once the old one has gone.
@@ -194,7 +190,9 @@ public final class YoungTier implements IndexFollower {
       }
       for (SegmentView view : young) {
         if (lacking > 0 && follower.countLacking(view) > 0) {
-          try (var rows = new SegmentRows(table.mapping, view.segment())) {
+          try (var rows =
+              new SegmentRows(
+                  table.mapping, view.segment(), SegmentRows.noHandles(table.mapping))) {
             rows.invert(table.mapping, feed.pool(), this::poll);
             follower.appendAll(view, rows, this::poll);
           }
@@ -214,8 +212,9 @@ public final class YoungTier implements IndexFollower {
     affordableDocs = Integer.MAX_VALUE;
     for (SegmentView view : young(views, affordableDocs).reversed()) {
       int size = view.segment().size();
-      bytes -= BYTES_PER_WORD * SegmentRows.countWords(mapping, view.segment(), 0, size);
-      bytes -= (long) BYTES_PER_FIELD * mapping.fields().size() * size;
+      bytes -=
+          YoungTable.bytesFor(
+              mapping, SegmentRows.countWords(mapping, view.segment(), 0, size), size);
       if (bytes < 0) {
         affordableDocs = liveCount(chosen) + view.liveCount() / 2;
         break;

@@ -2,16 +2,18 @@ package quillstone.search.table;
 
 import java.lang.invoke.VarHandle;
 import java.util.SplittableRandom;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRef;
 
 /**
- * Finds the handles of words, prefixes and pairs, mostly with one cache miss. A slot spells out its
- * key. One of text has up to 11 bytes, and a <em>context</em>: the field, or else the handle of the
- * 11 bytes before. A pair's has its words' handles.
+ * Finds the handles of words and prefixes, mostly with one cache miss. A slot spells out its key.
+ * One of text has up to 11 bytes, and a <em>context</em>: the field, or else the handle of the 11
+ * bytes before.
  *
  * <p>A slot's first long is stored last, and never changes, so readers need no lock.
  */
-public final class KeyTable {
+public final class TextKeys {
   /** The handle of any key that no document has. Its list is empty. */
   public static final int ABSENT = 0;
 
@@ -25,14 +27,18 @@ public final class KeyTable {
   public static final int MAX_PREFIX = 16;
 
   static final int PIECE_BYTES = 11;
-  static final int TEXT_SLOT_INTS = 8;
-  static final int PAIR_SLOT_INTS = 4;
+  private static final int SLOT_INTS = 8;
 
-  // After its first long and its list's head, a slot of text has its first eight bytes and a link.
+  // After its first long and its list's head, a slot of text has its first eight bytes, a link and
+  // a mark.
   private static final int START = 4;
   private static final int LINK = 6;
+  private static final int MARK = 7;
 
-  private static final double MAX_LOAD = 0.85;
+  /** Marks a word whose pairs with other such words are keys. No handle has this bit. */
+  static final int PAIRED = 1;
+
+  static final double MAX_LOAD = 0.85;
 
   /** They differ in each process, so that no client can prepare keys that collide. */
   private static final long FIRST_SEED = new SplittableRandom().nextLong();
@@ -40,20 +46,15 @@ public final class KeyTable {
   private static final long SECOND_SEED = new SplittableRandom().nextLong();
 
   private final IntMemory memory;
-  private final int texts;
-  private final int textSlots;
-  private final int pairs;
-  private final int pairSlots;
-  private int textCount;
-  private int pairCount;
+  private final int firstSlot;
+  private final int slots;
+  private int count;
+  private byte[] padded = new byte[0];
 
-  /** It must be the first to allocate, so that no slot lies across two cache lines. */
-  KeyTable(IntMemory memory, int textSlots, int pairSlots) {
+  TextKeys(IntMemory memory, int slots) {
     this.memory = memory;
-    this.textSlots = textSlots;
-    this.pairSlots = pairSlots;
-    texts = memory.allocate((long) TEXT_SLOT_INTS * textSlots);
-    pairs = memory.allocate((long) PAIR_SLOT_INTS * pairSlots);
+    this.slots = slots;
+    firstSlot = memory.allocateLines((long) SLOT_INTS * slots);
   }
 
   static long hash(long first, long second) {
@@ -71,34 +72,21 @@ public final class KeyTable {
   public int touch(int field, int kind, byte[] text, int from, int to) {
     int length = Math.min(PIECE_BYTES, to - from);
     long rest = restOf(~field, length < to - from ? PIECE : kind, text, from, length);
-    return memory.get(textHome(load(text, from, length), rest));
+    return memory.get(home(load(text, from, length), rest));
   }
 
-  public int findPair(int first, int second) {
-    return first == ABSENT || second == ABSENT ? ABSENT : probePair(first, second, false);
+  public boolean isPaired(int word) {
+    return memory.get(word + MARK) == PAIRED;
   }
 
-  public int touchPair(int first, int second) {
-    return memory.get(pairHome(first, second));
+  /** It must come before any document. */
+  void markPaired(int word) {
+    memory.set(word + MARK, PAIRED);
   }
 
-  /** Finds or adds a word, and with it its prefixes if they are wanted. */
-  int addWord(int field, byte[] text, int length, boolean withPrefixes) {
-    int before = textCount;
-    int word = walk(field, WORD, text, 0, length, true);
-    int longer = word;
-    int end = withPrefixes ? Math.min(length, MAX_PREFIX) : 0;
-    for (; end >= MIN_PREFIX && textCount > before; end--) {
-      before = textCount;
-      int prefix = walk(field, PREFIX, text, 0, end, true);
-      memory.set(longer + LINK, prefix);
-      longer = prefix;
-    }
-    return word;
-  }
-
-  int addPair(int first, int second) {
-    return probePair(first, second, true);
+  /** The word's handle with its mark. */
+  int entryOf(int word) {
+    return word | memory.get(word + MARK);
   }
 
   /** A word's longest prefix, or a prefix's next shorter one, or {@link #ABSENT}. */
@@ -106,9 +94,28 @@ public final class KeyTable {
     return memory.get(handle + LINK);
   }
 
-  /** From 0 to 1, at which it takes no more keys. */
+  /** From 0 to 1, at which it takes no more. */
   double fill() {
-    return Math.max((double) textCount / textSlots, (double) pairCount / pairSlots) / MAX_LOAD;
+    return count / (MAX_LOAD * slots);
+  }
+
+  /** Finds or adds a word, and with it its prefixes if they are wanted. */
+  int addWord(int field, BytesRef term, boolean withPrefixes) {
+    int length = term.length;
+    byte[] text = ArrayUtil.growNoCopy(padded, length + 2 * Long.BYTES);
+    padded = text;
+    System.arraycopy(term.bytes, term.offset, text, 0, length);
+    int before = count;
+    int word = walk(field, WORD, text, 0, length, true);
+    int longer = word;
+    int end = withPrefixes ? Math.min(length, MAX_PREFIX) : 0;
+    for (; end >= MIN_PREFIX && count > before; end--) {
+      before = count;
+      int prefix = walk(field, PREFIX, text, 0, end, true);
+      memory.set(longer + LINK, prefix);
+      longer = prefix;
+    }
+    return word;
   }
 
   private int walk(int field, int kind, byte[] text, int from, int to, boolean adding) {
@@ -117,25 +124,26 @@ public final class KeyTable {
     do {
       int length = Math.min(PIECE_BYTES, to - at);
       long rest = restOf(handle, at + length < to ? PIECE : kind, text, at, length);
-      handle = probeText(load(text, at, length), rest, adding);
+      handle = probe(load(text, at, length), rest, adding);
       at += length;
     } while (at < to && handle != ABSENT);
     return handle;
   }
 
-  private int probeText(long start, long rest, boolean adding) {
-    int slot = textHome(start, rest);
+  private int probe(long start, long rest, boolean adding) {
+    int slot = home(start, rest);
     for (long found; (found = memory.getLong(slot)) != 0; ) {
       VarHandle.acquireFence();
       if (found == rest && memory.getLong(slot + START) == start) {
         return slot;
       }
-      slot = slot + TEXT_SLOT_INTS == pairs ? texts : slot + TEXT_SLOT_INTS;
+      slot += SLOT_INTS;
+      slot = slot == firstSlot + SLOT_INTS * slots ? firstSlot : slot;
     }
     if (!adding) {
       return ABSENT;
     }
-    if (++textCount > MAX_LOAD * textSlots) {
+    if (++count > MAX_LOAD * slots) {
       throw new TableFullException();
     }
     memory.setLong(slot + START, start);
@@ -144,32 +152,8 @@ public final class KeyTable {
     return slot;
   }
 
-  private int probePair(int first, int second, boolean adding) {
-    long key = ((long) first << Integer.SIZE) | second;
-    int slot = pairHome(first, second);
-    for (long found; (found = memory.getLong(slot)) != 0; ) {
-      if (found == key) {
-        return slot;
-      }
-      slot += PAIR_SLOT_INTS;
-      slot = slot == pairs + PAIR_SLOT_INTS * pairSlots ? pairs : slot;
-    }
-    if (!adding) {
-      return ABSENT;
-    }
-    if (++pairCount > MAX_LOAD * pairSlots) {
-      throw new TableFullException();
-    }
-    memory.setLong(slot, key);
-    return slot;
-  }
-
-  private int textHome(long start, long rest) {
-    return texts + TEXT_SLOT_INTS * (int) Math.unsignedMultiplyHigh(hash(start, rest), textSlots);
-  }
-
-  private int pairHome(int first, int second) {
-    return pairs + PAIR_SLOT_INTS * (int) Math.unsignedMultiplyHigh(hash(first, second), pairSlots);
+  private int home(long start, long rest) {
+    return firstSlot + SLOT_INTS * (int) Math.unsignedMultiplyHigh(hash(start, rest), slots);
   }
 
   /** All of a piece's key but its first eight bytes. It is never 0. */
