@@ -87,7 +87,7 @@ class FoundBySimulationTest {
     script.crash(A);
     script.acknowledge(script.takedown());
     script.world.runFor(2 * script.cluster.shape().replication().checkpointNanos());
-    script.restart(B);
+    script.restartWithoutHistory(B);
     assertThat(script.comesToServe(B)).as("with a log that A cannot follow").isTrue();
     Fabric.Rule handover = fabric.drop(any(ShardCommand.Recovered.class));
     script.beginMove(B, D);

@@ -55,7 +55,7 @@ class RecoveryRulesTest {
     script.acknowledge(script.takedown());
     script.world.runFor(2 * script.cluster.shape().replication().checkpointNanos());
     for (NodeId trimmed : List.of(A, B)) {
-      script.restart(trimmed);
+      script.restartWithoutHistory(trimmed);
       assertThat(script.comesToServe(trimmed)).isTrue();
     }
     Fabric.Rule scans = fabric.hold(any(Reply.Scanned.class).and(to(C)));

@@ -178,6 +178,10 @@ final class Script {
     restart(node, () -> {});
   }
 
+  void restartWithoutHistory(NodeId node) {
+    restart(node, () -> drive(node).deleteFiles("log/history-"));
+  }
+
   void restartEmpty(NodeId node) {
     restart(node, drive(node)::wipe);
   }

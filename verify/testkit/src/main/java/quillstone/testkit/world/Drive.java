@@ -159,6 +159,11 @@ public final class Drive {
     shards.replaceAll((_, shard) -> shard.keepingUnsaved(() -> false));
   }
 
+  /** Removes the files whose paths begin so. The machine must be down. */
+  public void deleteFiles(String prefix) {
+    files.keySet().removeIf(path -> path.startsWith(prefix));
+  }
+
   public Snapshot snapshot() {
     note("is backed up");
     var snapshot = new Snapshot();
