@@ -220,7 +220,10 @@ final class JobExecution implements ScheduledWork {
       Mapping mapping = context.collection().mapping();
       task =
           switch (job.task()) {
-            case Task.Rank rank -> new HitSearch(context, rank, snapshot, shards, account, budget);
+            case Task.Rank rank -> {
+              context.source().countSearches(1, 0);
+              yield new HitSearch(context, rank, snapshot, shards, account, budget);
+            }
             case Task.Read read -> new TextReader(mapping, read, snapshot, shards, account);
             case Task.Measure measure -> new TermSurvey(mapping, measure.terms(), snapshot, shards);
             case Task.Expand expand -> new TermExpander(mapping, expand, snapshot, shards, account);

@@ -36,7 +36,7 @@ public final class SnapshotSearcher implements ShardSearcher {
   @Override
   public void search(List<? extends Job> jobs) {
     var batch = new ArrayList<JobExecution>(jobs.size());
-    context.source().countSearches(jobs.size());
+    context.source().countSearches(0, jobs.size());
     ShardSet unsearchable = context.source().unsearchable();
     // Pinned here, not when a job's turn comes: by then a shard that the caller proved fresh may
     // have been dropped and created again, empty.

@@ -6,8 +6,8 @@ import quillstone.index.io.BlockPool;
 import quillstone.index.segment.Segment;
 
 /**
- * Keeps something in memory that it derives from a store's documents. All calls but {@link
- * #rewritten} come one at a time, on a thread that may compute for seconds.
+ * Keeps something in memory that it derives from a store's documents. The calls from {@link
+ * #review} on come one at a time, on a thread that may compute for seconds.
  */
 public interface IndexFollower {
   /** The store as its follower sees it. Thread-safe. */
@@ -36,6 +36,12 @@ public interface IndexFollower {
    * wait meanwhile.
    */
   void rewritten(List<Segment> sources, DocOrder order, Segment result);
+
+  /** How many searches there have been of the kinds that it can answer. */
+  long searchCount();
+
+  /** It now answers those for the smallest segments, up to so many live documents. */
+  long coveredDocuments();
 
   /** Does whatever upkeep is due. */
   void review();

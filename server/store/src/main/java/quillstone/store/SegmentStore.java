@@ -129,7 +129,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
             pace,
             settings,
             meters);
-    feed = new StoreFeed(state, settings.pool());
+    feed = new StoreFeed(state, settings.pool(), pace);
     applier = new ChangeApplier(state, preparer, pace, settings);
     salvager = new Salvager(state, files, applier, upkeep.committer(), settings.badSectorAge());
     janitor.repeat(Unindexed.REVIEW_PAUSE, () -> unindexed.review(state));
@@ -155,8 +155,8 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   }
 
   @Override
-  public void countSearches(int count) {
-    pace.countSearches(count);
+  public void countSearches(int rankings, int lookUps) {
+    pace.countSearches(rankings, lookUps);
   }
 
   @Override

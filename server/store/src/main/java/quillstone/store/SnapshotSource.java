@@ -21,8 +21,8 @@ public interface SnapshotSource {
     return ShardSet.EMPTY;
   }
 
-  /** Notes searches of all segments, which earn merges. */
-  default void countSearches(int count) {}
+  /** Notes searches of all segments, which earn merges. Each job counts as a look-up. */
+  default void countSearches(int rankings, int lookUps) {}
 
   /** Null if nothing can follow it. */
   default IndexFollower.@Nullable Feed feed() {

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.BlockPool;
 import quillstone.store.state.IndexState;
+import quillstone.store.upkeep.Pace;
 import quillstone.store.upkeep.Workers;
 
 /** Runs a store's {@link IndexFollower}, if it has one. Thread-safe. */
@@ -13,11 +14,13 @@ final class StoreFeed implements IndexFollower.Feed, AutoCloseable {
 
   private final IndexState state;
   private final BlockPool pool;
+  private final Pace pace;
   private final Workers thread = new Workers("index-table", 1);
   private final Runnable keepReviewing = thread.repeatOnceNeeded(REVIEW_PAUSE, this::review);
   private volatile @Nullable IndexFollower follower;
 
-  StoreFeed(IndexState state, BlockPool pool) {
+  StoreFeed(IndexState state, BlockPool pool, Pace pace) {
+    this.pace = pace;
     this.state = state;
     this.pool = pool;
   }
@@ -40,6 +43,7 @@ final class StoreFeed implements IndexFollower.Feed, AutoCloseable {
   @Override
   public void attach(IndexFollower attached) {
     follower = attached;
+    pace.noteFollower(attached);
     state.onRewrite(rewrite -> rewrite.describeTo(attached));
   }
 

@@ -360,7 +360,8 @@ final class Operation {
     String why =
         switch (obstacle) {
           case NO_MAJORITY -> " has no majority of replicas in reach";
-          case DISK_FULL -> " is on disks that are nearly full; deletes still work";
+          case DISK_FULL ->
+              " is on disks that are nearly full, or nodes short of memory; deletes still work";
           case OVERLOADED, TAKEN_DOWN, VERSION_CONFLICT, RESTORING, INDEX_CHANGED ->
               last.write == null
                   ? " was not read in time"

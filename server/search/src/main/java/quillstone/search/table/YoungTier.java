@@ -104,6 +104,17 @@ public final class YoungTier implements IndexFollower {
   }
 
   @Override
+  public long searchCount() {
+    return searches.sum();
+  }
+
+  @Override
+  public long coveredDocuments() {
+    TableFollower follower = current;
+    return follower == null || !appending ? 0 : follower.table.size();
+  }
+
+  @Override
   public void review() {
     long nowNanos = clock.getAsLong();
     reviewedNanos = nowNanos;

@@ -6,10 +6,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,10 +31,9 @@ import quillstone.store.state.Rewrite;
  */
 public final class Merger implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(250);
-  private static final long SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** With fewer changes a second than this, the node can afford to tidy its segments. */
-  private static final int QUIET_CHANGES_PER_SECOND = 200;
+  /** While a follower answers for the small segments, so many flushes about fill it. */
+  private static final int COVERED_FAN_IN = 8;
 
   /** From so many segments that could be merged, merges no longer rest. */
   private static final int URGENT_BACKLOG = 24;
@@ -59,6 +56,10 @@ public final class Merger implements AutoCloseable {
   private final long deadTextMillis;
   private final Workers anySize = new Workers("index-merge", 1);
   private final Workers smallOnly = new Workers("index-merge-small", 1);
+
+  /** They write the {@link MergeParts} of what the first thread has claimed. */
+  private final Workers helpers;
+
   private final Counter versionsWritten;
   private final Set<SegmentFile> claimed = new HashSet<>();
   private final MergeFailures failures = new MergeFailures();
@@ -66,8 +67,8 @@ public final class Merger implements AutoCloseable {
   /** Why merges keep failing, as of the last choice of one. */
   private volatile Optional<String> lastingFailure = Optional.empty();
 
-  /** The node's count of searches when each segment was first seen. */
-  private final Map<SegmentFile, Long> searchesBefore = new HashMap<>();
+  private final SegmentSearches searches = new SegmentSearches();
+  private final WriteActivity writes = new WriteActivity(System.nanoTime());
 
   // For the disk as it was last measured.
   private volatile MergeLimit limit;
@@ -75,9 +76,6 @@ public final class Merger implements AutoCloseable {
 
   private long claimedBytes;
   private final AtomicLong writingBytes = new AtomicLong();
-  private long sampledNanos = System.nanoTime();
-  private long sampledChanges;
-  private boolean quiet;
 
   Merger(
       IndexState state,
@@ -90,12 +88,13 @@ public final class Merger implements AutoCloseable {
     this.files = files;
     this.inspector = inspector;
     this.pace = pace;
+    helpers = new Workers("index-merge-part", settings.applyThreads());
     deadTextMillis = settings.deadTextAge().toMillis();
     limit = MergeLimit.large(settings.mergeBytes());
     smallLimit = MergeLimit.small(settings.mergeBytes());
     versionsWritten = meters.counter("quillstone.index.merged.rows");
     // One merge for each turn, so that an erasure gets the thread.
-    anySize.repeat(PAUSE, () -> merge(rested(byPolicy(fanIn())), this::urgency));
+    anySize.repeat(PAUSE, this::mergeByPolicy);
     smallOnly.repeat(
         PAUSE,
         () -> {
@@ -154,6 +153,7 @@ public final class Merger implements AutoCloseable {
   public void close() {
     anySize.close();
     smallOnly.close();
+    helpers.close();
   }
 
   private Choice rested(Choice choice) {
@@ -178,7 +178,7 @@ public final class Merger implements AutoCloseable {
 
   private MergePolicy policy(int fanIn, MergeLimit most) {
     long now = System.currentTimeMillis();
-    var payoff = new MergePayoff(this::searchesOf, masked -> masked.file().isCrowdedOut());
+    var payoff = new MergePayoff(searches::of, masked -> masked.file().isCrowdedOut());
     return new MergePolicy(fanIn, most, payoff, now - deadTextMillis, now);
   }
 
@@ -208,6 +208,29 @@ public final class Merger implements AutoCloseable {
     return fitting.isEmpty() ? List.of(first) : fitting;
   }
 
+  private void mergeByPolicy() throws IOException {
+    int fanIn = fanIn();
+    List<MaskedSource> sources = claim(rested(byPolicy(fanIn)), files.folder().space());
+    if (sources.isEmpty()) {
+      return;
+    }
+    // Nobody waits for a merge in a load, or for one of tombstones.
+    boolean awaited = fanIn != MergePolicy.LOADING_FAN_IN && sources.getFirst().hasIndex();
+    try {
+      List<List<MaskedSource>> parts =
+          MergeParts.of(sources, MaskedSource::keptVersions, awaited ? helpers.threads() : 1);
+      var others = parts.stream().skip(1).map(part -> helpers.run(() -> join(part, this::urgency)));
+      var written = CompletableFuture.allOf(others.toArray(CompletableFuture<?>[]::new));
+      try {
+        join(parts.getFirst(), this::urgency);
+      } finally {
+        written.join();
+      }
+    } finally {
+      release(sources);
+    }
+  }
+
   /** Says whether there was anything to merge. */
   private boolean merge(Choice choice, DoubleSupplier urgency) throws IOException {
     List<MaskedSource> sources = claim(choice, files.folder().space());
@@ -215,16 +238,22 @@ public final class Merger implements AutoCloseable {
       return false;
     }
     try {
+      join(sources, urgency);
+      return true;
+    } finally {
+      release(sources);
+    }
+  }
+
+  private void join(List<MaskedSource> sources, DoubleSupplier urgency) throws IOException {
+    try {
       // So that damage is found before the work is done, and is reported.
       verify(sources);
       var _ = state.installIfCurrent(pace.run(urgency, () -> rewrite(sources)));
       versionsWritten.increment(sources.stream().mapToInt(MaskedSource::keptVersions).sum());
-      return true;
     } catch (IOException | RuntimeException e) {
       noteFailure(sources, e);
       throw e;
-    } finally {
-      release(sources);
     }
   }
 
@@ -242,7 +271,6 @@ public final class Merger implements AutoCloseable {
     }
   }
 
-  /** It checks again all that it reads, so it copies nothing that has changed meanwhile. */
   private Rewrite rewrite(List<MaskedSource> sources) throws IOException {
     try {
       return Rewrite.write(sources, files);
@@ -271,8 +299,7 @@ public final class Merger implements AutoCloseable {
       List<SegmentFile> all = snapshot.catalog().files();
       failures.forgetAllBut(all);
       lastingFailure = failures.lasting(claimed::contains);
-      searchesBefore.keySet().retainAll(all);
-      all.forEach(file -> searchesBefore.putIfAbsent(file, pace.searches()));
+      searches.update(snapshot.catalog().maskedFiles(), pace.searches());
       List<MaskedSource> chosen =
           choice.among(free, MergeRoom.of(space, claimedBytes, state.bufferedBytes()));
       for (MaskedSource source : chosen) {
@@ -283,11 +310,6 @@ public final class Merger implements AutoCloseable {
       writingBytes.addAndGet(MergeRoom.keptBytes(chosen));
       return chosen;
     }
-  }
-
-  private synchronized long searchesOf(MaskedSource segment) {
-    long searches = pace.searches();
-    return searches - searchesBefore.getOrDefault(segment.file(), searches);
   }
 
   private synchronized void release(List<MaskedSource> sources) {
@@ -301,14 +323,9 @@ public final class Merger implements AutoCloseable {
   }
 
   private synchronized int fanIn() {
-    long now = System.nanoTime();
-    if (now - sampledNanos >= SAMPLE_NANOS) {
-      long changes = state.changeCount();
-      double perSecond = (changes - sampledChanges) * 1e9 / (now - sampledNanos);
-      // Puts that wait for a flush make no changes, but the node is far from quiet.
-      quiet = perSecond < QUIET_CHANGES_PER_SECOND && state.fill() < 1;
-      sampledNanos = now;
-      sampledChanges = changes;
+    boolean quiet = writes.isQuiet(System.nanoTime(), state.changeCount(), state.fill() >= 1);
+    if (pace.isSearched() && searches.coversAny()) {
+      return COVERED_FAN_IN;
     }
     if (quiet) {
       return MergePolicy.QUIET_FAN_IN;

@@ -9,6 +9,7 @@ import java.util.function.DoubleSupplier;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.runtime.DiskGate;
+import quillstone.store.IndexFollower;
 
 /**
  * Spreads flushes and merges out while the node is being searched. At full speed each takes a core
@@ -28,9 +29,14 @@ public final class Pace {
   /** Threads that were sent away for the sake of searches stay away this long after the last. */
   private static final long CROWDED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A small segment costs a ranking as much as it does so many look-ups of terms or ids. */
+  private static final int LOOK_UPS_PER_RANKING = 8;
+
   private final double share;
   private final int threadsBesideSearches;
-  private final LongAdder searches = new LongAdder();
+  private final LongAdder rankings = new LongAdder();
+  private final LongAdder lookUps = new LongAdder();
+  private volatile @Nullable IndexFollower follower;
   private final StoreCommons.@Nullable Share commons = StoreCommons.current();
 
   /** Of any store of the node. */
@@ -61,13 +67,23 @@ public final class Pace {
     }
   }
 
-  public void countSearches(int count) {
-    searches.add(count);
+  public void countSearches(int ranked, int lookedUp) {
+    rankings.add(ranked);
+    lookUps.add(lookedUp);
+  }
+
+  /** Names who answers some of those searches in place of segments. */
+  public void noteFollower(IndexFollower attached) {
+    follower = attached;
   }
 
   /** How many there have been since the node started. */
-  long searches() {
-    return searches.sum();
+  SegmentSearches.Totals searches() {
+    IndexFollower known = follower;
+    long all = rankings.sum() + lookUps.sum() / LOOK_UPS_PER_RANKING;
+    return known == null
+        ? new SegmentSearches.Totals(all, 0, 0)
+        : new SegmentSearches.Totals(all, known.searchCount(), known.coveredDocuments());
   }
 
   /** Whether a search has come in the last seconds. */

@@ -67,6 +67,15 @@ class MergePolicyTest {
     assertThat(chosenAfter(3_000_000, ANY, ROOMY)).containsExactly(17_010);
   }
 
+  @Test
+  void searchesThatAFollowerAnswersEarnItsSegmentsNothing() {
+    var searches = new SegmentSearches();
+    searches.update(index.segments(), new SegmentSearches.Totals(500, 0, 0));
+    searches.update(index.segments(), new SegmentSearches.Totals(1_500, 900, 2_000));
+
+    assertThat(index.segments().stream().map(searches::of)).containsExactly(1_000L, 100L, 100L);
+  }
+
   private List<Integer> chosenAfter(long searches, MergeLimit limit, MergeRoom room) {
     var payoff = new MergePayoff(_ -> searches, crowdedOut);
     return new MergePolicy(MergePolicy.SEARCHED_FAN_IN, limit, payoff, 0, Long.MAX_VALUE)

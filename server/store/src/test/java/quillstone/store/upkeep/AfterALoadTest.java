@@ -1,0 +1,44 @@
+package quillstone.store.upkeep;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AfterALoadTest {
+  private final WriteActivity writes = new WriteActivity(0);
+
+  @Test
+  void itsEndIsNoticedWithinASecond() {
+    assertThat(writes.isQuiet(MILLISECONDS.toNanos(2_000), 50_000, false)).isFalse();
+    assertThat(writes.isQuiet(MILLISECONDS.toNanos(2_250), 50_000, false)).isFalse();
+    assertThat(writes.isQuiet(MILLISECONDS.toNanos(2_750), 50_000, false)).isTrue();
+    assertThat(writes.isQuiet(MILLISECONDS.toNanos(3_000), 52_000, false)).isFalse();
+  }
+
+  @Test
+  void putsThatWaitForAFlushAreNotItsEnd() {
+    assertThat(writes.isQuiet(MILLISECONDS.toNanos(2_000), 50_000, true)).isFalse();
+    assertThat(writes.isQuiet(MILLISECONDS.toNanos(9_000), 50_000, true)).isFalse();
+  }
+
+  @Test
+  void itsSegmentsAreSharedEvenlyAmongThreads() {
+    List<Integer> sizes = IntStream.rangeClosed(20, 39).mapToObj(i -> 1000 * i).toList();
+
+    List<List<Integer>> parts = MergeParts.of(sizes, size -> size, 4);
+
+    assertThat(parts.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(sizes);
+    assertThat(parts.stream().mapToInt(part -> part.stream().mapToInt(size -> size).sum()))
+        .hasSize(4)
+        .allSatisfy(documents -> assertThat(documents).isBetween(140_000, 155_000));
+  }
+
+  @Test
+  void theirResultsAreThenMergedIntoOne() {
+    assertThat(MergeParts.of(Collections.nCopies(5, 400_000), size -> size, 4)).hasSize(1);
+  }
+}
