@@ -36,3 +36,12 @@ The catalog records a `CopyOrigin`, and the views do the rest:
 - *A straddling write can simply be made again on the target.* Another copier may have brought it there already, and an update may have followed it.
 - *A reindex always joins lineages.* Opinions and dockets that are copied into one index would then take each other's documents down.
 - *A hit's version can guard a delete by query.* Several writes may have one `_version`. `MatchChanger` reads the versions, searches those ids again, and deletes on condition.
+
+## Under load
+
+On three nodes, six clients sent bulks with ever new fields, and six appended to shared lists by `if_seq_no`. In 60 s there were 9 reindexes and 45 swaps, back and forth, and one node was paused
+for 2 s four times. Of 54,095 puts none was refused or lost. Of 5,325 acknowledged appends none was missing from any later read, and 56 others got a 500 for straddling a swap. The slowest request took 0.8 s.
+
+## Creating indices by a write
+
+It stays off by default. A loader with a mistyped name would otherwise fill an index of a new lineage, which a search of all indices shows and no takedown reaches.

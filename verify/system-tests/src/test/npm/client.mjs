@@ -58,4 +58,12 @@ await assert.rejects(
   client.search({ index, body: { query: { percolate: { title: "docket" } } } }),
   /unsupported query \[percolate]/,
 );
+
+// An index of its own, with no mapping.
+const own = { index: "npm-rulings" };
+await client.indices.create({ ...own, body: { settings: { index: { number_of_shards: 4 } } } });
+await client.index({ ...own, id: "1", timeout, body: { judge: "Learned Hand", year: "1947" } });
+assert.equal((await client.search({ ...own, timeout, q: "judge:hand" })).body.hits.total.value, 1);
+assert.equal((await client.deleteByQuery({ ...own, q: "year:1947", body: {} })).body.deleted, 1);
+assert.equal((await client.indices.delete(own)).body.acknowledged, true);
 await client.close();

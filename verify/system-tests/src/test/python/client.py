@@ -49,3 +49,11 @@ assert [hit.meta.highlight.title[0] for hit in page] == ["<em>Replevin</em>"] * 
 assert list(page.facets.sources) == [("east", 2, True), ("west", 1, False)]
 assert [(day.month, count) for day, count, _ in page.facets.months] == [(1, 1), (2, 0), (3, 1)]
 assert list(page.facets.age) == [("old", 1, False)]
+
+# An index of its own, with no mapping.
+own = "python-rulings"
+client.indices.create(index=own, body={"settings": {"index": {"number_of_shards": 4}}})
+client.index(index=own, id="1", body={"judge": "Learned Hand"}, refresh=True)
+by_judge = {"query": {"multi_match": {"query": "hand", "fields": ["title^2", "judge"]}}, **patient}
+assert client.search(index=own, body=by_judge)["hits"]["total"]["value"] == 1
+assert client.indices.delete(index=own)["acknowledged"]

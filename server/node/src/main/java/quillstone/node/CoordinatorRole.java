@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import quillstone.api.CollectionApi;
 import quillstone.api.index.AliasApi;
+import quillstone.api.index.AutoCreation;
 import quillstone.api.index.IndexAdminApi;
+import quillstone.api.index.IndexEditApi;
 import quillstone.api.index.Indices;
 import quillstone.api.search.SearchDefaults;
 import quillstone.api.search.SharedScrollTokens;
@@ -124,7 +126,9 @@ final class CoordinatorRole {
     var contact = new SearchContact(probed, System::nanoTime);
     var readiness = new ReadinessProbe(probed::get, contact, System::nanoTime);
     var indices =
-        new Indices(new ClientAccess(collections, new Indices(collections), contact, coordinator));
+        new Indices(
+            new ClientAccess(collections, new Indices(collections), contact, coordinator),
+            new AutoCreation(collections, () -> new Parameters(controllers.state().settings())));
     var copies = new WholeCopies(collections, indices, listings);
     var jobs = new LocalJobs(network.self());
     // On one core the searches take turns with the compiler and the warm-up.
@@ -144,6 +148,7 @@ final class CoordinatorRole {
                 SharedScrollTokens.start(
                     writes, network, () -> coordinatorsIn(controllers.state()))),
             new IndexAdminApi(indices, collections).routes(),
+            new IndexEditApi(indices, collections).routes(),
             new AliasApi(indices, copies).routes(),
             new ReindexApi(copies, jobs).routes(),
             new ByQueryApi(indices, jobs).routes(),

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import quillstone.api.index.AutoCreation;
 import quillstone.api.input.Options;
 import quillstone.api.search.SearchDefaults;
 import quillstone.control.Operator;
@@ -22,6 +24,8 @@ import quillstone.http.Route;
 /** {@code /_cluster/settings}, in OpenSearch's form. The controllers keep them. */
 record SettingsApi(Operator operator) {
   private static final String PATH = "/_cluster/settings";
+  private static final List<String> NAMES =
+      Stream.concat(SearchDefaults.NAMES.stream(), Stream.of(AutoCreation.SETTING)).toList();
 
   List<Route> routes() {
     return List.of(
@@ -46,9 +50,8 @@ record SettingsApi(Operator operator) {
     var values = new TreeMap<String, String>();
     var reset = new ArrayList<String>();
     for (String name : given.otherKeys()) {
-      if (!SearchDefaults.NAMES.contains(name)) {
-        throw ApiException.badRequest(
-            "there is no setting [%s], only %s".formatted(name, SearchDefaults.NAMES));
+      if (!NAMES.contains(name)) {
+        throw ApiException.badRequest("there is no setting [%s], only %s".formatted(name, NAMES));
       }
       String value = given.text(name);
       if (value == null) {

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.BulkParser.Invalid;
 import quillstone.api.document.BulkParser.Item;
@@ -48,7 +49,19 @@ public final class BulkApi {
     List<Item> items = parse(request, indices.known());
     if (items.stream()
         .anyMatch(item -> item instanceof Invalid bad && IndexNames.mayBeOutdated(bad.error()))) {
-      return indices.withLatest(names -> run(request, parse(request, names)));
+      Stream<String> wanted =
+          items.stream()
+              .flatMap(
+                  item ->
+                      item instanceof Invalid bad
+                              && !List.of("delete", "takedown").contains(bad.action())
+                          ? Stream.of(bad.index())
+                          : Stream.empty())
+              .distinct();
+      return indices.afterCreating(
+          wanted,
+          request.caller(),
+          () -> indices.withLatest(names -> run(request, parse(request, names))));
     }
     return run(request, items);
   }

@@ -3,6 +3,7 @@ package quillstone.api.document;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import quillstone.api.document.BulkParser.Updating;
 import quillstone.api.index.Index;
 import quillstone.api.index.Indices;
@@ -36,7 +37,7 @@ public final class WriteApi {
         putRoute("PUT POST", "/{index}/_doc/{id}", "index", "create"),
         putRoute("POST", "/{index}/_doc", "index", "create"),
         putRoute("PUT POST", "/{index}/_create/{id}", "create"),
-        Route.of("POST", "/{index}/_update/{id}", Access.WRITE, this::update)
+        Route.of("POST", "/{index}/_update/{id}", Access.WRITE, creating(this::update))
             .taking(VERSIONED + " retry_on_conflict " + SourceChoice.PARAMETERS)
             .withBodyUpTo(Writes.DOCUMENT_BYTES),
         Route.of("DELETE", "/{index}/_doc/{id}", Access.WRITE, this::delete)
@@ -48,9 +49,17 @@ public final class WriteApi {
   }
 
   private Route putRoute(String methods, String path, String... opTypes) {
-    return Route.of(methods, path, Access.WRITE, request -> put(request, opTypes))
+    return Route.of(methods, path, Access.WRITE, creating(request -> put(request, opTypes)))
         .taking(VERSIONED + " op_type")
         .withBodyUpTo(Writes.DOCUMENT_BYTES);
+  }
+
+  private Route.Handler creating(Route.Handler handler) {
+    return request ->
+        indices.afterCreating(
+            Stream.of(request.parameters().required("index")),
+            request.caller(),
+            () -> handler.handle(request));
   }
 
   /** Only puts are shed. A delete or a takedown is cheap, and may be urgent. */

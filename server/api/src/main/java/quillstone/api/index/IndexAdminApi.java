@@ -7,20 +7,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
-import java.util.function.UnaryOperator;
 import quillstone.api.input.Names;
 import quillstone.api.input.Options;
-import quillstone.api.mapping.MappingJson;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.schema.CollectionEntry;
-import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
 
-/** Creates and deletes indices, adds to their mappings, and joins their lineages. */
+/** Creates and deletes indices, and joins their lineages. */
 public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
   public List<Route> routes() {
     return List.of(
@@ -31,7 +28,6 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
         route("DELETE", "/{index}", this::delete)
             .taking(IndexSelection.PARAMETERS)
             .taking(IndexChanges.LINEAGE),
-        route("PUT POST", "/{index}/_mapping", this::extend).taking(IndexSelection.PARAMETERS),
         route("POST", "/{index}/_lineage", this::join));
   }
 
@@ -137,28 +133,6 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
         ids.isEmpty()
             ? completedFuture(true)
             : admin.delete(ids, IndexChanges.isSeparate(request), IndexChanges.termsOf(request)));
-  }
-
-  private CompletableFuture<Response> extend(Request request, IndexNames names) {
-    byte[] body = request.body();
-    if (body.length == 0) {
-      throw ApiException.badRequest("the body must have what to add, such as [properties]");
-    }
-    UnaryOperator<Mapping> edit =
-        mapping -> MappingJson.extend(mapping, Options.parse("mapping", body));
-    List<Index> chosen = names.select(IndexSelection.of(request.parameters()), request.caller());
-    // What one of them cannot take changes none.
-    for (Index index : chosen) {
-      var _ = edit.apply(index.spec().mapping());
-    }
-    List<Integer> ids = chosen.stream().map(index -> index.entry().id()).toList();
-    CollectionAdmin.Terms terms = IndexChanges.termsOf(request);
-    return IndexChanges.acknowledge(
-        CompletableFuture.allOf(
-                ids.stream()
-                    .map(id -> indices.access().remap(id, edit, terms.timeoutNanos()))
-                    .toArray(CompletableFuture<?>[]::new))
-            .thenCompose(_ -> admin.publish(ids, terms)));
   }
 
   private CompletableFuture<Response> join(Request request, IndexNames names) {

@@ -31,6 +31,8 @@ public record IndexApi(Indices indices) {
   public List<Route> routes() {
     return List.of(
         route("GET POST", "/_refresh /{index}/_refresh", (_, chosen) -> refresh(chosen)),
+        route("GET POST", "/_flush /{index}/_flush", (_, chosen) -> refresh(chosen))
+            .taking("force wait_if_ongoing"),
         route(
             "GET",
             "/_mapping /{index}/_mapping",
@@ -75,7 +77,7 @@ public record IndexApi(Indices indices) {
         .taking(CONTROL_PARAMETERS);
   }
 
-  /** An acknowledged write is already searchable, so there is nothing to do. */
+  /** An acknowledged write is already searchable and durable, so there is nothing to do. */
   private static Response refresh(List<Index> chosen) {
     int shards = chosen.stream().mapToInt(index -> index.spec().shardCount()).sum();
     return Response.json(

@@ -46,13 +46,7 @@ public final class IndexJson {
 
   static Definition parse(String name, byte[] body) {
     Options root = Options.parse("create index", body);
-    ObjectNode settings = JsonNodeFactory.instance.objectNode();
-    Options given = root.object("settings").flattened();
-    for (String key : given.otherKeys()) {
-      if (settings.replace(key.replaceFirst("^index\\.", ""), given.node(key)) != null) {
-        throw ApiException.badRequest(given.describe(key) + " is given twice");
-      }
-    }
+    ObjectNode settings = MappingJson.flatSettings(root.object("settings"));
     int shards = (int) Options.of("settings", settings).number(SHARDS, 1, 1, ShardSet.MAX_SHARDS);
     settings.remove(SHARDS);
     settings.remove(REPLICAS).remove(IDENTITY);
@@ -71,6 +65,20 @@ public final class IndexJson {
     } catch (IllegalArgumentException e) {
       throw new ApiException(400, "mapper_parsing_exception", String.valueOf(e.getMessage()));
     }
+  }
+
+  /** What the body of {@code PUT _settings} asks of a mapping. */
+  static ObjectNode settingsIn(byte[] body) {
+    Options root = Options.parse("settings", body);
+    boolean wrapped = root.node("settings") != null;
+    ObjectNode settings = MappingJson.flatSettings(wrapped ? root.object("settings") : root);
+    if (wrapped) {
+      root.finish();
+    }
+    if (settings.has(SHARDS)) {
+      throw ApiException.badRequest("[" + SHARDS + "] can only change by a reindex");
+    }
+    return settings.remove(REPLICAS);
   }
 
   /** A description that {@code GET /{index}} gave, less all that is no part of the mapping. */

@@ -25,6 +25,8 @@ public final class IndexNames {
   private static final String NOT_FOUND = "index_not_found_exception";
   private static final String NOT_OPEN = "index_not_open_exception";
 
+  private static final String SHUT = "index_closed_exception";
+
   private final CollectionCatalog catalog;
   private final CollectionAccess access;
   private final Map<String, List<CollectionEntry>> entriesByName;
@@ -53,7 +55,7 @@ public final class IndexNames {
 
   /** Whether a later catalog may give another answer. */
   public static boolean mayBeOutdated(ApiException refusal) {
-    return List.of(NOT_FOUND, NOT_OPEN, UnmappedFields.IN_SEARCH, UnmappedFields.IN_PUT)
+    return List.of(NOT_FOUND, NOT_OPEN, SHUT, UnmappedFields.IN_SEARCH, UnmappedFields.IN_PUT)
         .contains(refusal.type());
   }
 
@@ -76,8 +78,17 @@ public final class IndexNames {
     return catalog;
   }
 
+  boolean isOpen(String name) {
+    List<Index> found = byName.get(name);
+    return found != null && found.getFirst().entry().isOpen();
+  }
+
   /** For a call on documents by their ids. */
   public Index toRead(@Nullable String name, Caller caller) {
+    return unshut(single(name, caller));
+  }
+
+  private Index single(@Nullable String name, Caller caller) {
     List<Index> found = require(name, caller);
     if (found.size() > 1) {
       throw ApiException.badRequest(
@@ -101,7 +112,7 @@ public final class IndexNames {
       Boolean chosen = alias == null ? null : alias.writeIndex();
       // A takedown holds in the whole lineage, wherever it begins.
       if (takedown || (chosen == null ? found.size() == 1 : chosen)) {
-        return open(whole(index, caller));
+        return open(whole(takedown ? index : unshut(index), caller));
       }
     }
     throw ApiException.badRequest(
@@ -125,7 +136,7 @@ public final class IndexNames {
 
   /** For a call that no filter can limit, such as a backup. */
   public Index toExport(@Nullable String name, Caller caller) {
-    return whole(toRead(name, caller), caller);
+    return whole(single(name, caller), caller);
   }
 
   /**
@@ -161,9 +172,21 @@ public final class IndexNames {
     return List.copyOf(chosen.values());
   }
 
-  /** The same, for a search. One that has not opened has no document yet. */
+  /**
+   * The same, for a search. One that has not opened has no document yet, and a pattern passes over
+   * one that is shut.
+   */
   public List<Index> toSearch(IndexSelection selection, Caller caller) {
     List<Index> chosen = select(selection, caller);
+    if (chosen.size() == 1
+        ? chosen.getFirst().entry().shut()
+        : chosen.stream().anyMatch(index -> index.entry().shut())) {
+      chosen =
+          chosen.stream()
+              .filter(index -> !index.entry().shut() || selection.spellsOut(index.entry()))
+              .map(IndexNames::unshut)
+              .toList();
+    }
     return chosen.size() == 1
         ? List.of(open(chosen.getFirst()))
         : chosen.stream().filter(index -> index.entry().isOpen()).toList();
@@ -192,6 +215,13 @@ public final class IndexNames {
       throw forbidden(
           caller,
           "is limited to some indices, so through a filtered alias it may only search and read");
+    }
+    return index;
+  }
+
+  private static Index unshut(Index index) {
+    if (index.entry().shut()) {
+      throw new ApiException(400, SHUT, "[" + index.name() + "] is closed");
     }
     return index;
   }

@@ -98,6 +98,12 @@ public record IndexSelection(
     return parts;
   }
 
+  /** Whether it has the name of the collection, or of one of its aliases. */
+  boolean spellsOut(CollectionEntry entry) {
+    return parts().stream()
+        .anyMatch(part -> part.equals(entry.name()) || entry.aliases().containsKey(part));
+  }
+
   static boolean isPattern(String part) {
     return part.equals("_all") || part.contains("*");
   }

@@ -7,7 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.Access;
 import quillstone.http.ApiException;
+import quillstone.http.Caller;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.search.Gate;
 import quillstone.model.store.CollectionAccess;
@@ -23,6 +28,8 @@ public final class Indices {
   /** Each further one takes another change to the same index, and a load can add many fields. */
   public static final int MAX_TRIES = 100;
 
+  private static final int MAX_CREATED_BY_A_REQUEST = 32;
+
   private static final String CHANGED = "index_changed_exception";
 
   /** While the controllers are away, a request for an absent index takes this long. */
@@ -31,9 +38,16 @@ public final class Indices {
   private static final long PATIENT_READ_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final CollectionAccess access;
+  private final @Nullable AutoCreation creation;
   private volatile IndexNames names;
 
+  /** Writes through it create no index. */
   public Indices(CollectionAccess access) {
+    this(access, null);
+  }
+
+  public Indices(CollectionAccess access, @Nullable AutoCreation creation) {
+    this.creation = creation;
     this.access = access;
     names = new IndexNames(access.catalog(), access);
   }
@@ -66,6 +80,28 @@ public final class Indices {
   /** Gives the action the names as the controllers have them, if they answer soon. */
   public <T> CompletableFuture<T> withLatest(Function<IndexNames, CompletableFuture<T>> action) {
     return afterRead(PATIENT_READ_NANOS, action);
+  }
+
+  /** Goes on at once, unless some of the names that the caller puts to are to be created first. */
+  public <T> CompletableFuture<T> afterCreating(
+      Stream<String> wanted, Caller caller, Supplier<CompletableFuture<T>> action) {
+    AutoCreation creator = creation;
+    IndexNames now = known();
+    CompletableFuture<?>[] created =
+        creator == null || !caller.granted().contains(Access.WRITE)
+            ? new CompletableFuture<?>[0]
+            : wanted
+                .filter(
+                    name ->
+                        !now.isOpen(name)
+                            && IndexNames.permits(caller, name)
+                            && creator.allows(name))
+                .limit(MAX_CREATED_BY_A_REQUEST)
+                .map(name -> creator.create(name, access))
+                .toArray(CompletableFuture<?>[]::new);
+    return created.length == 0
+        ? action.get()
+        : CompletableFuture.allOf(created).thenComposeAsync(_ -> action.get(), OFF_LOOP);
   }
 
   /** Makes the attempt, which must look up all its names before it does anything. */

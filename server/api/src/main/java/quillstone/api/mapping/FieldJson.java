@@ -236,6 +236,11 @@ final class FieldJson {
     } catch (InvalidValueException e) {
       throw new InvalidValueException(options.describe("format") + ": " + e.getMessage());
     }
+    // OpenSearch shows it in every mapping that has a format.
+    String first = format.split("\\|\\|", 2)[0];
+    if (!options.text("print_format", first).equals(first)) {
+      throw options.invalid("print_format", "the first of its formats");
+    }
     return format.equals(DEFAULT_FORMAT) ? "" : format;
   }
 

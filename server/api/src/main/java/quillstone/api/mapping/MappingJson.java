@@ -1,12 +1,17 @@
 package quillstone.api.mapping;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
 import quillstone.model.schema.FieldRules.Dynamic;
@@ -54,6 +59,58 @@ public final class MappingJson {
       return new MappingReader(Options.parse("mapping", json)).read(described, usual);
     } catch (ApiException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  /**
+   * The mapping under other settings, which have dotted names without {@code index}. It throws an
+   * {@link ApiException} if one is wrong, or would change how any field is indexed.
+   */
+  public static Mapping withSettings(Mapping base, ObjectNode changes) {
+    ObjectNode settings = flatSettings(Options.of("settings", formatSettings(base)));
+    Mapping before = reread(base, settings);
+    Mapping after = reread(base, settings.setAll(changes));
+    if (!after.continues(before) || !after.added().equals(before.added())) {
+      throw ApiException.badRequest(
+          "these settings would change how the present fields are indexed or scored, which only a reindex can");
+    }
+    // JSON groups the fields by their objects, and so loses their numbers.
+    Map<String, Field> byName =
+        after.declared().stream().collect(Collectors.toMap(Field::name, field -> field));
+    UnaryOperator<List<Field>> renewed =
+        fields -> fields.stream().map(field -> requireNonNull(byName.get(field.name()))).toList();
+    return new Mapping(
+        renewed.apply(base.fields()),
+        base.k1(),
+        base.b(),
+        base.disabled(),
+        after.allowsUnmapped(),
+        renewed.apply(base.unindexed()),
+        after.analysisSettings(),
+        base.added(),
+        after.fieldRules());
+  }
+
+  /** The settings by their dotted names, which may or may not start with {@code index}. */
+  public static ObjectNode flatSettings(Options given) {
+    Options flat = given.flattened();
+    ObjectNode named = JsonNodeFactory.instance.objectNode();
+    for (String key : flat.otherKeys()) {
+      if (named.replace(key.replaceFirst("^index\\.", ""), flat.node(key)) != null) {
+        throw ApiException.badRequest(flat.describe(key) + " is given twice");
+      }
+    }
+    return named;
+  }
+
+  private static Mapping reread(Mapping mapping, ObjectNode settings) {
+    try {
+      return parseCreated(
+          "{\"settings\":%s,\"mappings\":%s}"
+              .formatted(settings, new String(format(mapping), UTF_8))
+              .getBytes(UTF_8));
+    } catch (IllegalArgumentException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }
   }
 

@@ -74,7 +74,10 @@ final class MappingReader {
 
   MappingReader(Options root) {
     this.root = root;
-    settings = faults.orElse(Options.empty("settings"), () -> flat(root.object("settings")));
+    settings =
+        faults.orElse(
+            Options.empty("settings"),
+            () -> Options.of("settings", MappingJson.flatSettings(root.object("settings"))));
     analysis = AnalysisSettings.take(settings);
     ignoresMalformed = flag(settings, "mapping.ignore_malformed", false);
   }
@@ -164,18 +167,6 @@ final class MappingReader {
     Comparator<Field> byArrival = Comparator.comparingInt(field -> added.indexOf(field.name()));
     fields.sort(byArrival);
     unindexed.sort(byArrival);
-  }
-
-  /** The settings by their dotted names, which may or may not start with {@code index}. */
-  private Options flat(Options given) {
-    Options flat = given.flattened();
-    ObjectNode named = JsonNodeFactory.instance.objectNode();
-    for (String key : flat.otherKeys()) {
-      if (named.replace(key.replaceFirst("^index\\.", ""), flat.node(key)) != null) {
-        faults.add(flat.describe(key) + " is given twice");
-      }
-    }
-    return Options.of("settings", named);
   }
 
   private void readMappings(Options mappings) {

@@ -87,7 +87,7 @@ public record IndexCatApi(Indices indices, ClusterStatus status) {
                 CollectionEntry entry = index.entry();
                 table.add(
                     new Health(now, List.of(entry)).colour().name().toLowerCase(Locale.ROOT),
-                    entry.isOpen() ? "open" : "opening",
+                    entry.shut() ? "close" : entry.isOpen() ? "open" : "opening",
                     entry.name(),
                     IndexJson.uuidOf(entry),
                     Integer.toString(entry.spec().shardCount()),

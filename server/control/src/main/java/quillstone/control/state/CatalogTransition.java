@@ -18,6 +18,7 @@ import quillstone.control.state.CollectionCommand.Join;
 import quillstone.control.state.CollectionCommand.Remap;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.CollectionCommand.Settle;
+import quillstone.control.state.CollectionCommand.Shut;
 import quillstone.control.state.CollectionCommand.Track;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
@@ -92,6 +93,8 @@ final class CatalogTransition {
           case Settle settle -> settle(settle);
           case Remap remap -> remap(remap);
           case Track track -> track(track);
+          case Shut(List<Integer> ids, boolean shut) ->
+              renew(ids.stream().map(id -> entry(id).withShut(shut)).toList());
         };
     Ledger after =
         changed.isEmpty()
@@ -121,8 +124,8 @@ final class CatalogTransition {
     return switch (command) {
       case Create create -> objectionTo(create);
       case Rename rename -> objectionTo(rename);
-      case Join(List<Integer> ids) ->
-          entries.keySet().containsAll(ids) ? null : "an index has been deleted meanwhile";
+      case Join join -> objectionTo(join.ids());
+      case Shut shut -> objectionTo(shut.ids());
       case Settle _ -> null;
       case Track track -> objectionTo(track);
       case Remap remap ->
@@ -130,6 +133,10 @@ final class CatalogTransition {
               ? null
               : "a mapping can only gain fields";
     };
+  }
+
+  private @Nullable String objectionTo(List<Integer> ids) {
+    return entries.keySet().containsAll(ids) ? null : "an index has been deleted meanwhile";
   }
 
   private @Nullable String objectionTo(Track track) {

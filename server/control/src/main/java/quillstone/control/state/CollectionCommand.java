@@ -82,4 +82,8 @@ public sealed interface CollectionCommand {
   @Tag(6)
   record Track(int id, int source, CopyOrigin.Stage stage, long basis)
       implements CollectionCommand {}
+
+  /** Shuts collections to clients, or opens them again. */
+  @Tag(7)
+  record Shut(List<Integer> ids, boolean shut) implements CollectionCommand {}
 }

@@ -16,6 +16,7 @@ import quillstone.model.wire.Tag;
  *     last changed
  * @param aliases in order of name
  * @param origin null unless it is a copy
+ * @param shut whether {@code _close} keeps out all requests on its documents but takedowns
  */
 public record CollectionEntry(
     CollectionSpec spec,
@@ -24,7 +25,8 @@ public record CollectionEntry(
     long revision,
     long createdMillis,
     Map<String, Alias> aliases,
-    @Added(1) @Nullable CopyOrigin origin) {
+    @Added(1) @Nullable CopyOrigin origin,
+    @Added(2) boolean shut) {
   /** No user's collection has a name that begins with a dot. */
   public static final String KEEPER_NAME = ".takedowns";
 
@@ -41,7 +43,8 @@ public record CollectionEntry(
   }
 
   public static CollectionEntry opening(CollectionSpec spec, int lineage, long createdMillis) {
-    return new CollectionEntry(spec, Phase.OPENING, lineage, 0, createdMillis, Map.of(), null);
+    return new CollectionEntry(
+        spec, Phase.OPENING, lineage, 0, createdMillis, Map.of(), null, false);
   }
 
   /** Tells it from every other collection that the cluster ever has. */
@@ -76,17 +79,21 @@ public record CollectionEntry(
   }
 
   public CollectionEntry in(Phase next) {
-    return new CollectionEntry(spec, next, lineage, revision, createdMillis, aliases, origin);
+    return new CollectionEntry(spec, next, lineage, revision, createdMillis, aliases, origin, shut);
   }
 
   public CollectionEntry with(Mapping mapping) {
     return new CollectionEntry(
-        spec.with(mapping), phase, lineage, revision, createdMillis, aliases, origin);
+        spec.with(mapping), phase, lineage, revision, createdMillis, aliases, origin, shut);
+  }
+
+  public CollectionEntry withShut(boolean now) {
+    return new CollectionEntry(spec, phase, lineage, revision, createdMillis, aliases, origin, now);
   }
 
   public CollectionEntry at(int newLineage, long newRevision) {
     return new CollectionEntry(
-        spec, phase, newLineage, newRevision, createdMillis, aliases, origin);
+        spec, phase, newLineage, newRevision, createdMillis, aliases, origin, shut);
   }
 
   public CollectionEntry with(Map<String, Alias> others) {
@@ -97,10 +104,11 @@ public record CollectionEntry(
         revision,
         createdMillis,
         Collections.unmodifiableMap(new TreeMap<>(others)),
-        origin);
+        origin,
+        shut);
   }
 
   public CollectionEntry with(CopyOrigin other) {
-    return new CollectionEntry(spec, phase, lineage, revision, createdMillis, aliases, other);
+    return new CollectionEntry(spec, phase, lineage, revision, createdMillis, aliases, other, shut);
   }
 }

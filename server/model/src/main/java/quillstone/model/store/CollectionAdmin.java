@@ -38,6 +38,9 @@ public interface CollectionAdmin {
   /** Waits until every coordinator goes by these collections as this node knows them. */
   CompletableFuture<Boolean> publish(List<Integer> ids, Terms terms);
 
+  /** See {@link quillstone.model.schema.CollectionEntry#shut}. */
+  CompletableFuture<Boolean> shut(List<Integer> ids, boolean shut, Terms terms);
+
   /** Makes one lineage of those of these collections, for good. */
   CompletableFuture<Boolean> join(List<Integer> ids, Terms terms);
 

@@ -104,6 +104,14 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   }
 
   @Override
+  public CompletableFuture<Boolean> shut(List<Integer> ids, boolean shut, Terms terms) {
+    var call = new Call(terms);
+    return call.orders
+        .give(new CollectionCommand.Shut(ids, shut))
+        .thenCompose(_ -> call.publish(ids));
+  }
+
+  @Override
   public Gate gate() {
     return means.gate;
   }
@@ -214,7 +222,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     }
 
     CompletableFuture<Boolean> publish(List<Integer> ids) {
-      CompletableFuture<Boolean> done = await(ids, CollectionEntry::isClosing);
+      CompletableFuture<Boolean> done = await(ids, entry -> !entry.isOpen());
       for (int id : ids) {
         done = done.thenCompose(soFar -> soFar ? fence(id) : completedFuture(false));
       }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import quillstone.api.index.IndexNames;
+import quillstone.api.input.Options;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
@@ -23,13 +24,19 @@ import quillstone.records.jobs.Retries;
 public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
   public List<Route> routes() {
     return List.of(
-        Route.of(
-                "POST",
-                "/_reindex",
-                Access.ADMIN,
-                request -> copies.indices().withLatest(names -> start(request, names)))
+        Route.of("POST", "/_reindex", Access.ADMIN, this::reindex)
             .taking(JobOptions.PARAMETERS)
             .taking("lineage"));
+  }
+
+  private CompletableFuture<Response> reindex(Request request) {
+    String target = Options.parse("reindex", request.body()).object("dest").text("index");
+    return copies
+        .indices()
+        .afterCreating(
+            Stream.ofNullable(target),
+            request.caller(),
+            () -> copies.indices().withLatest(names -> start(request, names)));
   }
 
   private CompletableFuture<Response> start(Request request, IndexNames names) {

@@ -12,6 +12,7 @@ import java.util.Collections;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,9 +51,23 @@ class MappingCasesTest {
   @ParameterizedTest
   @ValueSource(strings = {"types", "analyzers"})
   void soDoesOpenSearch(String name) throws IOException {
+    checkInNewIndex(name, openSearch(), true);
+  }
+
+  @Test
+  void weAnswerTheCallsOnIndices() throws IOException {
+    CallScript.check(CASES.resolve("indices.txt"), cluster.http("n1"), false);
+  }
+
+  @Test
+  void andSoDoesOpenSearch() throws IOException {
+    CallScript.check(CASES.resolve("indices.txt"), openSearch(), true);
+  }
+
+  private static Http openSearch() {
     String url = System.getProperty("opensearch");
     assumeTrue(url != null, "give -Dopensearch=URL to run beside OpenSearch");
-    checkInNewIndex(name, new Http(url), true);
+    return new Http(url);
   }
 
   private static void checkInNewIndex(String name, Http engine, boolean isOpenSearch)

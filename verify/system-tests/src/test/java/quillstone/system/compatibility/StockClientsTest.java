@@ -234,6 +234,44 @@ class StockClientsTest {
   }
 
   @Test
+  void theJavaClientCreatesReindexesAndDeletesIndices() throws IOException {
+    for (String name : List.of("drafts", "finals")) {
+      assertThat(client.indices().create(c -> c.index(name)).acknowledged()).isTrue();
+    }
+    client
+        .indices()
+        .putSettings(p -> p.index("drafts").settings(s -> s.autoExpandReplicas("0-all")));
+    var filing = new Filing("Motion", "to quash", "draft", "2020-01-01");
+    client.index(i -> i.index("drafts").id("1").document(filing).timeout(t -> t.time(PATIENT)));
+    assertThat(
+            client
+                .indices()
+                .get(g -> g.index("drafts"))
+                .get("drafts")
+                .mappings()
+                .properties()
+                .get("published")
+                .isDate())
+        .isTrue();
+
+    String task =
+        client
+            .reindex(
+                r ->
+                    r.source(s -> s.index("drafts"))
+                        .dest(d -> d.index("finals"))
+                        .waitForCompletion(false))
+            .task();
+    assertThat(client.tasks().get(g -> g.taskId(task).waitForCompletion(true)).completed())
+        .isTrue();
+    assertThat(client.tasks().list().nodes()).isEmpty();
+    Query drafts =
+        Query.of(q -> q.term(t -> t.field("kind.keyword").value(FieldValue.of("draft"))));
+    assertThat(client.deleteByQuery(d -> d.index("finals").query(drafts)).deleted()).isEqualTo(1);
+    assertThat(client.indices().delete(d -> d.index("drafts", "finals")).acknowledged()).isTrue();
+  }
+
+  @Test
   void theNpmClientIndexesLoadsSearchesPagesAndDeletes() throws IOException {
     Program.run("node", npmScript("client.mjs"), cluster.http("n2").url()).expectSuccess();
   }

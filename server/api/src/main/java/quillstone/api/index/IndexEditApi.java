@@ -1,0 +1,108 @@
+package quillstone.api.index;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import quillstone.api.input.Options;
+import quillstone.api.mapping.MappingJson;
+import quillstone.http.Access;
+import quillstone.http.ApiException;
+import quillstone.http.Request;
+import quillstone.http.Response;
+import quillstone.http.Route;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.Mapping;
+import quillstone.model.store.CollectionAdmin;
+
+/** Changes the mappings and settings of live indices, and closes and opens them. */
+public record IndexEditApi(Indices indices, CollectionAdmin admin) {
+  public List<Route> routes() {
+    return List.of(
+        route(
+            "PUT POST",
+            "/{index}/_mapping",
+            (request, chosen) ->
+                remap(
+                    request,
+                    chosen,
+                    mapping ->
+                        MappingJson.extend(mapping, Options.parse("mapping", request.body())))),
+        route(
+            "PUT",
+            "/_settings /{index}/_settings",
+            (request, chosen) ->
+                remap(
+                    request,
+                    chosen,
+                    mapping ->
+                        MappingJson.withSettings(mapping, IndexJson.settingsIn(request.body())))),
+        route("POST", "/{index}/_close", (request, chosen) -> shut(request, chosen, true))
+            .taking("wait_for_active_shards"),
+        route("POST", "/{index}/_open", (request, chosen) -> shut(request, chosen, false))
+            .taking("wait_for_active_shards"));
+  }
+
+  private Route route(
+      String methods,
+      String paths,
+      BiFunction<Request, List<CollectionEntry>, CompletableFuture<Response>> handler) {
+    return Route.of(
+            methods,
+            paths,
+            Access.ADMIN,
+            request ->
+                indices.withLatest(
+                    names ->
+                        handler.apply(
+                            request,
+                            IndexSelection.of(request.parameters())
+                                .entriesIn(names.catalog(), request.caller()))))
+        .taking(IndexChanges.PARAMETERS)
+        .taking(IndexSelection.PARAMETERS);
+  }
+
+  private CompletableFuture<Response> remap(
+      Request request, List<CollectionEntry> chosen, UnaryOperator<Mapping> edit) {
+    if (request.body().length == 0) {
+      throw ApiException.badRequest("the body must say what is to change");
+    }
+    // What one of them cannot take changes none.
+    for (CollectionEntry entry : chosen) {
+      var _ = edit.apply(entry.spec().mapping());
+    }
+    List<Integer> ids = chosen.stream().map(CollectionEntry::id).toList();
+    CollectionAdmin.Terms terms = IndexChanges.termsOf(request);
+    return IndexChanges.acknowledge(
+        CompletableFuture.allOf(
+                ids.stream()
+                    .map(id -> indices.access().remap(id, edit, terms.timeoutNanos()))
+                    .toArray(CompletableFuture<?>[]::new))
+            .thenCompose(_ -> admin.publish(ids, terms)));
+  }
+
+  private CompletableFuture<Response> shut(
+      Request request, List<CollectionEntry> chosen, boolean shut) {
+    return admin
+        .shut(
+            chosen.stream().map(CollectionEntry::id).toList(), shut, IndexChanges.termsOf(request))
+        .thenApply(
+            done ->
+                Response.json(
+                    200,
+                    json -> {
+                      json.writeBooleanField("acknowledged", done);
+                      json.writeBooleanField("shards_acknowledged", done);
+                      if (shut) {
+                        json.writeObjectFieldStart("indices");
+                        for (CollectionEntry entry : chosen) {
+                          json.writeObjectFieldStart(entry.name());
+                          json.writeBooleanField("closed", true);
+                          json.writeEndObject();
+                        }
+                        json.writeEndObject();
+                      }
+                    }))
+        .exceptionally(ControlFailures::explain);
+  }
+}
