@@ -35,7 +35,10 @@ public final class Eraser {
   private static final long TICK_NANOS = SECONDS.toNanos(1);
   private static final long RETRY_NANOS = SECONDS.toNanos(30);
 
-  /** Some 20 MB of heap. What is past it waits for further passes, which rewrite nothing. */
+  /**
+   * Some 20 MB of heap, and as much for the hashes of 2.4 million more. Others wait for another
+   * pass.
+   */
   private static final int KEYS_PER_NODE = 200_000;
 
   /** A report takes in shards until it has so many, and so holds 10 MB of the longest ids. */
@@ -184,13 +187,15 @@ public final class Eraser {
   /** Lists the copies that serve, a shard at a time, since writes need the same threads. */
   private CompletableFuture<Void> list(ShardSet shards, Map<Integer, OpenTakedowns> found) {
     ShardSet held = copies.store().shards();
-    int limit = Math.min(KEYS_PER_REPORT, KEYS_PER_NODE / Math.max(1, held.size()));
+    int share = KEYS_PER_NODE / Math.max(1, held.size());
+    int limit = Math.min(KEYS_PER_REPORT, share);
     CompletableFuture<Void> listed = completedFuture(null);
     for (Group group : groups.get().list()) {
       for (int shard : group.servedBy(self).intersect(shards).intersect(held)) {
         listed =
             listed
-                .thenCompose(_ -> OpenTakedowns.list(copies.store(), shard, group.view(), limit))
+                .thenCompose(
+                    _ -> OpenTakedowns.list(copies.store(), shard, group.view(), limit, share))
                 .thenAcceptAsync(open -> found.put(shard, open), loop)
                 // The shard has been dropped or lost meanwhile.
                 .exceptionally(_ -> null);
@@ -232,7 +237,7 @@ public final class Eraser {
             OpenTakedowns open = check.getValue().join();
             keys.addAll(open.keys());
             omitted += open.omitted();
-            if (open.omitted() > 0 && (open.keys().isEmpty() || !open.equals(lists.get(shard)))) {
+            if (open.isCutShort() && (open.keys().isEmpty() || !open.equals(lists.get(shard)))) {
               needingAPass = needingAPass.union(ShardSet.of(shard));
             }
             erased.replace(shard, lists.get(shard), open);
