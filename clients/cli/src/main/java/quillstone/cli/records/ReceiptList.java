@@ -5,10 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import org.apache.lucene.util.IOConsumer;
 import quillstone.api.document.Receipt;
 import quillstone.cli.text.Terminal;
 import quillstone.model.document.Write;
@@ -17,29 +14,16 @@ import quillstone.records.backup.Manifest;
 import quillstone.records.backup.Origin;
 
 /** An exported list of takedowns, which a restore trusts to have all that its backup lacks. */
-final class ReceiptList {
-  private final Path file;
-  private final Instant asOf;
-  private final Instant backupBegan;
-  private final List<Write> takedowns;
-  private final Set<String> ids;
-
-  private ReceiptList(Path file, Instant asOf, Instant backupBegan, List<Write> takedowns) {
-    this.file = file;
-    this.asOf = asOf;
-    this.backupBegan = backupBegan;
-    this.takedowns = takedowns;
-    this.ids = takedowns.stream().map(Write::id).collect(Collectors.toSet());
-  }
-
+record ReceiptList(Path file, Instant asOf) {
   /**
    * Fails unless the list is whole, of the backup's archive, and newer than the backup.
    *
    * @param ofSuccessor the operator's word that the list's cluster took the place of the backup's
    */
-  static ReceiptList readFor(Manifest backup, Path file, boolean ofSuccessor) throws IOException {
-    var takedowns = new ArrayList<Write>();
-    TakedownList.Seal seal = TakedownList.read(file, entry -> takedowns.add(takedown(entry)));
+  static ReceiptList readFor(
+      Manifest backup, Path file, boolean ofSuccessor, IOConsumer<Write> takedowns)
+      throws IOException {
+    TakedownList.Seal seal = TakedownList.read(file, entry -> takedowns.accept(takedown(entry)));
     if (seal == null) {
       throw new IOException(
           file
@@ -56,7 +40,7 @@ final class ReceiptList {
           "%s was exported at %s, before the backup began at %s, so it has no later takedown"
               .formatted(file, seal.asOf(), began));
     }
-    return new ReceiptList(file, seal.asOf(), began, takedowns);
+    return new ReceiptList(file, seal.asOf());
   }
 
   private static Write takedown(TakedownList.Entry entry) throws IOException {
@@ -67,31 +51,12 @@ final class ReceiptList {
     }
   }
 
-  Instant asOf() {
-    return asOf;
-  }
-
-  List<Write> takedowns() {
-    return takedowns;
-  }
-
-  boolean has(Write takedown) {
-    return ids.contains(takedown.id());
-  }
-
-  /**
-   * Fails if a takedown that the backup has and the list lacks is older than the backup. A later
-   * one may be later than the list too. Any thread may call it.
-   */
-  void requireLaterThanBackup(List<Write> unlisted) throws IOException {
-    for (Write write : unlisted) {
-      if (Receipt.parse(write.body()).time().isBefore(backupBegan)) {
-        throw new IOException(
-            Terminal.safe(
-                "%s lacks the takedown of [%s], which the backup has, so it may lack later ones too. Find a list that has it. If there is none, give this one to `quillstone takedown --file`, and restore with --no-takedowns-since-backup"
-                    .formatted(file, write.id())));
-      }
-    }
+  /** For a takedown from before the backup began. A later one may be later than the list too. */
+  IOException lacks(String id) {
+    return new IOException(
+        Terminal.safe(
+            "%s lacks the takedown of [%s], which the backup has, so it may lack later ones too. Find a list that has it. If there is none, give this one to `quillstone takedown --file`, and restore with --no-takedowns-since-backup"
+                .formatted(file, id)));
   }
 
   /**

@@ -16,11 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Locale;
-import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,20 +63,22 @@ public final class ReceiptsCommand implements Callable<Integer> {
               + out);
     }
     // The list may be larger than the heap, and nothing is written until it is whole.
-    Path folder =
-        out == null ? Path.of(System.getProperty("java.io.tmpdir")) : file(out).resolveSibling("");
+    Path folder = out == null ? ScratchFolder.ofTheSystem() : file(out).resolveSibling("");
     try (var session = new Session(connection, /* mayBeDeleted= */ true);
         var draft =
             FileChannel.open(
-                Files.createTempFile(folder, ".receipts", null), READ, WRITE, DELETE_ON_CLOSE)) {
+                Files.createTempFile(folder, ".receipts", null), READ, WRITE, DELETE_ON_CLOSE);
+        var scratch = new ScratchFolder(folder);
+        var ids = new IdDifference(scratch)) {
       var lines = new BufferedOutputStream(Channels.newOutputStream(draft));
-      Set<String> ids = export(session, lines);
+      long count = export(session, lines, ids);
       lines.flush();
       InputStream list = Channels.newInputStream(draft.position(0));
       if (out == null) {
         print(list);
       } else {
         save(list, ids, out);
+        System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", count, out);
       }
       session.requireNoneLeftOut("the list");
     }
@@ -95,52 +96,45 @@ public final class ReceiptsCommand implements Callable<Integer> {
     }
   }
 
-  private void save(InputStream list, Set<String> ids, Path out) throws IOException {
+  private void save(InputStream list, IdDifference ids, Path out) throws IOException {
     Path file = file(out);
     try (var _ = new LockFile(file.resolveSibling("." + file.getFileName() + ".lock"))) {
       requireNothingLost(out, ids);
       OperatorFiles.replaceShared(out, list);
     }
-    System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", ids.size(), out);
   }
 
-  private Set<String> export(Session session, OutputStream list)
+  private long export(Session session, OutputStream list, IdDifference ids)
       throws IOException, InterruptedException {
     Instant asOf = Instant.now();
-    var ids = new HashSet<String>();
+    long count = 0;
 
     Origin origin = session.origin("/_takedowns", incomplete);
     for (String after = Page.cursor(Listings.START); after != null; ) {
       JsonNode page = session.page("/_takedowns", origin, incomplete, after).json();
       for (JsonNode receipt : page.required("receipts")) {
         list.write((receipt + "\n").getBytes(UTF_8));
-        ids.add(receipt.required("_id").asText());
+        ids.addListed(receipt.required("_id").asText());
+        count++;
       }
       after = page.required("next").textValue();
     }
     if (!incomplete) {
-      var seal = new TakedownList.Seal(session.collection(), origin, asOf, ids.size());
+      var seal = new TakedownList.Seal(session.collection(), origin, asOf, count);
       list.write((seal.line() + "\n").getBytes(UTF_8));
     }
-    return ids;
+    return count;
   }
 
   /** A takedown is for good, so a list that has lost one is not the earlier list's successor. */
-  private void requireNothingLost(Path earlier, Set<String> ids) throws IOException {
+  private void requireNothingLost(Path earlier, IdDifference ids) throws IOException {
     if (!Files.isRegularFile(earlier)) {
       return;
     }
-    var lost = new ArrayList<String>();
+
     TakedownList.Seal seal;
     try {
-      seal =
-          TakedownList.read(
-              earlier,
-              entry -> {
-                if (!ids.contains(entry.id())) {
-                  lost.add(entry.id());
-                }
-              });
+      seal = TakedownList.read(earlier, entry -> ids.addSought(entry.id(), 0));
     } catch (IOException e) {
       throw new IOException(
           "the file was left as it is, since it may hold takedowns that this cluster lacks: "
@@ -151,11 +145,19 @@ public final class ReceiptsCommand implements Callable<Integer> {
       throw new IOException(
           earlier + " was left as it is, since it is a whole list: give --incomplete another file");
     }
-    if (!lost.isEmpty()) {
+    var lost = new AtomicLong();
+    var first = new AtomicReference<String>();
+    ids.forEachUnlisted(
+        (id, _) -> {
+          if (lost.getAndIncrement() == 0) {
+            first.set(id);
+          }
+        });
+    if (lost.get() > 0) {
       throw new IOException(
           Terminal.safe(
               "%s was left as it is, since this cluster lacks %d of its takedowns, such as [%s]. Run this again if another export has just ended. Otherwise, if this is the right cluster, give the file to `quillstone takedown --include-absent --file` first"
-                  .formatted(earlier, lost.size(), lost.getFirst())));
+                  .formatted(earlier, lost.get(), first.get())));
     }
   }
 }

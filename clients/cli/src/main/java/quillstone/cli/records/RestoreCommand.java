@@ -3,7 +3,6 @@ package quillstone.cli.records;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,8 +19,6 @@ import picocli.CommandLine.Parameters;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Tally;
 import quillstone.cli.text.Terminal;
-import quillstone.model.document.Action;
-import quillstone.model.document.Write;
 import quillstone.records.backup.BackupFolder;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleWriter.Place;
@@ -35,7 +31,6 @@ import quillstone.records.backup.Manifest;
     description =
         "Fills a cluster that was created with --restoring from a backup, or creates and fills the index that --collection names. The takedowns made since the backup go in first.")
 public final class RestoreCommand implements Callable<Integer> {
-  private static final int RECEIPTS_PER_BUNDLE = 1000;
 
   @Parameters(paramLabel = "FOLDER", description = "A folder that the command backup filled.")
   Path path = Path.of("");
@@ -80,8 +75,15 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     var folder = new BackupFolder(path);
     Manifest manifest = folder.manifest();
-    ReceiptList list =
-        takedowns == null ? null : ReceiptList.readFor(manifest, takedowns, ofSuccessor);
+    try (var earlier = new EarlierTakedowns(folder, manifest)) {
+      restore(folder, manifest, earlier);
+    }
+    return 0;
+  }
+
+  private void restore(BackupFolder folder, Manifest manifest, EarlierTakedowns earlier)
+      throws IOException, InterruptedException {
+    Instant listAsOf = takedowns == null ? null : earlier.readList(takedowns, ofSuccessor);
     var tally = new Tally("restored");
     RestoredMapping mapping =
         otherMapping == null
@@ -94,20 +96,17 @@ public final class RestoreCommand implements Callable<Integer> {
     try (var session = new Session(connection)) {
       mapping.requireFitOfIndex(session.mapping());
       requireReady(session);
-      var ofBackup = new ConcurrentLinkedQueue<Write>();
       Session.forEach(
-          manifest.shards(),
-          parallel,
-          shard -> ofBackup.addAll(verify(folder, shard, manifest.parts().get(shard), list)));
+          manifest.shards(), parallel, shard -> folder.verify(shard, manifest.parts().get(shard)));
+      earlier.compare(parallel);
       requireAllFromBackup(session.unboundWrites(), folder, manifest);
-      Instant listAsOf = list == null ? null : list.asOf();
+
       Session.Progress begun = session.beginRestore(manifest, listAsOf, false);
       if (begun.ofWholeCluster()) {
         restoreSettings(session, manifest.settings());
       }
       // Once these are acknowledged the cluster refuses their documents, and never stores the text.
-      restoreTakedowns(session, list == null ? List.of() : list.takedowns(), "list");
-      restoreTakedowns(session, List.copyOf(ofBackup), "backup");
+      earlier.restore(session, parallel);
       Set<Integer> finished = session.beginRestore(manifest, listAsOf, true).finished();
       if (!finished.isEmpty()) {
         System.out.printf(
@@ -133,30 +132,6 @@ public final class RestoreCommand implements Callable<Integer> {
       session.endRestore(begun);
     }
     System.out.println(tally.summary());
-    return 0;
-  }
-
-  /** Gives the shard's takedowns that the list lacks. */
-  private static List<Write> verify(
-      BackupFolder folder, int shard, Manifest.Part part, @Nullable ReceiptList list)
-      throws IOException, InterruptedException {
-    folder.verify(shard, part);
-    var unlisted = new ArrayList<Write>();
-    if (part.takedowns() > 0) {
-      folder.read(
-          shard,
-          (_, bundle) -> {
-            for (Write write : bundle.writes()) {
-              if (write.action() == Action.TAKEDOWN && (list == null || !list.has(write))) {
-                unlisted.add(write);
-              }
-            }
-          });
-    }
-    if (list != null) {
-      list.requireLaterThanBackup(unlisted);
-    }
-    return unlisted;
   }
 
   /** A restored write yields to one that is there, so another backup's would stay for good. */
@@ -216,16 +191,6 @@ public final class RestoreCommand implements Callable<Integer> {
                               ? "as in the backup"
                               : "as it was set here, where the backup has " + value)));
         });
-  }
-
-  private static void restoreTakedowns(Session session, List<Write> receipts, String source)
-      throws IOException, InterruptedException {
-    for (int from = 0; from < receipts.size(); from += RECEIPTS_PER_BUNDLE) {
-      session.restoreTakedowns(
-          receipts.subList(from, Math.min(receipts.size(), from + RECEIPTS_PER_BUNDLE)));
-    }
-    System.out.printf(
-        Locale.ROOT, "%,d takedowns from the %s are in place.%n", receipts.size(), source);
   }
 
   private void requireReady(Session session) throws IOException, InterruptedException {

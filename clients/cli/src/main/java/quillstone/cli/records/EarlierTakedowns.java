@@ -1,0 +1,148 @@
+package quillstone.cli.records;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.document.Receipt;
+import quillstone.model.document.Action;
+import quillstone.model.document.Write;
+import quillstone.records.backup.BackupFolder;
+import quillstone.records.backup.Bundle;
+import quillstone.records.backup.BundleStream;
+import quillstone.records.backup.Manifest;
+
+/**
+ * The takedowns of a list and of a backup, which a restore writes first. None stays in the heap.
+ */
+final class EarlierTakedowns implements AutoCloseable {
+  private static final int RECEIPTS_PER_BUNDLE = 1000;
+  private static final int BUNDLE_BYTES = 256 << 10;
+
+  /** Stands in the place of the shard of a takedown that the list must have. */
+  private static final int BEFORE_THE_BACKUP = -1;
+
+  private final BackupFolder folder;
+  private final Manifest manifest;
+  private final Instant began;
+  private final ScratchFolder scratch = new ScratchFolder(ScratchFolder.ofTheSystem());
+  private final IdDifference ids = new IdDifference(scratch);
+
+  /** What was checked of the list, which may be a pipe or be replaced meanwhile. */
+  private final Path checked = scratch.path().resolve("list");
+
+  private @Nullable ReceiptList list;
+  private final BitSet shardsWithUnlisted = new BitSet();
+  private long listed;
+  private long unlisted;
+
+  EarlierTakedowns(BackupFolder folder, Manifest manifest) throws IOException {
+    this.folder = folder;
+    this.manifest = manifest;
+    began = Instant.parse(manifest.began());
+  }
+
+  /** Gives the time of the list. See {@link ReceiptList#readFor}. */
+  Instant readList(Path file, boolean ofSuccessor) throws IOException {
+    try (var out =
+        new BundleStream.Writer(
+            Files.newOutputStream(checked), RECEIPTS_PER_BUNDLE, BUNDLE_BYTES)) {
+      list =
+          ReceiptList.readFor(
+              manifest,
+              file,
+              ofSuccessor,
+              takedown -> {
+                out.add(takedown);
+                ids.addListed(takedown.id());
+                listed++;
+              });
+      out.finish();
+      return list.asOf();
+    }
+  }
+
+  /** Finds those of the backup that the list lacks, and fails if it should have one of them. */
+  void compare(int parallel) throws IOException, InterruptedException {
+    ReceiptList given = list;
+    if (given == null) {
+      shardsWithUnlisted.set(0, manifest.shards());
+      unlisted = manifest.total(Manifest.Part::takedowns);
+    } else if (manifest.total(Manifest.Part::takedowns) > 0) {
+      Session.forEach(manifest.shards(), parallel, this::seek);
+      ids.forEachUnlisted(
+          (id, shard) -> {
+            if (shard == BEFORE_THE_BACKUP) {
+              throw given.lacks(id);
+            }
+            shardsWithUnlisted.set(shard);
+            unlisted++;
+          });
+    }
+  }
+
+  /** The list's go first. Repeating one of them from the backup then changes nothing. */
+  void restore(Session session, int parallel) throws IOException, InterruptedException {
+    if (list != null) {
+      try (var bundles = new BundleStream.Reader(Files.newInputStream(checked))) {
+        Session.forEach(
+            parallel,
+            parallel,
+            _ -> {
+              for (Bundle bundle; (bundle = bundles.next()) != null; ) {
+                session.restoreTakedowns(bundle.writes());
+              }
+            });
+      }
+    }
+    report(listed, "list");
+    int[] shards = shardsWithUnlisted.stream().toArray();
+    Session.forEach(
+        shards.length,
+        parallel,
+        i -> read(shards[i], (_, some) -> session.restoreTakedowns(some.writes())));
+    report(unlisted, "backup");
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (scratch) {
+      ids.close();
+    }
+  }
+
+  private void seek(int shard) throws IOException, InterruptedException {
+    read(
+        shard,
+        (_, some) -> {
+          for (Write write : some.writes()) {
+            boolean old = Receipt.parse(write.body()).time().isBefore(began);
+            ids.addSought(write.id(), old ? BEFORE_THE_BACKUP : shard);
+          }
+        });
+  }
+
+  /** Gives only the takedowns of a shard's bundles. */
+  private void read(int shard, BackupFolder.Sink sink) throws IOException, InterruptedException {
+    if (manifest.parts().get(shard).takedowns() == 0) {
+      return;
+    }
+    folder.read(
+        shard,
+        (number, bundle) -> {
+          List<Write> some =
+              bundle.writes().stream().filter(write -> write.action() == Action.TAKEDOWN).toList();
+          if (!some.isEmpty()) {
+            sink.accept(number, new Bundle(some, bundle.last()));
+          }
+        });
+  }
+
+  private static void report(long count, String source) {
+    System.out.printf(Locale.ROOT, "%,d takedowns from the %s are in place.%n", count, source);
+  }
+}
