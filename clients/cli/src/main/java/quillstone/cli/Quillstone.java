@@ -28,6 +28,7 @@ import quillstone.cli.records.BackupCommand;
 import quillstone.cli.records.ReceiptsCommand;
 import quillstone.cli.records.RestoreCommand;
 import quillstone.cli.records.TakedownCommand;
+import quillstone.cli.records.VerifyBackupCommand;
 import quillstone.cli.text.Terminal;
 import quillstone.client.NoAnswerException;
 
@@ -49,6 +50,7 @@ import quillstone.client.NoAnswerException;
       TakedownCommand.class,
       ReceiptsCommand.class,
       BackupCommand.class,
+      VerifyBackupCommand.class,
       RestoreCommand.class,
       StatusCommand.class,
       DrainCommand.class,

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quillstone.cli.cluster.ClusterFile;
 import quillstone.client.Client;
 import quillstone.client.Request;
+import quillstone.records.backup.Backup;
 import quillstone.records.backup.BackupFolder;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.Manifest;
@@ -203,7 +204,7 @@ class TakedownsInRestoreTest {
         String target =
             "/archive/_restore?timeout=20s&part=0&bundle=0&backup=" + manifest.fingerprint();
         var bundles = new ArrayList<Bundle>();
-        new BackupFolder(backup).read(0, (_, each) -> bundles.add(each));
+        Backup.open(backup).read(0, (_, each) -> bundles.add(each));
         byte[] bundle = bundles.getFirst().encode();
         assertThat(client.send(Request.write("POST", target, bundle)).join().status())
             .isEqualTo(200);

@@ -14,11 +14,13 @@ import picocli.CommandLine.Parameters;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Tally;
 import quillstone.model.document.Key;
+import quillstone.records.backup.Backup;
 import quillstone.records.backup.BackupFolder;
-import quillstone.records.backup.Bundle;
+import quillstone.records.backup.BackupPage;
 import quillstone.records.backup.Manifest;
 import quillstone.records.backup.Manifest.Part;
 import quillstone.records.backup.Origin;
+import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Page;
 
 /** Copies a running cluster's collection to a folder. */
@@ -40,51 +42,160 @@ public final class BackupCommand implements Callable<Integer> {
       description = "How many shards to read at once. Without it: one for every four data nodes.")
   @Nullable Integer parallel;
 
+  @Option(
+      names = "--base",
+      paramLabel = "FOLDER",
+      description =
+          "Copy only what differs from this earlier backup, which the new one then needs.")
+  @Nullable Path basePath;
+
+  @Option(
+      names = "--resume",
+      description =
+          "Go on with a backup that was cut short, or complete one that was made in parts.")
+  boolean resume;
+
+  @Option(
+      names = "--part",
+      paramLabel = "K/N",
+      converter = ShardShare.Parser.class,
+      description =
+          "Copy only the Kth of N shares of the shards, while other commands copy the rest.")
+  @Nullable ShardShare part;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     var folder = new BackupFolder(path);
     var tally = new Tally("copied");
+    Backup base = basePath == null ? null : Backup.open(basePath);
     try (var session = new Session(connection)) {
       Origin origin = session.origin("/_backup", false);
-      folder.create();
-      Instant began = Instant.now();
+      if (base != null) {
+        requireFit(base, origin, session);
+      }
+      folder.create(resume || part != null);
+      String subject =
+          origin.cluster()
+              + " "
+              + session.indexUuid()
+              + (base == null ? "" : " " + base.manifest().fingerprint());
       int shards = session.get("/_refresh").json().required("_shards").required("total").asInt();
-      var parts = new Part[shards];
+      var notes = new BackupFolder.Note[shards];
+      ShardShare share = part == null ? ShardShare.ALL : part;
+      // All are checked first, so that nothing is written into a backup of something else.
+      Session.forEach(
+          shards,
+          Session.localParallel(),
+          shard -> {
+            if (share.has(shard)) {
+              notes[shard] = folder.soundNote(shard);
+              if (notes[shard] != null && !notes[shard].subject().equals(subject)) {
+                throw new IOException(
+                    path
+                        + " was begun with another cluster, index or --base: give this backup a new folder");
+              }
+            }
+          });
       Session.forEach(
           shards,
           parallel == null
-              ? Math.clamp(session.dataNodes() / NODES_PER_READER, 1, Session.MAX_PARALLEL)
+              ? Math.clamp(
+                  session.dataNodes() / NODES_PER_READER / share.of(), 1, Session.MAX_PARALLEL)
               : parallel,
-          shard ->
-              parts[shard] =
-                  folder.write(shard, id -> read(session, origin, new Key(shard, id), tally)));
-      var manifest =
-          new Manifest(
-              Manifest.FORMAT,
-              session.collection(),
-              origin,
-              began.toString(),
-              shards,
-              session.latestMapping(),
-              session.clusterSettings(),
-              List.of(parts));
-      folder.seal(manifest);
-      System.out.printf(
-          Locale.ROOT,
-          "%s holds %,d documents, %,d deletions and %,d takedowns.%n",
-          path,
-          manifest.total(Part::documents),
-          manifest.total(Part::deletions),
-          manifest.total(Part::takedowns));
+          shard -> {
+            if (share.has(shard) && notes[shard] == null) {
+              if (base != null) {
+                base.verify(shard);
+              }
+              notes[shard] =
+                  folder.write(
+                      shard,
+                      base == null ? null : base.folder(),
+                      subject,
+                      (id, known) -> read(session, origin, new Key(shard, id), known, tally));
+            }
+          });
+      if (part == null) {
+        seal(folder, session, origin, List.of(notes), base);
+      } else {
+        System.out.println(
+            "This part is written. Once all are in the folder, complete the backup with --resume in place of --part.");
+      }
+      if (base != null || resume) {
+        System.out.println(tally.summary() + " this time.");
+      }
       session.requireNoneLeftOut("the backup");
     }
     return 0;
   }
 
-  private static Bundle read(Session session, Origin origin, Key after, Tally tally)
+  private void requireFit(Backup base, Origin origin, Session session) throws IOException {
+    Manifest earlier = base.manifest();
+    if (earlier.index() == null || earlier.origin() == null) {
+      throw new IOException(
+          basePath + " is of an earlier release, and cannot be a base: take a full backup first");
+    }
+    if (!earlier.origin().cluster().equals(origin.cluster())
+        || !earlier.index().equals(session.indexUuid())) {
+      throw new IOException(
+          basePath
+              + " is of another cluster or index, and cannot be a base: take a full backup first");
+    }
+    if (base.layers().size() >= Backup.MAX_LAYERS) {
+      throw new IOException(
+          basePath
+              + " ends a chain of "
+              + Backup.MAX_LAYERS
+              + " backups, which is the most: give an earlier one as the base, or take a full backup");
+    }
+  }
+
+  private void seal(
+      BackupFolder folder,
+      Session session,
+      Origin origin,
+      List<BackupFolder.Note> notes,
+      @Nullable Backup base)
       throws IOException, InterruptedException {
-    var bundle = Bundle.decode(session.page("/_backup", origin, false, Page.cursor(after)).body());
-    tally.done(bundle.writes().size());
-    return bundle;
+    var manifest =
+        new Manifest(
+            Manifest.FORMAT,
+            session.collection(),
+            origin,
+            notes.stream()
+                .map(note -> Instant.parse(note.began()))
+                .min(Instant::compareTo)
+                .orElseThrow()
+                .toString(),
+            notes.size(),
+            session.latestMapping(),
+            session.clusterSettings(),
+            notes.stream().map(BackupFolder.Note::part).toList(),
+            session.indexUuid(),
+            base == null
+                ? null
+                : new Manifest.Base(
+                    path.toRealPath().relativize(base.folder().path().toRealPath()).toString(),
+                    base.manifest().fingerprint()));
+    folder.seal(manifest);
+    System.out.println(describe(path, manifest));
+  }
+
+  static String describe(Path path, Manifest manifest) {
+    return String.format(
+        Locale.ROOT,
+        "%s holds %,d documents, %,d deletions and %,d takedowns.",
+        path,
+        manifest.total(Part::documents),
+        manifest.total(Part::deletions),
+        manifest.total(Part::takedowns));
+  }
+
+  private static BackupPage read(
+      Session session, Origin origin, Key after, KnownVersions known, Tally tally)
+      throws IOException, InterruptedException {
+    var page = BackupPage.decode(session.backupPage(origin, Page.cursor(after), known).body());
+    tally.done(page.changed().writes().size());
+    return page;
   }
 }

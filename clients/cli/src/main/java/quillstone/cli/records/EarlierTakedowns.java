@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
-import quillstone.records.backup.BackupFolder;
+import quillstone.records.backup.Backup;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleStream;
 import quillstone.records.backup.Manifest;
@@ -26,7 +26,7 @@ final class EarlierTakedowns implements AutoCloseable {
   /** Stands in the place of the shard of a takedown that the list must have. */
   private static final int BEFORE_THE_BACKUP = -1;
 
-  private final BackupFolder folder;
+  private final Backup backup;
   private final Manifest manifest;
   private final Instant began;
   private final ScratchFolder scratch = new ScratchFolder(ScratchFolder.ofTheSystem());
@@ -40,9 +40,9 @@ final class EarlierTakedowns implements AutoCloseable {
   private long listed;
   private long unlisted;
 
-  EarlierTakedowns(BackupFolder folder, Manifest manifest) throws IOException {
-    this.folder = folder;
-    this.manifest = manifest;
+  EarlierTakedowns(Backup backup) throws IOException {
+    this.backup = backup;
+    manifest = backup.manifest();
     began = Instant.parse(manifest.began());
   }
 
@@ -127,11 +127,11 @@ final class EarlierTakedowns implements AutoCloseable {
   }
 
   /** Gives only the takedowns of a shard's bundles. */
-  private void read(int shard, BackupFolder.Sink sink) throws IOException, InterruptedException {
+  private void read(int shard, Backup.Sink sink) throws IOException, InterruptedException {
     if (manifest.parts().get(shard).takedowns() == 0) {
       return;
     }
-    folder.read(
+    backup.read(
         shard,
         (number, bundle) -> {
           List<Write> some =

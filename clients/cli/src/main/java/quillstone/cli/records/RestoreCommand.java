@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Tally;
 import quillstone.cli.text.Terminal;
-import quillstone.records.backup.BackupFolder;
+import quillstone.records.backup.Backup;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleWriter.Place;
 import quillstone.records.backup.Manifest;
@@ -31,6 +31,9 @@ import quillstone.records.backup.Manifest;
     description =
         "Fills a cluster that was created with --restoring from a backup, or creates and fills the index that --collection names. The takedowns made since the backup go in first.")
 public final class RestoreCommand implements Callable<Integer> {
+
+  private static final int LEAST_WRITERS = 12;
+  private static final int WRITERS_PER_NODE = 2;
 
   @Parameters(paramLabel = "FOLDER", description = "A folder that the command backup filled.")
   Path path = Path.of("");
@@ -62,8 +65,20 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(names = "--resume", description = "Go on with a restore that was cut short.")
   boolean resume;
 
-  @Option(names = "--parallel", paramLabel = "N", description = "How many shards to write at once.")
-  int parallel = 12;
+  @Option(
+      names = "--parallel",
+      paramLabel = "N",
+      description =
+          "How many shards to write at once. Without it: two for each data node, and at least 12.")
+  @Nullable Integer parallel;
+
+  @Option(
+      names = "--part",
+      paramLabel = "K/N",
+      converter = ShardShare.Parser.class,
+      description =
+          "Write only the Kth of N shares of the shards, while other commands write the rest. It implies --resume.")
+  @Nullable ShardShare part;
 
   @Mixin final Connection connection = new Connection();
 
@@ -73,79 +88,89 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "a backup may hold documents that have been taken down since. Give either --takedowns with the latest list from `quillstone receipts`, or --no-takedowns-since-backup");
     }
-    var folder = new BackupFolder(path);
-    Manifest manifest = folder.manifest();
-    try (var earlier = new EarlierTakedowns(folder, manifest)) {
-      restore(folder, manifest, earlier);
+    Backup backup = Backup.open(path);
+    try (var earlier = new EarlierTakedowns(backup)) {
+      restore(backup, earlier);
     }
     return 0;
   }
 
-  private void restore(BackupFolder folder, Manifest manifest, EarlierTakedowns earlier)
+  private void restore(Backup backup, EarlierTakedowns earlier)
       throws IOException, InterruptedException {
+    Manifest manifest = backup.manifest();
     Instant listAsOf = takedowns == null ? null : earlier.readList(takedowns, ofSuccessor);
     var tally = new Tally("restored");
     RestoredMapping mapping =
         otherMapping == null
-            ? RestoredMapping.ownOf(folder, manifest)
+            ? RestoredMapping.ownOf(backup.folder(), manifest)
             : RestoredMapping.read(otherMapping);
     if (mapping.isOther()) {
-      mapping.requireFitOfDocuments(folder, manifest.shards(), parallel);
+      mapping.requireFitOfDocuments(backup, manifest.shards(), Session.localParallel());
     }
     Session.createFor(manifest, mapping.definition(), connection);
     try (var session = new Session(connection)) {
       mapping.requireFitOfIndex(session.mapping());
       requireReady(session);
-      Session.forEach(
-          manifest.shards(), parallel, shard -> folder.verify(shard, manifest.parts().get(shard)));
-      earlier.compare(parallel);
-      requireAllFromBackup(session.unboundWrites(), folder, manifest);
-
+      Session.forEach(manifest.shards(), Session.localParallel(), backup::verify);
+      earlier.compare(Session.localParallel());
+      requireAllFromBackup(session.unboundWrites(), backup);
+      ShardShare share = part == null ? ShardShare.ALL : part;
+      int writers =
+          parallel == null
+              ? Math.clamp(
+                  WRITERS_PER_NODE * session.dataNodes() / share.of(),
+                  LEAST_WRITERS,
+                  Session.MAX_PARALLEL)
+              : Session.requireParallel(parallel);
       Session.Progress begun = session.beginRestore(manifest, listAsOf, false);
       if (begun.ofWholeCluster()) {
         restoreSettings(session, manifest.settings());
       }
       // Once these are acknowledged the cluster refuses their documents, and never stores the text.
-      earlier.restore(session, parallel);
+      earlier.restore(session, writers);
       Set<Integer> finished = session.beginRestore(manifest, listAsOf, true).finished();
       if (!finished.isEmpty()) {
         System.out.printf(
             Locale.ROOT, "%,d of the backup's shards were restored earlier.%n", finished.size());
       }
-      String backup = manifest.fingerprint();
+      String name = manifest.fingerprint();
       Session.forEach(
           manifest.shards(),
-          parallel,
+          writers,
           shard -> {
-            if (!finished.contains(shard)) {
-              folder.read(
+            if (share.has(shard) && !finished.contains(shard)) {
+              backup.read(
                   shard,
                   (number, bundle) -> {
                     int refused =
-                        session.restore(
-                            new Place(backup, shard, number), bundle, mapping.isOther());
+                        session.restore(new Place(name, shard, number), bundle, mapping.isOther());
                     tally.done(bundle.writes().size() - refused);
                     tally.skippedTakenDown(refused);
                   });
             }
           });
-      session.endRestore(begun);
+      if (part == null || session.isRestored(manifest, listAsOf)) {
+        session.endRestore(begun);
+      } else {
+        System.out.println(
+            "This part is written. The command that writes the last one ends the restore.");
+      }
     }
     System.out.println(tally.summary());
   }
 
   /** A restored write yields to one that is there, so another backup's would stay for good. */
-  private void requireAllFromBackup(long[] digests, BackupFolder folder, Manifest manifest)
+  private void requireAllFromBackup(long[] digests, Backup backup)
       throws IOException, InterruptedException {
     if (digests.length == 0) {
       return;
     }
     var found = new BitSet();
     Session.forEach(
-        manifest.shards(),
-        parallel,
+        backup.manifest().shards(),
+        Session.localParallel(),
         shard ->
-            folder.read(
+            backup.read(
                 shard,
                 (_, bundle) -> {
                   int[] places =
@@ -197,7 +222,9 @@ public final class RestoreCommand implements Callable<Integer> {
     // A cluster that was not created for a restore refuses any bundle, and says why.
     session.restoreTakedowns(List.of());
     String any = "/_search?size=1&_source=false&timeout=20s&allow_partial_search_results=false";
-    if (!resume && !session.get(any).json().required("hits").required("hits").isEmpty()) {
+    if (!resume
+        && part == null
+        && !session.get(any).json().required("hits").required("hits").isEmpty()) {
       throw new IOException(
           "this cluster already has documents, which the backup's would be mixed with. To keep them and add the rest, as after a restore that was cut short, give --resume");
     }

@@ -17,6 +17,7 @@ import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 import quillstone.model.schema.Mapping;
+import quillstone.records.backup.Backup;
 import quillstone.records.backup.BackupFolder;
 import quillstone.records.backup.Manifest;
 
@@ -45,14 +46,14 @@ record RestoredMapping(JsonNode definition, Path file, boolean isOther, boolean 
   }
 
   /** Fails, before anything is written, if a document of the backup does not fit. */
-  void requireFitOfDocuments(BackupFolder folder, int shards, int parallel)
+  void requireFitOfDocuments(Backup backup, int shards, int parallel)
       throws IOException, InterruptedException {
     var puts = new PutValidator(parse(definition));
     Session.forEach(
         shards,
         parallel,
         shard ->
-            folder.read(
+            backup.read(
                 shard,
                 (_, bundle) -> {
                   for (Write write : bundle.writes()) {

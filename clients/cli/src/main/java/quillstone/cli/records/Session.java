@@ -34,6 +34,7 @@ import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleWriter.Place;
 import quillstone.records.backup.Manifest;
 import quillstone.records.backup.Origin;
+import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 
@@ -42,7 +43,7 @@ import quillstone.records.listing.Page;
  */
 final class Session implements AutoCloseable {
 
-  static final int MAX_PARALLEL = 32;
+  static final int MAX_PARALLEL = 128;
 
   private static final String SETTINGS = "/_cluster/settings";
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -209,14 +210,26 @@ final class Session implements AutoCloseable {
   /** A page of an export, from that cluster and index and no other. */
   Response page(String endpoint, Origin origin, boolean incomplete, String after)
       throws IOException, InterruptedException {
-    return get(
-        endpoint
-            + "?cluster_uuid="
-            + origin.cluster()
-            + (indexUuid.isEmpty() ? "" : "&index_uuid=" + indexUuid)
-            + "&after="
-            + Request.escape(after)
-            + (incomplete ? "&incomplete=true" : ""));
+    return get(endpoint + pageParameters(origin, after) + (incomplete ? "&incomplete=true" : ""));
+  }
+
+  Response backupPage(Origin origin, String after, KnownVersions known)
+      throws IOException, InterruptedException {
+    String target = client.collectionPath() + "/_backup" + pageParameters(origin, after);
+    return insist(Request.write("POST", target, known.fingerprints()));
+  }
+
+  /** Known once the {@link #origin} has been read. */
+  String indexUuid() {
+    return indexUuid;
+  }
+
+  private String pageParameters(Origin origin, String after) {
+    return "?cluster_uuid="
+        + origin.cluster()
+        + (indexUuid.isEmpty() ? "" : "&index_uuid=" + indexUuid)
+        + "&after="
+        + Request.escape(after);
   }
 
   /**
@@ -256,6 +269,21 @@ final class Session implements AutoCloseable {
     JsonNode answer = insist(Request.write("PUT", target, new byte[0])).json();
     answer.required("finished").forEach(part -> finished.add(part.asInt()));
     return new Progress(finished, answer.path("of_whole_cluster").asBoolean(true));
+  }
+
+  /**
+   * Whether every shard is written. The command of another part may just have ended the restore.
+   */
+  boolean isRestored(Manifest backup, @Nullable Instant listAsOf)
+      throws IOException, InterruptedException {
+    try {
+      return beginRestore(backup, listAsOf, true).finished().size() == backup.shards();
+    } catch (IOException e) {
+      if (get("/_takedowns/origin").json().path("restoring").asBoolean()) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   void restoreTakedowns(List<Write> takedowns) throws IOException, InterruptedException {
@@ -310,12 +338,21 @@ final class Session implements AutoCloseable {
             new byte[0]));
   }
 
-  /** Runs the job on each item, so many at a time, and stops at the first failure. */
-  static void forEach(int items, int parallel, Job job) throws IOException, InterruptedException {
+  /** For work that needs only this machine. */
+  static int localParallel() {
+    return Math.min(MAX_PARALLEL, Runtime.getRuntime().availableProcessors());
+  }
+
+  static int requireParallel(int parallel) {
     if (parallel < 1 || parallel > MAX_PARALLEL) {
       throw new IllegalArgumentException("--parallel must be from 1 to " + MAX_PARALLEL);
     }
-    try (var threads = Executors.newFixedThreadPool(parallel)) {
+    return parallel;
+  }
+
+  /** Runs the job on each item, so many at a time, and stops at the first failure. */
+  static void forEach(int items, int parallel, Job job) throws IOException, InterruptedException {
+    try (var threads = Executors.newFixedThreadPool(requireParallel(parallel))) {
       var ended = new ExecutorCompletionService<Integer>(threads);
       for (int item : IntStream.range(0, items).toArray()) {
         var _ =

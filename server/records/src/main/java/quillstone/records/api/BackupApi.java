@@ -7,12 +7,16 @@ import java.util.function.Function;
 import quillstone.api.index.Indices;
 import quillstone.control.Controllers;
 import quillstone.http.Access;
+import quillstone.http.ApiException;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.document.Key;
+import quillstone.records.backup.BackupPage;
 import quillstone.records.backup.Bundle;
+import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Listings;
+import quillstone.records.listing.Page;
 
 /** Gives out a backup's bundles. */
 public record BackupApi(Indices indices, Listings listings, Controllers controllers) {
@@ -23,8 +27,23 @@ public record BackupApi(Indices indices, Listings listings, Controllers controll
                 "GET",
                 "/{index}/_backup",
                 Access.ADMIN,
-                request -> with(request, paging -> read(request, paging)))
+                request ->
+                    with(
+                        request,
+                        paging ->
+                            read(
+                                request,
+                                paging,
+                                KnownVersions.NONE,
+                                page -> Bundle.of(page).encode())))
             .taking(Paging.PARAMETERS),
+        Route.of(
+                "POST",
+                "/{index}/_backup",
+                Access.ADMIN,
+                request -> with(request, paging -> readChanged(request, paging)))
+            .taking(Paging.PARAMETERS)
+            .withBodyUpTo(KnownVersions.MAX_COUNT * Long.BYTES),
         Route.of(
             "GET",
             "/{index}/_backup/origin",
@@ -43,10 +62,19 @@ public record BackupApi(Indices indices, Listings listings, Controllers controll
                     controllers)));
   }
 
-  private static CompletableFuture<Response> read(Request request, Paging paging) {
+  private static CompletableFuture<Response> readChanged(Request request, Paging paging) {
+    if (request.body().length % Long.BYTES != 0) {
+      throw ApiException.badRequest("the body must be fingerprints of 8 bytes each");
+    }
+    return read(
+        request, paging, new KnownVersions(request.body()), page -> BackupPage.of(page).encode());
+  }
+
+  private static CompletableFuture<Response> read(
+      Request request, Paging paging, KnownVersions known, Function<Page, byte[]> encoder) {
     Key after = paging.after(request);
     return paging
-        .page(Paging.Export.BACKUP, after, after.shard() + 1)
+        .page(Paging.Export.BACKUP, after, after.shard() + 1, known)
         .thenApply(
             page ->
                 new Response(
@@ -54,6 +82,6 @@ public record BackupApi(Indices indices, Listings listings, Controllers controll
                     "application/octet-stream",
                     Map.of(),
                     page.bytes(),
-                    out -> out.write(Bundle.of(page).encode())));
+                    out -> out.write(encoder.apply(page))));
   }
 }

@@ -17,6 +17,7 @@ import quillstone.http.Response;
 import quillstone.model.document.Key;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.records.backup.Origin;
+import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 import quillstone.records.listing.Selection;
@@ -99,11 +100,15 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
   }
 
   CompletableFuture<Page> page(Export export, Key after, int endShard) {
+    return page(export, after, endShard, KnownVersions.NONE);
+  }
+
+  CompletableFuture<Page> page(Export export, Key after, int endShard, KnownVersions known) {
     return stateUnless(export.lacking)
         .thenCompose(
             state -> {
               export.requireWhole(state);
-              return read(export.selection, after, endShard);
+              return read(export.selection, after, endShard, known);
             });
   }
 
@@ -118,9 +123,9 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
         : CompletableFuture.completedFuture(known);
   }
 
-  CompletableFuture<Page> read(Selection selection, Key after, int endShard) {
+  CompletableFuture<Page> read(Selection selection, Key after, int endShard, KnownVersions known) {
     return listings
-        .page(selection, after.shifted(collection.id()), collection.id() + endShard)
+        .page(selection, after.shifted(collection.id()), collection.id() + endShard, known)
         .exceptionally(
             failure -> {
               String reason = String.valueOf(failure.getMessage());
@@ -132,6 +137,7 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
             page ->
                 new Page(
                     page.changes(),
-                    page.next() == null ? null : page.next().shifted(-collection.id())));
+                    page.next() == null ? null : page.next().shifted(-collection.id()),
+                    page.known()));
   }
 }

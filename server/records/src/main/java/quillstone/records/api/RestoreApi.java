@@ -34,6 +34,7 @@ import quillstone.model.schema.InvalidValueException;
 import quillstone.model.wire.MalformedException;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleWriter;
+import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 import quillstone.records.listing.Selection;
@@ -114,7 +115,7 @@ public final class RestoreApi {
     Key after = paging.after(request);
     CompletableFuture<Page> read =
         progressOf(index).known().restore() == null
-            ? paging.read(Selection.EVERYTHING, after, paging.shardCount())
+            ? paging.read(Selection.EVERYTHING, after, paging.shardCount(), KnownVersions.NONE)
             : CompletableFuture.completedFuture(new Page(List.of(), null));
     return read.thenApply(
         page ->

@@ -5,12 +5,11 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,34 +17,46 @@ import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
+import java.util.EnumMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Action;
+import quillstone.model.document.Write;
 import quillstone.model.runtime.DurableFiles;
 import quillstone.records.backup.Manifest.Part;
+import quillstone.records.listing.KnownVersions;
 
 /**
- * A backup's files. Each shard has one: a Zstandard stream of its bundles, each after its length.
- * Different shards may be read or written at once.
+ * The files in one backup's folder. Each shard has a {@link BundleStream} and a {@link
+ * VersionList}. Different shards may be read or written at once.
  */
 public final class BackupFolder {
   private static final String MANIFEST = "backup.json";
+  private static final String BUNDLES = ".zst";
+  private static final String VERSIONS = ".versions";
+  private static final String NOTE = ".done";
   private static final String MAPPING = "mapping.json";
-  private static final int COMPRESSION_LEVEL = 1;
+  static final int BUNDLE_WRITES = 1024;
+  static final int BUNDLE_BYTES = 1 << 20;
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
 
-  /** Gives a shard's bundle that goes on after the id. */
+  /** Gives a shard's page that goes on after the id. */
   public interface Source {
-    Bundle after(String id) throws IOException, InterruptedException;
+    BackupPage after(String id, KnownVersions known) throws IOException, InterruptedException;
   }
 
-  /** Takes a shard's bundles, in order, numbered from 0. */
-  public interface Sink {
-    void accept(int number, Bundle bundle) throws IOException, InterruptedException;
-  }
+  /**
+   * Says that a shard is written, until the manifest does.
+   *
+   * @param subject the cluster, the index and the base, which all shards must share
+   */
+  public record Note(String subject, String began, Part part) {}
 
   private final Path folder;
 
@@ -53,42 +64,90 @@ public final class BackupFolder {
     this.folder = folder;
   }
 
-  /** Makes the folder, which must be new or empty, so that no earlier backup is ever harmed. */
-  public void create() throws IOException {
+  /**
+   * Makes the folder, which must be new or empty, so that no earlier backup is ever harmed.
+   *
+   * @param mayBeBegun whether it may instead have an unfinished backup
+   */
+  public void create(boolean mayBeBegun) throws IOException {
     if (Files.isRegularFile(folder)) {
       throw new IOException(folder + " is a file, not a folder");
     }
     DurableFiles.createFolders(folder);
+    boolean complete = Files.exists(folder.resolve(MANIFEST));
+    List<String> names;
     try (Stream<Path> files = Files.list(folder)) {
-      if (files.findAny().isPresent()) {
-        throw new IOException(folder + " is not empty: give each backup a new folder");
-      }
+      names = files.map(file -> file.getFileName().toString()).toList();
+    }
+    boolean begun = !complete && names.stream().anyMatch(name -> name.endsWith(VERSIONS));
+    if (!names.isEmpty() && !(begun && mayBeBegun)) {
+      throw new IOException(
+          folder
+              + " is not empty: give each backup a new folder"
+              + (begun ? ", or go on with this one by --resume" : ""));
     }
   }
 
-  /** Durably writes a whole shard. */
-  public Part write(int shard, Source source) throws IOException, InterruptedException {
-    long documents = 0;
-    long deletions = 0;
-    long takedowns = 0;
-    MessageDigest digest = sha256();
-    try (var file = Files.newOutputStream(fileOf(shard), StandardOpenOption.CREATE_NEW);
-        var out =
-            new DataOutputStream(
-                new ZstdOutputStream(new DigestOutputStream(file, digest), COMPRESSION_LEVEL))) {
-      for (String after = ""; after != null; ) {
-        Bundle bundle = source.after(after);
-        byte[] bytes = bundle.encode();
-        out.writeInt(bytes.length);
-        out.write(bytes);
-        documents += bundle.count(Action.PUT);
-        deletions += bundle.count(Action.DELETE);
-        takedowns += bundle.count(Action.TAKEDOWN);
-        after = bundle.last() ? null : bundle.writes().getLast().id();
+  /** Durably writes a whole shard, but for the versions that a verified base has, and its note. */
+  public Note write(int shard, @Nullable BackupFolder base, String subject, Source source)
+      throws IOException, InterruptedException {
+    Instant began = Instant.now();
+    try (var guard =
+            FileChannel.open(
+                fileOf(shard, VERSIONS), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        VersionList earlier = base == null ? VersionList.empty() : base.versions(shard)) {
+      if (guard.tryLock() == null) {
+        throw new IOException("another command is writing shard " + shard + " of " + folder);
       }
+      Files.deleteIfExists(fileOf(shard, NOTE));
+      var note = new Note(subject, began.toString(), copy(shard, earlier, source));
+      IOUtils.fsync(fileOf(shard, BUNDLES), false);
+      IOUtils.fsync(fileOf(shard, VERSIONS), false);
+      DurableFiles.replace(fileOf(shard, NOTE), JSON.writeValueAsBytes(note));
+      return note;
     }
-    IOUtils.fsync(fileOf(shard), false);
-    return new Part(HexFormat.of().formatHex(digest.digest()), documents, deletions, takedowns);
+  }
+
+  private Part copy(int shard, VersionList earlier, Source source)
+      throws IOException, InterruptedException {
+    var counts = new EnumMap<Action, Long>(Action.class);
+    MessageDigest ofBundles = sha256();
+    MessageDigest ofVersions = sha256();
+    try (var bundles =
+            new BundleStream.Writer(
+                summed(fileOf(shard, BUNDLES), ofBundles), BUNDLE_WRITES, BUNDLE_BYTES);
+        var versions =
+            new DataOutputStream(
+                new ZstdOutputStream(
+                    summed(fileOf(shard, VERSIONS), ofVersions), BundleStream.COMPRESSION_LEVEL))) {
+      for (String after = ""; after != null; ) {
+        BackupPage page = source.after(after, earlier.after(after));
+        for (Write write : page.changed().writes()) {
+          bundles.add(write);
+        }
+        VersionList.write(page, versions);
+        page.entries().forEach(entry -> counts.merge(entry.action(), 1L, Long::sum));
+        after = page.changed().last() ? null : page.entries().getLast().id();
+      }
+      bundles.finish();
+    }
+    return new Part(
+        HexFormat.of().formatHex(ofBundles.digest()),
+        counts.getOrDefault(Action.PUT, 0L),
+        counts.getOrDefault(Action.DELETE, 0L),
+        counts.getOrDefault(Action.TAKEDOWN, 0L),
+        HexFormat.of().formatHex(ofVersions.digest()));
+  }
+
+  /** The note of a shard that an earlier command wrote, if that and the shard's files are sound. */
+  public @Nullable Note soundNote(int shard) {
+    try {
+      Note note = JSON.readValue(Files.readAllBytes(fileOf(shard, NOTE)), Note.class);
+      verify(shard, note.part);
+      return note;
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   /** Declares the backup complete, once every shard has been written. */
@@ -96,11 +155,31 @@ public final class BackupFolder {
     var pretty = JSON.writerWithDefaultPrettyPrinter();
     DurableFiles.replace(mapping(), pretty.writeValueAsBytes(manifest.mapping()));
     DurableFiles.replace(folder.resolve(MANIFEST), pretty.writeValueAsBytes(manifest));
+    for (int shard = 0; shard < manifest.shards(); shard++) {
+      Files.deleteIfExists(fileOf(shard, NOTE));
+    }
   }
 
   /** The collection's fields, in the form that a new cluster takes. */
   public Path mapping() {
     return folder.resolve(MAPPING);
+  }
+
+  /** Fails unless the file of the mapping says what the manifest does. */
+  public void verifyMapping(Manifest manifest) throws IOException {
+    String problem =
+        mapping()
+            + " is missing or changed. "
+            + MANIFEST
+            + " has what it should hold, under [mapping]";
+    try {
+      if (JSON.readTree(Files.readAllBytes(mapping())).equals(manifest.mapping())) {
+        return;
+      }
+    } catch (IOException e) {
+      throw new IOException(problem, e);
+    }
+    throw new IOException(problem);
   }
 
   public Manifest manifest() throws IOException {
@@ -122,6 +201,14 @@ public final class BackupFolder {
       if (format < 3) {
         ((ObjectNode) fields).putNull("settings");
       }
+      if (format < 4) {
+        ((ObjectNode) fields).putNull("index").putNull("base");
+        for (JsonNode part : fields.path("parts")) {
+          if (part instanceof ObjectNode object) {
+            object.putNull("versionsSha256");
+          }
+        }
+      }
       Manifest manifest = JSON.treeToValue(fields, Manifest.class);
       if (manifest.parts().size() != manifest.shards()) {
         throw new IOException(file + " is damaged: it does not list every shard");
@@ -132,31 +219,42 @@ public final class BackupFolder {
     }
   }
 
-  /** Fails unless the shard's file is exactly what was written. */
-  public void verify(int shard, Part part) throws IOException {
+  /** Fails unless the shard's files are exactly what was written. */
+  void verify(int shard, Part part) throws IOException {
+    verify(fileOf(shard, BUNDLES), part.sha256());
+    if (part.versionsSha256() != null) {
+      verify(fileOf(shard, VERSIONS), part.versionsSha256());
+    }
+  }
+
+  private static void verify(Path file, String sha256) throws IOException {
     MessageDigest digest = sha256();
-    try (var in = new DigestInputStream(Files.newInputStream(fileOf(shard)), digest)) {
+    try (var in = new DigestInputStream(Files.newInputStream(file), digest)) {
       in.transferTo(OutputStream.nullOutputStream());
     }
-    if (!HexFormat.of().formatHex(digest.digest()).equals(part.sha256())) {
-      throw new IOException(fileOf(shard) + " is damaged: it fails its checksum");
+    if (!HexFormat.of().formatHex(digest.digest()).equals(sha256)) {
+      throw new IOException(file + " is damaged: it fails its checksum");
     }
   }
 
-  /** Reads a shard that has been verified. */
-  public void read(int shard, Sink sink) throws IOException, InterruptedException {
-    try (var in = new DataInputStream(new ZstdInputStream(Files.newInputStream(fileOf(shard))))) {
-      Bundle bundle;
-      int number = 0;
-      do {
-        bundle = Bundle.decode(in.readNBytes(in.readInt()));
-        sink.accept(number++, bundle);
-      } while (!bundle.last());
-    }
+  BundleStream.Reader bundles(int shard) throws IOException {
+    return new BundleStream.Reader(Files.newInputStream(fileOf(shard, BUNDLES)));
   }
 
-  private Path fileOf(int shard) {
-    return folder.resolve(String.format(Locale.ROOT, "shard-%05d.zst", shard));
+  VersionList versions(int shard) throws IOException {
+    return VersionList.open(fileOf(shard, VERSIONS));
+  }
+
+  public Path path() {
+    return folder;
+  }
+
+  private Path fileOf(int shard, String ending) {
+    return folder.resolve(String.format(Locale.ROOT, "shard-%05d%s", shard, ending));
+  }
+
+  private static OutputStream summed(Path file, MessageDigest digest) throws IOException {
+    return new DigestOutputStream(Files.newOutputStream(file), digest);
   }
 
   private static MessageDigest sha256() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param began every write acknowledged before this time is in the backup
  * @param settings those of the cluster that an operator had set. Null before format 3
  * @param parts one for each shard, in order
+ * @param index the identity of the index. Null before format 4
+ * @param base null unless the backup is incremental
  */
 public record Manifest(
     int format,
@@ -25,16 +28,40 @@ public record Manifest(
     int shards,
     JsonNode mapping,
     @Nullable Map<String, String> settings,
-    List<Part> parts) {
-  public static final int FORMAT = 3;
+    List<Part> parts,
+    @Nullable String index,
+    @Nullable Base base) {
+  public static final int FORMAT = 4;
 
-  /** One shard's file. */
-  public record Part(String sha256, long documents, long deletions, long takedowns) {}
+  /**
+   * One shard's files. The counts include what an incremental backup leaves to its base.
+   *
+   * @param versionsSha256 of its {@link VersionList}. Null before format 4
+   */
+  public record Part(
+      String sha256,
+      long documents,
+      long deletions,
+      long takedowns,
+      @Nullable String versionsSha256) {}
+
+  /**
+   * The backup that has the writes which this one leaves out.
+   *
+   * @param path from this one's folder
+   */
+  public record Base(String path, String fingerprint) {}
 
   /** Tells this backup from any other. */
   public String fingerprint() {
     return UUID.nameUUIDFromBytes(
-            (began + parts.stream().map(Part::sha256).toList()).getBytes(UTF_8))
+            (began
+                    + parts.stream()
+                        .map(
+                            part ->
+                                part.sha256 + Objects.requireNonNullElse(part.versionsSha256, ""))
+                        .toList())
+                .getBytes(UTF_8))
         .toString();
   }
 

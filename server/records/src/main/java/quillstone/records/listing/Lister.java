@@ -17,6 +17,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
+import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Loop;
@@ -62,13 +63,15 @@ public final class Lister implements Listings {
   }
 
   @Override
-  public CompletableFuture<Page> page(Selection selection, Key after, int endShard) {
-    return start(new Walk(selection, endShard, 0), after);
+  public CompletableFuture<Page> page(
+      Selection selection, Key after, int endShard, KnownVersions known) {
+    return start(new Walk(selection, endShard, 0, known), after);
   }
 
   @Override
   public CompletableFuture<Page> changedSince(long view, Key after) {
-    return start(new Walk(Selection.EVERYTHING, after.shard() + 1, view), after);
+    return start(
+        new Walk(Selection.EVERYTHING, after.shard() + 1, view, KnownVersions.NONE), after);
   }
 
   private CompletableFuture<Page> start(Walk walk, Key after) {
@@ -109,6 +112,8 @@ public final class Lister implements Listings {
     private final Selection selection;
     private final int endShard;
     private final long sinceView;
+    private final KnownVersions known;
+    private final List<Head> passed = new ArrayList<>();
     private final long startNanos = loop.nanos();
     private final List<Change> found = new ArrayList<>();
     private final ArrayDeque<NodeId> untried = new ArrayDeque<>();
@@ -117,8 +122,9 @@ public final class Lister implements Listings {
     private long askedNanos;
     private Loop.Timer timer = () -> {};
 
-    Walk(Selection selection, int endShard, long sinceView) {
+    Walk(Selection selection, int endShard, long sinceView, KnownVersions known) {
       this.sinceView = sinceView;
+      this.known = known;
       this.selection = selection;
       this.endShard = endShard;
     }
@@ -141,11 +147,12 @@ public final class Lister implements Listings {
       }
       asking.remove(id);
       found.addAll(page.changes());
+      passed.addAll(page.known());
       var nextShard = new Key(after.shard() + 1, "");
       if (page.next() != null || nextShard.shard() == endShard) {
-        result.complete(new Page(found, page.next()));
+        result.complete(new Page(found, page.next(), passed));
       } else if (found.size() >= ENOUGH_CHANGES || loop.nanos() - startNanos >= ENOUGH_NANOS) {
-        result.complete(new Page(found, nextShard));
+        result.complete(new Page(found, nextShard, passed));
       } else {
         readAfter(nextShard);
       }
@@ -169,7 +176,13 @@ public final class Lister implements Listings {
           marks ->
               port.send(
                   node,
-                  new Ask(asked, selection, key, marks.about(ShardSet.of(key.shard())), sinceView)),
+                  new Ask(
+                      asked,
+                      selection,
+                      key,
+                      known,
+                      marks.about(ShardSet.of(key.shard())),
+                      sinceView)),
           _ -> {});
       timer =
           loop.schedule(

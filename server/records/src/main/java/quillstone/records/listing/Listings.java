@@ -18,7 +18,12 @@ public interface Listings {
    * The next page of the shards below {@code endShard}. It may be empty and not the last. It skips
    * nothing: it fails with {@link UnavailableException} instead.
    */
-  CompletableFuture<Page> page(Selection selection, Key after, int endShard);
+  default CompletableFuture<Page> page(Selection selection, Key after, int endShard) {
+    return page(selection, after, endShard, KnownVersions.NONE);
+  }
+
+  /** The same, without the bodies of the known versions. */
+  CompletableFuture<Page> page(Selection selection, Key after, int endShard, KnownVersions known);
 
   /** The same for one shard's versions that were stored in this view or a later one. */
   CompletableFuture<Page> changedSince(long view, Key after);

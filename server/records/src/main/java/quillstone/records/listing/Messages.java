@@ -12,7 +12,12 @@ import quillstone.model.wire.Codec;
 final class Messages {
   /** Asks for a page of one shard. */
   record Ask(
-      long id, Selection selection, Key after, Evidence evidence, @Added(1) long sinceView) {}
+      long id,
+      Selection selection,
+      Key after,
+      KnownVersions known,
+      Evidence evidence,
+      @Added(1) long sinceView) {}
 
   /** The page is null if the replica declines. */
   record Answer(long id, @Nullable Page page) {}

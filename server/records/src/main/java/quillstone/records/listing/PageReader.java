@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
@@ -23,7 +24,7 @@ import quillstone.records.listing.Messages.Ask;
 /** Reads pages of this node's replicas, once they are proved fresh. Owned by the prover's loop. */
 public final class PageReader {
   private static final long PROOF_NANOS = MILLISECONDS.toNanos(250);
-  private static final int PAGE_IDS = 1024;
+  private static final int PAGE_IDS = KnownVersions.MAX_COUNT;
   private static final int PAGE_BYTES = 1 << 20;
 
   private static final long NOT_SERVING = -1;
@@ -86,13 +87,7 @@ public final class PageReader {
             case EVERYTHING -> store.scan(shard, afterId, PAGE_IDS);
             case TAKEDOWNS -> store.takedowns(shard, afterId, PAGE_IDS);
           },
-          heads ->
-              readBodies(
-                  heads.stream()
-                      .filter(head -> head.version().latestStamp().view() >= ask.sinceView())
-                      .map(Head::key)
-                      .toList(),
-                  heads.size() < PAGE_IDS ? null : heads.getLast().key()));
+          this::readBodies);
     }
 
     @Override
@@ -100,12 +95,22 @@ public final class PageReader {
       answer(null);
     }
 
-    private void readBodies(List<Key> keys, @Nullable Key afterAll) {
+    private void readBodies(List<Head> heads) {
+      Predicate<Head> isKnown = ask.known().asTest();
+      List<Head> wanted =
+          heads.stream()
+              .filter(head -> head.version().latestStamp().view() >= ask.sinceView())
+              .filter(isKnown.negate())
+              .toList();
       await(
-          store.read(keys, PAGE_BYTES),
-          found ->
-              answer(
-                  new Page(found, found.size() == keys.size() ? afterAll : found.getLast().key())));
+          store.read(wanted.stream().map(Head::key).toList(), PAGE_BYTES),
+          found -> {
+            boolean cut = found.size() < wanted.size();
+            List<Head> covered =
+                cut ? heads.subList(0, heads.indexOf(wanted.get(found.size()))) : heads;
+            Key next = cut || heads.size() == PAGE_IDS ? covered.getLast().key() : null;
+            answer(new Page(found, next, covered.stream().filter(isKnown).toList()));
+          });
     }
 
     private <T> void await(CompletableFuture<T> work, Consumer<T> then) {

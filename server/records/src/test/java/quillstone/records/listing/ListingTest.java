@@ -65,6 +65,12 @@ class ListingTest {
 
     assertThat(walk(Selection.EVERYTHING)).isEqualTo(heads);
     assertThat(walk(Selection.TAKEDOWNS)).isEqualTo(takedowns);
+
+    List<Head> known = takedowns.stream().limit(KnownVersions.MAX_COUNT).toList();
+    var passed = new ArrayList<Head>();
+    assertThat(walk(Selection.EVERYTHING, known, passed))
+        .isEqualTo(heads.stream().filter(head -> !known.contains(head)).toList());
+    assertThat(passed).isEqualTo(known);
   }
 
   @Test
@@ -84,9 +90,16 @@ class ListingTest {
   }
 
   private List<Head> walk(Selection selection) {
+    return walk(selection, List.of(), new ArrayList<>());
+  }
+
+  private List<Head> walk(Selection selection, List<Head> known, List<Head> passed) {
+    var versions =
+        KnownVersions.of(known.stream().mapToLong(KnownVersions::fingerprintOf).toArray());
     var heads = new ArrayList<Head>();
     for (Key after = Listings.START; after != null; ) {
-      Page page = stage.world.await(lister.page(selection, after, Stage.SHARDS.size()));
+      Page page = stage.world.await(lister.page(selection, after, Stage.SHARDS.size(), versions));
+      passed.addAll(page.known());
       page.changes().forEach(change -> heads.add(change.head()));
       after = page.next();
     }

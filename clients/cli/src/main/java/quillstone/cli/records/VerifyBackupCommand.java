@@ -1,0 +1,78 @@
+package quillstone.cli.records;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import quillstone.cli.client.Tally;
+import quillstone.model.document.Action;
+import quillstone.model.wire.MalformedException;
+import quillstone.records.backup.Backup;
+import quillstone.records.backup.Manifest;
+
+/** Reads all of a backup as a restore would, with no cluster. */
+@Command(
+    name = "verify-backup",
+    description =
+        "Checks that a backup and its bases are whole and can be read. It needs no cluster.")
+public final class VerifyBackupCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FOLDER", description = "A folder that the command backup filled.")
+  Path path = Path.of("");
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Backup backup = Backup.open(path);
+    var tally = new Tally("read");
+    Session.forEach(
+        backup.manifest().shards(),
+        Session.localParallel(),
+        shard -> {
+          try {
+            check(backup, shard, tally);
+          } catch (NoSuchFileException e) {
+            tally.failed("shard " + shard, e.getFile() + " is missing");
+          } catch (IOException | MalformedException e) {
+            tally.failed("shard " + shard, String.valueOf(e.getMessage()));
+          }
+        });
+    if (tally.anyFailed()) {
+      throw new IOException(path + " cannot be restored");
+    }
+    backup.folder().verifyMapping(backup.manifest());
+    System.out.println(BackupCommand.describe(path, backup.manifest()));
+    backup.layers().stream()
+        .skip(1)
+        .forEach(base -> System.out.println("It needs " + base.folder().path() + "."));
+    System.out.println(
+        "It is sound, and has every write acknowledged before " + backup.manifest().began() + ".");
+    return 0;
+  }
+
+  private static void check(Backup backup, int shard, Tally tally)
+      throws IOException, InterruptedException {
+    backup.verify(shard);
+    Manifest.Part part = backup.manifest().parts().get(shard);
+    var unread =
+        new EnumMap<>(
+            Map.of(
+                Action.PUT,
+                part.documents(),
+                Action.DELETE,
+                part.deletions(),
+                Action.TAKEDOWN,
+                part.takedowns()));
+    backup.read(
+        shard,
+        (_, bundle) -> {
+          unread.replaceAll((action, count) -> count - bundle.count(action));
+          tally.done(bundle.writes().size());
+        });
+    if (unread.values().stream().anyMatch(count -> count != 0)) {
+      throw new IOException("it does not have the counts that backup.json gives");
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package quillstone.records.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.model.document.Change;
+import quillstone.model.document.Head;
+import quillstone.model.document.Key;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.model.document.Write;
+import quillstone.records.listing.KnownVersions;
+import quillstone.records.listing.Page;
+
+class BackupTest {
+  @TempDir Path root;
+  private final NavigableMap<String, Change> shard = new TreeMap<>(VersionList.ID_ORDER);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private int copied;
+
+  @Test
+  void eachOfAChainReadsAsTheShardWasAndCopiesOnlyWhatDiffers() throws Exception {
+    var states = new ArrayList<List<String>>();
+    for (int day = 0; day < 5; day++) {
+      var changed = new HashSet<String>();
+      for (int i = 0; i < (day == 0 ? 5_000 : day == 3 ? 0 : 300); i++) {
+        changed.add(
+            change(List.of("a", "\uFF21", "\uD83D\uDE00").get(i % 3) + random.nextInt(2_000)));
+      }
+      // As after an accepted loss.
+      changed.remove(shard.pollFirstEntry().getKey());
+      copied = 0;
+
+      take("day" + day, day == 0 ? null : "day" + (day - 1));
+
+      assertThat(copied).isBetween(changed.size(), changed.size() + 1);
+      states.add(shard.values().stream().map(Bundle::writeOf).map(BackupTest::describe).toList());
+    }
+    for (int day = 0; day < states.size(); day++) {
+      Backup backup = Backup.open(root.resolve("day" + day));
+      var read = new ArrayList<String>();
+      backup.verify(0);
+      backup.read(0, (_, bundle) -> bundle.writes().forEach(write -> read.add(describe(write))));
+      assertThat(read).isEqualTo(states.get(day));
+    }
+  }
+
+  @Test
+  void aBaseThatIsDamagedMissingOrReplacedIsNamed() throws Exception {
+    change("filing");
+    take("full", null);
+    take("next", "full");
+
+    Files.write(root.resolve("full/shard-00000.zst"), new byte[] {1}, StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> Backup.open(root.resolve("next")).verify(0))
+        .hasMessageContaining("full/shard-00000.zst is damaged");
+
+    Files.move(root.resolve("full"), root.resolve("away"));
+    assertThatThrownBy(() -> Backup.open(root.resolve("next")))
+        .hasMessageContaining("needs its base");
+
+    change("filing");
+    take("full", null);
+    assertThatThrownBy(() -> Backup.open(root.resolve("next")))
+        .hasMessageContaining("now has another backup");
+  }
+
+  /** Its stamp is as likely to be below those of earlier changes as above. */
+  private String change(String id) {
+    var version =
+        new Version(
+            random.nextInt(10) == 0, 0, new Stamp(1, random.nextInt(99), random.nextLong()));
+    shard.put(
+        id,
+        new Change(
+            new Key(0, id),
+            version,
+            ("" + random.nextInt()).repeat(random.nextInt(5) * 50).getBytes(UTF_8)));
+    return id;
+  }
+
+  private void take(String name, String baseName) throws Exception {
+    var folder = new BackupFolder(root.resolve(name));
+    Backup base = baseName == null ? null : Backup.open(root.resolve(baseName));
+    folder.create(/* mayBeBegun= */ false);
+    BackupFolder.Note note = folder.write(0, base == null ? null : base.folder(), "", this::page);
+    assertThat(folder.soundNote(0)).isEqualTo(note);
+    var link =
+        base == null ? null : new Manifest.Base("../" + baseName, base.manifest().fingerprint());
+    folder.seal(
+        new Manifest(
+            Manifest.FORMAT,
+            "archive",
+            null,
+            note.began(),
+            1,
+            new ObjectMapper().createObjectNode(),
+            Map.of(),
+            List.of(note.part()),
+            "",
+            link));
+  }
+
+  private BackupPage page(String after, KnownVersions known) {
+    List<Change> all =
+        shard.tailMap(after, false).values().stream().limit(KnownVersions.MAX_COUNT).toList();
+    Predicate<Head> isKnown = known.asTest();
+    List<Change> changed = all.stream().filter(change -> !isKnown.test(change.head())).toList();
+    copied += changed.size();
+    Key next = all.size() == KnownVersions.MAX_COUNT ? all.getLast().key() : null;
+    return BackupPage.decode(
+        BackupPage.of(
+                new Page(changed, next, all.stream().map(Change::head).filter(isKnown).toList()))
+            .encode());
+  }
+
+  private static String describe(Write write) {
+    return write.id() + " " + write.action() + " " + Arrays.hashCode(write.body());
+  }
+}

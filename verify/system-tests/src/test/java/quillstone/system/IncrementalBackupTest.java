@@ -1,0 +1,71 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.system.harness.Program.quillstone;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.Program;
+import quillstone.system.harness.RunningCluster;
+
+/** Backups that are made in parts, resumed and incremental, through the commands. */
+class IncrementalBackupTest {
+  @TempDir Path folder;
+
+  @Test
+  void aResumedBackupAndItsIncrementRestoreInParts() throws IOException {
+    Path full = folder.resolve("full");
+    Path next = folder.resolve("next");
+    List<String> ids = IntStream.range(0, 5_000).mapToObj(i -> "d" + i).toList();
+    try (var cluster = new RunningCluster(folder.resolve("from"), 3, 4)) {
+      String dir = "--dir=" + cluster.folder();
+      Path documents =
+          Files.write(
+              folder.resolve("documents.ndjson"),
+              ids.stream().map("{\"id\":\"%s\",\"body\":\"opinion\"}"::formatted).toList());
+      quillstone("load", dir, documents).expectSuccess();
+
+      quillstone("backup", dir, full, "--part=1/2").expectSuccess();
+      assertThat(quillstone("verify-backup", full).output()).contains("no complete backup");
+      assertThat(quillstone("backup", dir, full).output()).contains("not empty", "--resume");
+      var written = Files.getLastModifiedTime(full.resolve("shard-00000.zst"));
+      Files.write(full.resolve("shard-00002.zst"), new byte[7]);
+      assertThat(quillstone("backup", dir, full, "--resume").expectSuccess())
+          .contains("5,000 documents");
+      assertThat(Files.getLastModifiedTime(full.resolve("shard-00000.zst"))).isEqualTo(written);
+
+      assertThat(cluster.http("n1").put("d1", "amended").status()).isEqualTo(200);
+      assertThat(cluster.http("n1").put("new", "amended").status()).isEqualTo(201);
+      quillstone("takedown", dir, "d2").expectSuccess();
+      assertThat(quillstone("backup", dir, next, "--base", full).expectSuccess())
+          .contains("5,000 documents, 0 deletions and 1 takedowns", "\n3 copied");
+    }
+    assertThat(quillstone("verify-backup", next).expectSuccess()).contains("It is sound");
+
+    try (var cluster = new RunningCluster(folder.resolve("to"), 3, 2, "--restoring")) {
+      for (String part : List.of("--part=2/2", "--part=1/2")) {
+        assertThat(cluster.http("n1").put("late", "opinion").status()).isEqualTo(503);
+        quillstone("restore", "--dir", cluster.folder(), next, "--no-takedowns-since-backup", part)
+            .expectSuccess();
+      }
+      assertThat(cluster.http("n1").match("amended", "20s").ids())
+          .containsExactlyInAnyOrder("d1", "new");
+      assertThat(cluster.http("n1").put("d2", "again").status()).isEqualTo(410);
+      Path again = folder.resolve("again");
+      assertThat(quillstone("backup", "--dir", cluster.folder(), again, "--base", next).output())
+          .contains("another cluster");
+      assertThat(quillstone("backup", "--dir", cluster.folder(), again).expectSuccess())
+          .contains("5,000 documents, 0 deletions and 1 takedowns");
+    }
+
+    Files.delete(full.resolve("shard-00003.zst"));
+    Program.Result lacking = quillstone("verify-backup", next);
+    assertThat(lacking.exitCode()).isEqualTo(1);
+    assertThat(lacking.output()).contains("shard-00003.zst is missing");
+  }
+}
