@@ -110,6 +110,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Erasure rewrites segments, and old edits go within a day](rewriting-for-erasure.md)
 - [Lists of ids to take down](takedown-lists.md)
 - [Back up writes, not files](backup.md)
+- [Incremental backups compare versions, and lists of takedowns are sorted on disk](incremental-backups.md)
 - [One authority for each cluster, and API keys by hash](security.md)
 - [Revocations that spread](revocations.md)
 - [Users' text in logs](text-in-logs.md)
