@@ -23,6 +23,10 @@ record CollectionIndex(
   /** Takes on the fields that the mapping has gained. */
   void extend(Mapping later) {
     store.extend(later);
+    if (contradicts(later)) {
+      // No search will read what it indexes, and a put that waited would hold up the node's log.
+      store.extend(store.mapping().paddedTo(later.added().size()));
+    }
     searcher.extend(store.mapping());
   }
 

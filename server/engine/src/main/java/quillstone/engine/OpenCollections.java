@@ -174,7 +174,7 @@ final class OpenCollections implements AutoCloseable {
         problems.add(
             HealthProblem.red(
                 subject
-                    + "the controllers have lost fields of the mapping, as after `accept-loss`, so no search is answered: back the index up, and restore it"));
+                    + "the controllers have lost fields of the mapping, as after `accept-loss`, so no search is answered: back the index up, and restore it with --mapping"));
       }
       index
           .store()

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,35 @@ class IndexRouterTest {
     assertThat(hits(index, FIRST, byNewField)).extracting(Hit::id).containsExactly("late");
     catalog = old;
     assertThat(hits(start(), FIRST, byNewField)).extracting(Hit::id).containsExactly("late");
+  }
+
+  @Test
+  void aStoreWhoseFieldsTheControllersLostTakesWritesButNoSearch() throws IOException {
+    catalog = catalogWith("a");
+    IndexRouter index = start();
+    index.apply(List.of(put(FIRST, "1", "habeas"))).join();
+    index.checkpoint().join();
+
+    catalog = catalogWith("b", "c");
+    IndexRouter again = start();
+    var late =
+        new Change(
+            FIRST.keyOf("2"),
+            new Version(false, 0, 0, new Stamp(2, 1, 0), null, 2),
+            "{}".getBytes(UTF_8));
+    again.apply(List.of(late)).join();
+
+    assertThatThrownBy(() -> hits(again, FIRST)).hasMessageContaining("declined");
+    assertThat(again.problems()).singleElement().asString().contains("lost fields");
+    assertThat(hits(again, LATE)).isEmpty();
+  }
+
+  private static CollectionCatalog catalogWith(String... added) {
+    var fields = new ArrayList<>(Mapping.DEFAULT.fields());
+    Stream.of(added).forEach(name -> fields.add(Mapping.Field.of(name, Mapping.Type.KEYWORD)));
+    var grown =
+        new Mapping(fields, 1.2f, 0.75f, List.of(), false, List.of(), "", List.of(added), null);
+    return catalogOf(ShardSet.EMPTY, List.of(FIRST.with(grown), LATE));
   }
 
   @Test

@@ -79,8 +79,13 @@ public final class AliasChange {
       return isWriteIndex(copy, name)
           && !isWriteIndex(requireNonNull(before.ownerOf(copy.id())), name);
     }
+    CollectionEntry sourceBefore = requireNonNull(before.ownerOf(source.id()));
+    if (sourceBefore.aliases().containsKey(name)) {
+      // One that has only searched both since before the reindex is not moving.
+      return isWriteIndex(sourceBefore, name)
+          || aliasOf(copy, name).since() > requireNonNull(origin).since();
+    }
     return source.name().equals(name)
-        || requireNonNull(before.ownerOf(source.id())).aliases().containsKey(name)
         || Objects.equals(before.formerNames().get(name), source.lineage());
   }
 

@@ -23,6 +23,7 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.CopyOrigin;
 import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Codec;
 
@@ -262,6 +263,43 @@ class CatalogTransitionTest {
                 apply(creation("all", 1)),
                 apply(rename(new Alias.Add(dockets, "all", "", true)))))
         .allMatch(ShardOutcome.Rejected.class::isInstance);
+  }
+
+  @Test
+  void aCopyTakesOverOnlyTheNamesThatPassToIt() {
+    int copy = open("copy");
+    apply(rename(add(0, "live"), add(0, "both"), add(copy, "both")));
+    apply(new CollectionCommand.Track(copy, 0, CopyOrigin.Stage.COPYING, 0));
+
+    assertThat(takingOver(new Alias.Remove(0, "live"), add(copy, "live"))).containsExactly(copy);
+    assertThat(takingOver(new Alias.Add(copy, "live", "", true))).containsExactly(copy);
+    assertThat(takingOver(new Alias.RemoveIndex(0), add(copy, "archive"))).containsExactly(copy);
+    assertThat(takingOver(add(copy, "live"), add(copy, "other"))).isEmpty();
+    assertThat(takingOver(new Alias.Remove(0, "both"))).isEmpty();
+  }
+
+  @Test
+  void anAliasMovesOnlyToACopyThatHasFollowedWithoutABreak() {
+    int copy = open("copy");
+    apply(new CollectionCommand.Track(copy, 0, CopyOrigin.Stage.FOLLOWING, 0));
+    long first = named("archive").revision();
+    apply(new CollectionCommand.Track(copy, 0, CopyOrigin.Stage.COPIED, first));
+    apply(new CollectionCommand.Track(copy, 0, CopyOrigin.Stage.FOLLOWING, first));
+    long second = named("archive").revision();
+    List<Alias.Action> actions = List.of(add(copy, "live"));
+
+    assertThat(apply(new CollectionCommand.Rename(actions, false, Map.of(copy, first))))
+        .isInstanceOf(ShardOutcome.Rejected.class);
+    apply(new CollectionCommand.Rename(actions, false, Map.of(copy, second)));
+
+    CopyOrigin origin = requireNonNull(named("copy").origin());
+    assertThat(origin.awaitsWriteFrom(second)).as("a write that straddles the swap").isTrue();
+    assertThat(origin.awaitsWriteFrom(named("archive").revision())).isFalse();
+  }
+
+  private List<Integer> takingOver(Alias.Action... actions) {
+    return new AliasChange(ledger.catalog(), List.of(actions), Long.MAX_VALUE)
+        .copiesTakingOver().stream().map(CollectionEntry::id).toList();
   }
 
   private List<AliasChange.Move> moves(Alias.Action... actions) {

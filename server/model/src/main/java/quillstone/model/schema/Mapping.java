@@ -304,6 +304,16 @@ public record Mapping(
         fieldRules);
   }
 
+  /** The same fields, for puts that count up to so many added ones. */
+  public Mapping paddedTo(int addedCount) {
+    List<String> names =
+        Stream.concat(added.stream(), Stream.generate(() -> ""))
+            .limit(Math.max(addedCount, added.size()))
+            .toList();
+    return new Mapping(
+        fields, k1, b, disabled, allowsUnmapped, unindexed, analysisSettings, names, fieldRules);
+  }
+
   /** Whether it indexes all that was written under the other one just as that did. */
   public boolean continues(Mapping earlier) {
     int count = earlier.added.size();

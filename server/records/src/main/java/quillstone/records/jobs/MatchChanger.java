@@ -17,6 +17,7 @@ import quillstone.model.document.Condition;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.schema.CopyOrigin;
 
 /**
  * Deletes, takes down or indexes again the documents that a walk has found. It blocks.
@@ -36,6 +37,7 @@ record MatchChanger(
         ids,
         left -> {
           Index index = indices.known().latestOf(matches.index().entry());
+          requireNoSwap(index);
           var obstacles = new LinkedHashMap<String, Outcome>();
           // A takedown is for good, so no later edit can save a document from it.
           List<Write> writes =
@@ -106,6 +108,21 @@ record MatchChanger(
           }
         });
     return writes;
+  }
+
+  /** Only a takedown would still reach the copy. */
+  private void requireNoSwap(Index index) {
+    CopyOrigin origin = index.entry().origin();
+    if (action != Action.TAKEDOWN
+        && origin != null
+        && origin.stage() == CopyOrigin.Stage.SWAPPED
+        && origin.revision() > matches.index().entry().revision()) {
+      throw new ApiException(
+          409,
+          "index_changed_exception",
+          "an alias has moved between [%s] and its copy: send the request again"
+              .formatted(index.name()));
+    }
   }
 
   private void countDone() {

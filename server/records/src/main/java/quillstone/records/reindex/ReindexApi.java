@@ -3,6 +3,7 @@ package quillstone.records.reindex;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.input.Options;
 import quillstone.http.Access;
@@ -13,6 +14,7 @@ import quillstone.http.Route;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CopyOrigin;
 import quillstone.model.search.Query;
 import quillstone.records.jobs.JobOptions;
 import quillstone.records.jobs.JobProgress;
@@ -58,8 +60,16 @@ public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
     if (joins) {
       joinLineages(asked);
     }
+    // An index that is in service is being added to, and must not inherit the source's deletes.
+    CollectionEntry target = asked.target().entry();
+    boolean succeeds =
+        joins
+            && asked.whole()
+            && (target.aliases().isEmpty()
+                || isCopyOf(target, asked.sources().getFirst())
+                || isEmpty(asked.target()));
     for (Matches source : asked.sources()) {
-      if (joins && asked.whole()) {
+      if (succeeds) {
         copies.copy(
             source.index(),
             asked.target().entry(),
@@ -81,8 +91,7 @@ public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
       boolean alone = copies.collections().catalog().heirsOf(target.lineage()).size() == 1;
       if (!alone
           || sources.stream().map(CollectionEntry::lineage).distinct().count() > 1
-          || !(asked.whole()
-              || new Matches(asked.target(), new Query.MatchAll()).first(1).isEmpty())) {
+          || !(asked.whole() || isEmpty(asked.target()))) {
         throw ApiException.badRequest(
             "[%s] would hold documents of several lineages. If an id means the same in them all, join them first, with POST /A,B/_lineage. If no takedown is to pass between them, add ?lineage=separate"
                 .formatted(target.name()));
@@ -96,6 +105,15 @@ public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
           "unavailable_shards_exception",
           "[%s] is still taking in the takedowns of its lineage".formatted(target.name()));
     }
+  }
+
+  private static boolean isCopyOf(CollectionEntry target, Matches source) {
+    CopyOrigin origin = target.origin();
+    return origin != null && origin.source() == source.index().entry().id();
+  }
+
+  private static boolean isEmpty(Index index) {
+    return new Matches(index, new Query.MatchAll()).first(1).isEmpty();
   }
 
   private DocumentCopier copierOf(ReindexRequest asked, Matches source, JobProgress job) {

@@ -87,11 +87,9 @@ public final class SegmentFiles implements AutoCloseable {
     return mapping;
   }
 
-  /** Goes by this mapping from now on, if it continues the latest. */
-  public synchronized void extend(Mapping later) {
-    if (later.continues(mapping)) {
-      mapping = later;
-    }
+  /** Goes by this mapping from now on. It must have the fields of every segment. */
+  public void extend(Mapping later) {
+    mapping = later;
   }
 
   public BlockPool pool() {

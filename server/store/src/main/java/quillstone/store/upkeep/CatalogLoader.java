@@ -127,9 +127,12 @@ public record CatalogLoader(CollectionSpec collection, SegmentFiles files, Durat
       return files.list().isEmpty() ? incomplete(List.of()) : withoutManifest("missing");
     }
     Manifest manifest = Manifest.of(frame);
-    Manifest.requireSame(manifest.collection(), collection, files.folder());
-    // The state that a node joins with may be older than its folder.
-    files.extend(manifest.collection().mapping());
+    Manifest.requireSame(
+        manifest.collection(), collection.with(collection.mapping().asOf(0)), files.folder());
+    // The state that a node joins with may be older than its folder, or have lost added fields.
+    if (!collection.mapping().continues(manifest.collection().mapping())) {
+      files.extend(manifest.collection().mapping());
+    }
     return manifest;
   }
 
