@@ -93,14 +93,13 @@ public final class SearchWarmUp implements AutoCloseable {
           default -> snapshot.held();
         };
     Search search = workload.search();
-    var survey =
-        new TermSurvey(COLLECTION.mapping(), List.copyOf(ScoredTerms.of(search)), snapshot, shards);
+    SearchContext chosen = random.nextBoolean() ? context : withoutTable;
+    var survey = new TermSurvey(chosen, List.copyOf(ScoredTerms.of(search)), snapshot, shards);
     float floor = random.nextInt(3) == 0 ? random.nextFloat(8) : 0;
     var task = new Task.Rank(search, ((Finding.Measured) finish(survey)).statistics(), floor);
     var budget = new CpuBudget();
     budget.startTurn(Duration.ofDays(1).toNanos());
     try (var account = new SearchAccount(context.heap(), () -> false)) {
-      SearchContext chosen = random.nextBoolean() ? context : withoutTable;
       var ranked =
           (Finding.Ranked) finish(new HitSearch(chosen, task, snapshot, shards, account, budget));
       if (!search.facets().isEmpty()) {

@@ -24,6 +24,9 @@ import quillstone.store.Snapshot;
  */
 record TableStage(
     YoungTier tier, Mapping mapping, Task.Rank task, Snapshot snapshot, ShardSet shards) {
+  /** More matches that all tie are sooner read from the segments, in order of id. */
+  private static final int MAX_TIES = 1 << 13;
+
   /** Null unless the search wants just a few of the best hits by score. */
   static @Nullable TableStage of(
       SearchContext context, Task.Rank task, Snapshot snapshot, ShardSet shards) {
@@ -72,7 +75,9 @@ record TableStage(
   private boolean rank(TableView view, TopScores top, SearchAccount account) {
     TableRanker ranker =
         TableRanker.of(task.search().query(), mapping, task.statistics(), view.table);
-    if (ranker == null) {
+    if (ranker == null
+        || (ranker.mostMatches() > MAX_TIES
+            && ConstantScores.holdFor(task.search().query(), mapping))) {
       return false;
     }
     int limit = task.search().limit();

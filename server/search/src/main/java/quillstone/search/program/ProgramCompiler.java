@@ -4,6 +4,7 @@ import static quillstone.search.program.QueryProgram.ALL;
 import static quillstone.search.program.QueryProgram.ANY;
 import static quillstone.search.program.QueryProgram.BEST;
 import static quillstone.search.program.QueryProgram.CONSTANT;
+import static quillstone.search.program.QueryProgram.EVERY;
 import static quillstone.search.program.QueryProgram.MAX_DEPTH;
 import static quillstone.search.program.QueryProgram.MAX_NODES;
 import static quillstone.search.program.QueryProgram.MAY;
@@ -79,13 +80,8 @@ public final class ProgramCompiler {
       case Query.ConstantScore constant -> constant(constant.query(), boost);
       case Query.Terms terms -> close(open(CONSTANT, boost), anyOf(terms));
       case Query.MatchNone _ -> nothing();
-      case Query.MatchAll _,
-          Query.Exists _,
-          Query.Ids _,
-          Query.TermRange _,
-          Query.Ranges _,
-          Query.Draft _ ->
-          false;
+      case Query.MatchAll _ -> close(open(EVERY, boost), true);
+      case Query.Exists _, Query.Ids _, Query.TermRange _, Query.Ranges _, Query.Draft _ -> false;
     };
   }
 

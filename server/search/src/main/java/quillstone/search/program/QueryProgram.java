@@ -29,14 +29,15 @@ public final class QueryProgram {
 
   // The kinds from here on have no children, and each stands for a list of documents.
   public static final byte RANGE = 5;
-  public static final byte PREFIX = 6;
-  public static final byte TERM = 7;
+  public static final byte EVERY = 6;
+  public static final byte PREFIX = 7;
+  public static final byte TERM = 8;
 
   /** A part of a phrase: one word. */
-  public static final byte WORD = 8;
+  public static final byte WORD = 9;
 
   /** A part of a phrase: one word, with the next right after it. */
-  public static final byte PAIR = 9;
+  public static final byte PAIR = 10;
 
   // The roles of an ALL's children, which come in this order. Any other node's are MUST.
   public static final byte MUST = 0;

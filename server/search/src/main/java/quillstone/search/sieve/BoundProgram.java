@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static quillstone.search.program.QueryProgram.ANY;
 import static quillstone.search.program.QueryProgram.BEST;
 import static quillstone.search.program.QueryProgram.CONSTANT;
+import static quillstone.search.program.QueryProgram.EVERY;
 import static quillstone.search.program.QueryProgram.MAX_NODES;
 import static quillstone.search.program.QueryProgram.MAY;
 import static quillstone.search.program.QueryProgram.NOT;
@@ -132,6 +133,9 @@ final class BoundProgram {
 
   private boolean hasKey(YoungTable table, int n) {
     int kind = program.kind[n];
+    if (kind == EVERY) {
+      return true;
+    }
     if (program.field[n] >= table.fieldCount()) {
       return false;
     }
@@ -173,12 +177,12 @@ final class BoundProgram {
   private void findLists(YoungTable table) {
     for (int n = 0; n < program.nodes; n++) {
       int word = program.word[n];
-      if (program.kind[n] > RANGE) {
+      if (program.kind[n] > EVERY) {
         heads[n] =
             table.lists.head(
                 isPair[n] ? table.pairs.find(handle[word], handle[word + 1]) : handle[word]);
       } else {
-        heads[n] = 0;
+        heads[n] = program.kind[n] == EVERY ? table.lists.head(table.every) : 0;
       }
     }
     VarHandle.acquireFence();

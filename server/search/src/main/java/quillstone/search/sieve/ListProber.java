@@ -1,7 +1,6 @@
 package quillstone.search.sieve;
 
 import static java.nio.ByteOrder.nativeOrder;
-import static jdk.incubator.vector.VectorOperators.LSHR;
 import static quillstone.index.segment.Vectors.INTS;
 import static quillstone.search.table.KeyLists.IMPACT_BITS;
 import static quillstone.search.table.KeyLists.MAX_IMPACT;
@@ -15,21 +14,14 @@ import quillstone.search.table.NumberField;
 /** Looks documents up in a list, in whichever way is cheapest for so many. */
 final class ListProber {
   /** Searching a list for one document costs about as much as reading so many postings. */
-  private static final int SEARCH_COST = 48;
-
-  private static final int CHUNK = 1024;
+  private static final int SEARCH_COST = 16;
 
   private final BoundProgram lists;
-  private final int[] postings = new int[CHUNK + INTS.length()];
-  private final int[] words = new int[INTS.length()];
 
   /** For each document, an impact beneath an epoch. Any other epoch's stands for none. */
   private char[] marks = new char[0];
 
   private int epoch;
-
-  /** A bit for each document. All are clear between calls. */
-  private int[] wanted = new int[0];
 
   ListProber(BoundProgram lists) {
     this.lists = lists;
@@ -38,7 +30,6 @@ final class ListProber {
   void makeRoom(int capacity) {
     if (marks.length < capacity) {
       marks = new char[capacity];
-      wanted = new int[capacity / Integer.SIZE + 1];
     }
   }
 
@@ -53,7 +44,7 @@ final class ListProber {
     } else if ((long) count * SEARCH_COST < length) {
       search(memory, lists.address[node], length, docs, count, impacts);
     } else {
-      mark(memory, lists.address[node], length, docs, count);
+      mark(memory, lists.address[node], length);
       readMarks(docs, count, impacts);
     }
   }
@@ -115,55 +106,16 @@ final class ListProber {
     }
   }
 
-  private void mark(IntMemory memory, int from, int length, int[] docs, int count) {
+  private void mark(IntMemory memory, int from, int length) {
     epoch += 1 << IMPACT_BITS;
     if (epoch > Character.MAX_VALUE) {
       Arrays.fill(marks, (char) 0);
       epoch = 1 << IMPACT_BITS;
     }
-    if (3 * count + 32 >= length) {
-      markAll(memory, from, from + length);
-      return;
-    }
-    for (int i = 0; i < count; i++) {
-      wanted[docs[i] >> 5] |= 1 << docs[i];
-    }
-    int end = from + (length & -INTS.length());
-    for (int at = from; at < end; at += CHUNK) {
-      int found = copyWanted(memory, at, Math.min(end, at + CHUNK));
-      for (int i = 0; i < found; i++) {
-        marks[postings[i] >>> IMPACT_BITS] = (char) (epoch | (postings[i] & MAX_IMPACT));
-      }
-    }
-    markAll(memory, end, from + length);
-    for (int i = 0; i < count; i++) {
-      wanted[docs[i] >> 5] = 0;
-    }
-  }
-
-  private void markAll(IntMemory memory, int from, int to) {
-    for (int at = from; at < to; at++) {
+    for (int at = from; at < from + length; at++) {
       int posting = memory.get(at);
       marks[posting >>> IMPACT_BITS] = (char) (epoch | (posting & MAX_IMPACT));
     }
-  }
-
-  private int copyWanted(IntMemory memory, int from, int to) {
-    int found = 0;
-    for (int at = from; at < to; at += INTS.length()) {
-      var some =
-          IntVector.fromMemorySegment(
-              INTS, memory.segment(), IntMemory.offsetOf(at), nativeOrder());
-      some.lanewise(LSHR, IMPACT_BITS + 5).intoArray(words, 0);
-      var kept =
-          IntVector.fromArray(INTS, wanted, 0, words, 0)
-              .lanewise(LSHR, some.lanewise(LSHR, IMPACT_BITS))
-              .and(1)
-              .eq(1);
-      some.compress(kept).intoArray(postings, found);
-      found += kept.trueCount();
-    }
-    return found;
   }
 
   private void readMarks(int[] docs, int count, int[] impacts) {

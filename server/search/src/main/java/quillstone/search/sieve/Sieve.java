@@ -2,6 +2,7 @@ package quillstone.search.sieve;
 
 import static quillstone.search.program.QueryProgram.ANY;
 import static quillstone.search.program.QueryProgram.BEST;
+import static quillstone.search.program.QueryProgram.EVERY;
 import static quillstone.search.program.QueryProgram.RANGE;
 import static quillstone.search.program.QueryProgram.TERM;
 import static quillstone.search.program.QueryProgram.WORD;
@@ -20,7 +21,7 @@ final class Sieve {
   private static final int SHORT_ONE_IN = 200;
 
   /** With fewer, it pays if the lists that add candidates hold one in so many documents. */
-  private static final int SWEPT_ONE_IN = 4;
+  private static final int SWEPT_ONE_IN = 2;
 
   /** From one in so many, a key's bytes are swept sooner than its list. */
   private static final int DENSE_ONE_IN = 20;
@@ -28,12 +29,14 @@ final class Sieve {
   /** So small a share of the documents are sooner probed than all are swept. */
   private static final float FEW_LEFT = 0.03f;
 
+  private static final int SCOUTED_ONE_IN = 8;
+
   final SievePlan plan;
   final Candidates candidates = new Candidates();
   private final BoundProgram lists;
   private final QueryProgram program;
   private final ListProber prober;
-  private final Sweep sweep = new Sweep();
+  private final SweptSums sweep = new SweptSums();
 
   Sieve(BoundProgram lists, ListProber prober) {
     this.lists = lists;
@@ -71,6 +74,30 @@ final class Sieve {
     for (int i = 0; i < plan.excludedCount; i++) {
       exclude(search, plan.excluded[i]);
     }
+  }
+
+  /**
+   * Leaves the documents that do best in the shortest lists, and returns about their highest sum.
+   */
+  int scout(TableSearch search) {
+    sweep.start(lists.docs, search.table().capacity);
+    int room = lists.docs / SCOUTED_ONE_IN;
+    for (int step = 0; step < plan.stepCount && room > 0; step++) {
+      int node = plan.node(step);
+      if (program.kind[node] != RANGE) {
+        sweep.addList(
+            search.memory(),
+            lists.address[node],
+            lists.count[node],
+            lists.base[node],
+            lists.slope[node]);
+        room -= lists.count[node];
+      }
+    }
+    int highest = sweep.highest();
+    sweep.finish(highest / 4, 0, candidates);
+    search.retainShards(candidates);
+    return highest;
   }
 
   private void probe(TableSearch search, int node) {
@@ -151,7 +178,7 @@ final class Sieve {
       search.account().poll(lists.count[node]);
       plan.spend(node);
       clauses |= plan.clauses[node];
-      if (isLong && base < lists.slope[node] / Long.SIZE) {
+      if (isLong && (program.kind[node] == EVERY || base < lists.slope[node] / Long.SIZE)) {
         sweep.addDense(memory, lists.dense[node], base, lists.slope[node]);
       } else {
         sweep.addList(memory, lists.address[node], lists.count[node], base, lists.slope[node]);

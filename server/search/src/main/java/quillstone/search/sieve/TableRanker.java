@@ -71,6 +71,9 @@ public final class TableRanker {
     start(search.table().capacity);
     var hits = new TableHits(search.view(), limit, floor, floorId);
     var leaves = new TableLeaves(search, lists, prober, batch);
+    if (floor == 0 && program.words > MAX_TRIED_WORDS) {
+      scout(search, leaves, hits, limit);
+    }
     boolean guesses =
         floor == 0 && program.words <= MAX_TRIED_WORDS && lists.count[0] > FEW_MATCHES * limit;
     for (int trial = guesses ? 0 : TRIALS.length - 1; ; trial++) {
@@ -82,6 +85,11 @@ public final class TableRanker {
     }
   }
 
+  /** No more documents match. */
+  public int mostMatches() {
+    return lists.count[0];
+  }
+
   private void start(int capacity) {
     prober.makeRoom(capacity);
     if (scoredIn.length < capacity) {
@@ -90,6 +98,17 @@ public final class TableRanker {
     if (++ranking == 0) {
       Arrays.fill(scoredIn, ranking++);
     }
+  }
+
+  /**
+   * A long query's bound tells nothing of its hits. Its rarest words lead to some, and so a bar.
+   */
+  private void scout(TableSearch search, TableLeaves leaves, TableHits hits, int limit) {
+    sieve.plan.plan(0, 0);
+    int highest = sieve.scout(search);
+    int[] order = sieve.candidates.bestFirst(0, highest, 0);
+    sieve.candidates.size = Math.min(sieve.candidates.size, limit + FEW_SURVIVORS);
+    scoreSurvivors(order, Float.MAX_VALUE, MAX_DOCS, search, leaves, hits);
   }
 
   /** The best of a title's and a body's clauses is sifted one clause at a time. */

@@ -83,6 +83,7 @@ final class TableBuilder {
                 : new NumberField(memory, capacity, sortedSample(i));
       }
       var table = new YoungTable(mapping, memory, texts, pairs, lists, fields);
+      lists.expect(table.every, docs);
       addDocuments(new TableWriter(table));
       return new TableFollower(table, maps, feed);
     } catch (RuntimeException | Error e) {

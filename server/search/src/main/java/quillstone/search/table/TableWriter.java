@@ -34,6 +34,7 @@ final class TableWriter {
   /** Returns the table's number for a segment's document. */
   int add(SegmentRows source, int local) {
     int doc = table.addDocument(source.segment.shard(local), source.segment.id(local));
+    lists.add(table.every, doc, 1, 1);
     for (int number = 0; number < table.fieldCount(); number++) {
       FieldIndex index = source.segment.field(number);
       SegmentRows.Words words = source.words(number);

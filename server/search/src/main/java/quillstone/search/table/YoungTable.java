@@ -19,6 +19,9 @@ public final class YoungTable implements AutoCloseable {
   /** The most documents that it can take. */
   public final int capacity;
 
+  /** The handle of a key that every document has. */
+  public final int every;
+
   private final TableField[] fields;
   private final int idStarts;
   private final int shards;
@@ -42,6 +45,7 @@ public final class YoungTable implements AutoCloseable {
     this.lists = lists;
     this.fields = fields;
     capacity = lists.capacity;
+    every = memory.allocateLines(IntMemory.LINE_INTS);
     idStarts = memory.allocateLines(2L * capacity);
     shards = memory.allocate(capacity);
   }
