@@ -6,6 +6,12 @@ import quillstone.scatter.message.ShardReply.JobId;
 
 /** The attempts that went to a peer in one request. */
 final class Call {
+  /** Whether a reply has come since it was last reviewed. */
+  boolean hasNews = true;
+
+  /** Those that the peer had not begun by then. */
+  int queuedShards;
+
   private final long id;
   private final long sentNanos;
   private final List<Attempt> attempts;

@@ -1,12 +1,18 @@
 package quillstone.scatter.dispatch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What one peer owes its asker. */
 final class CallLog {
+  /** Only searches with long timeouts get so old, and there may be thousands of them. */
+  private static final long OLD_NANOS = MILLISECONDS.toNanos(250);
+
   private final List<Call> awaited = new ArrayList<>();
+  private final List<Call> reviewed = new ArrayList<>();
 
   /** Attempts are numbered in the order in which they were sent. */
   private long nextPlace;
@@ -78,24 +84,42 @@ final class CallLog {
     return attempt.place < answeredPlace || (attempt.urgent && attempt.place < answeredUrgentPlace);
   }
 
-  /** Forgets the calls that nobody waits for, and returns the age of the oldest work not begun. */
-  long review(long nowNanos) {
+  /**
+   * Forgets the calls that nobody waits for, and returns the age of the oldest work not begun.
+   *
+   * @param sweep whether to look at the old calls too that have no news
+   */
+  long review(boolean sweep, long nowNanos) {
     long oldestNanos = 0;
     queuedShards = 0;
-    for (var each = awaited.iterator(); each.hasNext(); ) {
-      Call call = each.next();
-      call.prune();
-      for (Attempt attempt : call.open()) {
-        if (!attempt.partlyAnswered && !isOvertaken(attempt)) {
-          oldestNanos = Math.max(oldestNanos, nowNanos - call.sentNanos());
-          queuedShards += attempt.asked.size();
-        }
+    reviewed.clear();
+    for (Call call : awaited) {
+      long ageNanos = nowNanos - call.sentNanos();
+      if (sweep || call.hasNews || ageNanos < OLD_NANOS) {
+        review(call);
       }
-      if (call.open().isEmpty()) {
-        each.remove();
-        owesCancel |= !call.isFinished();
+      queuedShards += call.queuedShards;
+      oldestNanos = Math.max(oldestNanos, call.queuedShards > 0 ? ageNanos : 0);
+    }
+    awaited.removeIf(call -> call.open().isEmpty());
+    return oldestNanos;
+  }
+
+  /** Those that the last review looked at. */
+  List<Call> reviewed() {
+    return reviewed;
+  }
+
+  private void review(Call call) {
+    reviewed.add(call);
+    call.prune();
+    call.hasNews = false;
+    call.queuedShards = 0;
+    for (Attempt attempt : call.open()) {
+      if (!attempt.partlyAnswered && !isOvertaken(attempt)) {
+        call.queuedShards += attempt.asked.size();
       }
     }
-    return oldestNanos;
+    owesCancel |= call.open().isEmpty() && !call.isFinished();
   }
 }

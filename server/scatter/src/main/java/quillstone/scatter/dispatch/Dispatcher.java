@@ -24,6 +24,9 @@ public final class Dispatcher {
   /** With nothing to wait for, it only probes the nodes that it has not heard from. */
   private static final long IDLE_NANOS = MILLISECONDS.toNanos(100);
 
+  /** A tick costs what it sends, and looks at all the work that is under way only this often. */
+  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(50);
+
   private final Level level;
   private final Loop loop;
   private final Network.Port<ShardRequest> leaves;
@@ -33,6 +36,7 @@ public final class Dispatcher {
   private final AskedShards asked;
   private final Hedger hedger;
   private final CallTracker tracker;
+  private final Stopwatch sinceSweep = new Stopwatch();
   private Consumer<Runnable> beforeTick = Runnable::run;
   private ShardSet sample = ShardSet.EMPTY;
   private long nextId;
@@ -185,7 +189,11 @@ public final class Dispatcher {
     sample = ShardSet.EMPTY;
     ticker.setInterval(router.topology().tickNanos());
     List<Peer> peers = router.peers();
-    peers.forEach(peer -> peer.wait.waiting(peer.calls.review(awakeNanos), awakeNanos));
+    boolean sweep = !sinceSweep.isUnder(SWEEP_NANOS, awakeNanos);
+    if (sweep) {
+      sinceSweep.restart(awakeNanos);
+    }
+    peers.forEach(peer -> peer.wait.waiting(peer.calls.review(sweep, awakeNanos), awakeNanos));
     peers.forEach(peer -> hedger.repeatOverdue(peer, awakeNanos));
     queueNanos =
         Math.max(router.queueNanos(awakeNanos), relayedQueueNanos) + ticker.latenessNanos();

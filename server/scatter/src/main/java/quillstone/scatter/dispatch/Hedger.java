@@ -35,7 +35,7 @@ final class Hedger {
   void repeatOverdue(Peer peer, long nowNanos) {
     boolean silent = peer.is(State.SILENT, nowNanos);
     boolean rerouted = false;
-    for (Call call : peer.calls.awaited()) {
+    for (Call call : peer.calls.reviewed()) {
       for (Attempt attempt : call.open()) {
         if (attempt.repeated.containsAll(attempt.pending)) {
           continue;

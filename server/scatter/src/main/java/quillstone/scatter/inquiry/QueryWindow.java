@@ -123,13 +123,14 @@ final class QueryWindow {
     recentlyEnded = recentlyEnded * (1 - gapNanos / MEMORY_NANOS) + 1;
     endedNanos = nowNanos;
 
-    double used = tookNanos / (double) Math.max(1, timeoutNanos);
+    // A query with more time spends it here, and not in a queue that usual ones must stand in too.
+    double used = tookNanos / Math.clamp((double) timeoutNanos, 1, Places.USUAL_NANOS);
     double slowness = used / (USED + (USED_IN_OVERLOAD - USED) * strain);
     // Relays tell of their queues only when they answer, which a jammed one seldom does. And a
     // queue may hide from the askers altogether, but not from the deadline.
     double recentQueueNanos = (double) recentQueues.with(queueNanos, nowNanos);
     double queued = Math.max((double) queueNanos, strain * recentQueueNanos) / QUEUE_NANOS;
-    boolean lost = used >= 1 && mayBeQueued && size > AT_REST / 2;
+    boolean lost = tookNanos >= Math.max(1, timeoutNanos) && mayBeQueued && size > AT_REST / 2;
     double pressure = lost ? slowness : Math.min(slowness, queued);
     double useful = Math.max(recentlyEnded * SLACK_NANOS / MEMORY_NANOS, 2 * running.taken());
     // With no queue it grows by whole steps, as in TCP's slow start. Going on until answers are

@@ -185,6 +185,20 @@ class AdmissionTest {
   }
 
   @Test
+  void anOverloadOfQueriesWithMuchTimeWaitsHereAndNotAtTheLeaves() {
+    long[] freeNanos = {0};
+    takes = now -> (freeNanos[0] = Math.max(freeNanos[0], now) + MILLIS / 2) - now;
+    for (int millis = 0; millis < 8_000; millis++) {
+      queueNanos = freeNanos[0] - world.nanos();
+      offer(3, 40 * TIMEOUT);
+      world.runFor(MILLIS);
+    }
+
+    assertThat(waits).as("of the 16,000 that it can serve").hasSizeGreaterThan(15_500);
+    assertThat(queueNanos).isLessThan(125 * MILLIS);
+  }
+
+  @Test
   void aStallThatQueriesCanOutliveRefusesNoneAtAHighRate() {
     stream(10, 4_000);
     long endNanos = world.nanos() + 200 * MILLIS;
