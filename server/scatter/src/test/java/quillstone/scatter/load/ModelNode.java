@@ -31,7 +31,7 @@ final class ModelNode implements ShardSearcher, Prover {
   /** What a stale replica adds to the total. */
   private static final long STALE_MATCHES = 1_000_000;
 
-  private static final long JOB_NANOS = 10 * MICROS;
+  private static final long JOB_NANOS = Long.getLong("jobMicros", 10) * MICROS;
   private static final long TERM_NANOS = 2 * MICROS;
 
   /** A job that is this many times dearer than the average is set aside. */
