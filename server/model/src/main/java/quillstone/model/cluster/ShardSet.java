@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.WireReader;
 import quillstone.model.wire.WireWriter;
@@ -36,6 +37,12 @@ public final class ShardSet implements Iterable<Integer> {
   private final int[] edges;
 
   private final int size;
+
+  /** Made at the first {@link #contains}. Threads may race on it, which a final field survives. */
+  private @Nullable Bits bits;
+
+  /** Nothing is ever ticked off. */
+  private record Bits(ShardTally tally) {}
 
   /** Takes runs in order, and joins those that touch. */
   private static final class Builder {
@@ -113,10 +120,19 @@ public final class ShardSet implements Iterable<Integer> {
   }
 
   public boolean contains(int shard) {
-    // Searches of write buffers ask for each document, and mostly of one run.
-    return edges.length == 2
-        ? Integer.compareUnsigned(shard - edges[0], size) < 0
-        : (edgesUpTo(shard) & 1) == 1;
+    if (edges.length == 2) {
+      return Integer.compareUnsigned(shard - edges[0], size) < 0;
+    }
+    Bits known = bits;
+    return known != null ? known.tally.isLeft(shard) : containsAtFirst(shard);
+  }
+
+  /** A search asks for each candidate, and a binary search was a fifth of one with slow shards. */
+  private boolean containsAtFirst(int shard) {
+    if (ShardTally.fits(this)) {
+      bits = new Bits(new ShardTally(this));
+    }
+    return (edgesUpTo(shard) & 1) == 1;
   }
 
   @SuppressWarnings("ReferenceEquality") // Most items of a message share one set.

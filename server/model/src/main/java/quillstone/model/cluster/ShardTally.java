@@ -45,6 +45,11 @@ public final class ShardTally {
     return all.size() - left;
   }
 
+  boolean isLeft(int shard) {
+    int bit = shard - first;
+    return Integer.compareUnsigned(bit, end - first) < 0 && (words[bit >>> 6] >>> bit & 1) != 0;
+  }
+
   /** How many of these are left. */
   public int countLeftOf(ShardSet shards) {
     int[] edges = shards.edges();
