@@ -63,7 +63,7 @@ public final class TestSegments {
   public static MemorySegment write(Mapping mapping, List<SegmentView> sources) {
     var bytes = new ByteArrayOutputStream();
     try {
-      SegmentWriter.write(mapping, new DocOrder(sources, _ -> true), bytes);
+      SegmentWriter.write(mapping, new DocOrder(sources, _ -> true).sortedFor(mapping), bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

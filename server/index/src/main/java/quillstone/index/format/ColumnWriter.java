@@ -1,5 +1,7 @@
 package quillstone.index.format;
 
+import quillstone.index.segment.Zones;
+import java.util.function.IntToLongFunction;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.store.DataOutput;
@@ -12,6 +14,12 @@ import quillstone.index.segment.FieldIndex;
 
 /** Gathers a {@link WrittenColumn} on the heap, and then writes it. */
 final class ColumnWriter {
+  /** In smaller shards, a filter would leave too many ranges to be worth seeking. */
+  private static final int MIN_ZONED_SHARD_DOCS = Integer.getInteger("zmin", 4096);
+
+  private static final int MIN_ZONE_DOCS = Integer.getInteger("zdocs", 128);
+  private static final int ZONES_PER_SHARD = 256;
+
   private final int[] starts;
   private final int[] ends;
   private final int[] ordinals;
@@ -60,5 +68,15 @@ final class ColumnWriter {
       out.writeLong(number);
     }
     RangeBitmaps.write(starts, ordinals, numbers.length, out, directory);
+  }
+
+  /** For a column that orders shards of about so many documents. */
+  void writeZones(int docsPerShard, DataOutput directory) throws IOException {
+    if (docsPerShard >= MIN_ZONED_SHARD_DOCS) {
+      int zoneDocs = Math.max(MIN_ZONE_DOCS, docsPerShard / ZONES_PER_SHARD & -Long.SIZE);
+      IntToLongFunction values = i -> numbers.length == 0 ? ordinals[i] : numbers[ordinals[i]];
+      OptionalParts.write(
+          OptionalParts.Kind.ZONES, part -> Zones.write(starts, values, zoneDocs, part), directory);
+    }
   }
 }

@@ -1,5 +1,8 @@
 package quillstone.index.format;
 
+import java.util.stream.IntStream;
+import quillstone.model.schema.Mapping;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -9,7 +12,10 @@ import java.util.function.IntPredicate;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
 
-/** Numbers the live documents of some segments for a new one: by shard, and then by id. */
+/**
+ * Numbers the live documents of some segments for a new one: by shard, then by any {@link
+ * SortField}s, and then by id.
+ */
 public final class DocOrder {
   /** The new number of a document that is left out. */
   public static final int DROPPED = -1;
@@ -20,8 +26,13 @@ public final class DocOrder {
   private final int[][] newDocs;
   private final int[] sources;
   private final int[] oldDocs;
+  private final @Nullable DocOrder byKey;
+  private final List<SortField> sortFields;
 
-  /** No id may be live in two places. */
+  /** Where each shard that has documents ends. */
+  private final int[] shardEnds;
+
+  /** The order of keys: by shard and then by id. No id may be live in two places. */
   public DocOrder(List<SegmentView> views, IntPredicate keepsShard) {
     segments = views.stream().map(SegmentView::segment).toList();
     newDocs = new int[views.size()][];
@@ -45,6 +56,10 @@ public final class DocOrder {
     }
     sources = new int[size];
     oldDocs = new int[size];
+    byKey = null;
+    sortFields = List.of();
+    shardEnds = new int[byShard.size()];
+ int shards = 0;
     int doc = 0;
     for (List<Origin> origins : byShard.values()) {
       origins.sort(Comparator.comparing(Origin::id, Arrays::compareUnsigned));
@@ -53,7 +68,41 @@ public final class DocOrder {
         oldDocs[doc] = origin.doc;
         newDocs[origin.source][origin.doc] = doc++;
       }
+ shardEnds[shards++] = doc;
     }
+  }
+
+  private DocOrder(DocOrder byKey, List<SortField> sortFields) {
+    this.byKey = byKey;
+    this.sortFields = sortFields;
+    segments = byKey.segments;
+    shardEnds = byKey.shardEnds;
+    int[] places = IntStream.range(0, byKey.size()).toArray();
+    for (SortField field : sortFields.reversed()) {
+      sortShards(places, field.ranks(byKey));
+    }
+    sources = Arrays.stream(places).map(byKey::source).toArray();
+    oldDocs = Arrays.stream(places).map(byKey::oldDoc).toArray();
+    newDocs = Arrays.stream(byKey.newDocs).map(int[]::clone).toArray(int[][]::new);
+    for (int doc = 0; doc < places.length; doc++) {
+      newDocs[sources[doc]][oldDocs[doc]] = doc;
+    }
+  }
+
+  /** The same documents, in the order that a segment with this mapping is best searched in. */
+  public DocOrder sortedFor(Mapping mapping) {
+    List<SortField> fields = SortField.choose(mapping, segments);
+    return fields.isEmpty() ? byKey() : new DocOrder(byKey(), fields);
+  }
+
+  /** The same documents, by shard and then by id. */
+  public DocOrder byKey() {
+    return byKey == null ? this : byKey;
+  }
+
+  /** The number of the document that has this place in the order of keys. */
+  public int docOfKey(int place) {
+    return byKey == null ? place : newDoc(byKey.source(place), byKey.oldDoc(place));
   }
 
   /** How many documents the new segment has. */
@@ -75,11 +124,34 @@ public final class DocOrder {
     return newDocs[source][oldDoc];
   }
 
+  boolean isSorted() {
+    return !sortFields.isEmpty();
+  }
+
+  boolean isSortedBy(int field) {
+    return sortFields.stream().anyMatch(each -> each.number() == field);
+  }
+
+  int docsPerShard() {
+    return size() / Math.max(1, shardEnds.length);
+  }
+
   List<Segment> segments() {
     return segments;
   }
 
   Segment segmentOf(int newDoc) {
     return segments.get(sources[newDoc]);
+  }
+
+  /** Those with equal ranks keep their order. */
+  private void sortShards(int[] places, int[] ranks) {
+    long[] keys = new long[places.length];
+    Arrays.setAll(keys, doc -> (long) ranks[places[doc]] << Integer.SIZE | doc);
+    for (int shard = 0; shard < shardEnds.length; shard++) {
+      Arrays.sort(keys, shard == 0 ? 0 : shardEnds[shard - 1], shardEnds[shard]);
+    }
+    int[] before = places.clone();
+    Arrays.setAll(places, doc -> before[(int) keys[doc]]);
   }
 }

@@ -15,7 +15,8 @@ import quillstone.model.schema.Mapping;
 /** Writes one {@link WrittenField}. */
 final class FieldWriter {
   private final Mapping.Type type;
-  private final DocOrder order;
+  private final int field;
+private final DocOrder order;
   private final SectionOutput out;
   private final @Nullable FieldIndex[] sources;
   private final int[] lengths;
@@ -32,7 +33,8 @@ final class FieldWriter {
   private final boolean hasPairs;
 
   FieldWriter(Mapping mapping, int field, DocOrder order, SectionOutput out) {
-    this.order = order;
+    this.field = field;
+this.order = order;
     this.out = out;
     type = mapping.fields().get(field).type();
     hasPairs = !mapping.fields().get(field).stacks();
@@ -76,8 +78,12 @@ final class FieldWriter {
     if (!type.isTextual()) {
       column.addNumbers(order, sources);
     }
-    column.write(out, directory);
-    directory.writeVLong(out.position());
+    
+    if (order.isSortedBy(field)) {
+      column.writeZones(order.docsPerShard(), directory);
+    }
+    OptionalParts.finish(directory);
+ column.write(out, directory); directory.writeVLong(out.position());
   }
 
   private void writeWord(TermSource source, int[] entries) throws IOException {

@@ -1,5 +1,6 @@
 package quillstone.index.format;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.store.DataOutput;
@@ -20,10 +21,13 @@ final class IdTable implements IdOrder {
   private final PackedArray ranks;
   private final PackedArray docsByRank;
 
+  /** By shard and then by id. Null if that is the documents' own order. */
+  private final @Nullable PackedArray docsByKey;
+
   /** The first document of each shard up to the last that has any, and then the end. */
   private final int[] shardStarts;
 
-  IdTable(Section section, SectionInput directory) {
+  IdTable(Section section, int version, SectionInput directory) {
     this.section = section;
     idsOffset = directory.readVLong();
     idStarts = PackedArray.read(section, directory);
@@ -32,6 +36,8 @@ final class IdTable implements IdOrder {
     docsByRank = PackedArray.read(section, directory);
     shardStarts = new int[directory.readVInt()];
     Arrays.setAll(shardStarts, _ -> directory.readVInt());
+    boolean sorted = version > WrittenSegment.OLDEST_VERSION && directory.readVInt() == 1;
+    docsByKey = sorted ? PackedArray.read(section, directory) : null;
   }
 
   static void write(DocOrder order, SectionOutput out, DataOutput directory) throws IOException {
@@ -57,6 +63,10 @@ final class IdTable implements IdOrder {
         doc++;
       }
       directory.writeVInt(doc);
+    }
+    directory.writeVInt(order.isSorted() ? 1 : 0);
+    if (order.isSorted()) {
+      PackedArray.write(size, order::docOfKey, out, directory);
     }
   }
 
@@ -128,9 +138,10 @@ final class IdTable implements IdOrder {
     int high = start(shard + 1);
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int order = compare(middle, id);
+      int doc = docsByKey == null ? middle : docsByKey.getInt(middle);
+      int order = compare(doc, id);
       if (order == 0) {
-        return middle;
+        return doc;
       } else if (order < 0) {
         low = middle + 1;
       } else {

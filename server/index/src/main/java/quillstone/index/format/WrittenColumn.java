@@ -1,5 +1,6 @@
 package quillstone.index.format;
 
+import quillstone.index.segment.Zones;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.IntFunction;
@@ -26,9 +27,11 @@ final class WrittenColumn implements Column {
   private final int numberCount;
   private final long numbers;
   private final RangeBitmaps ranges;
+ private final @Nullable Zones zones;
 
   WrittenColumn(
-      Section section, int documents, @Nullable TermDictionary keywords, SectionInput directory) {
+      Section section, int documents, @Nullable TermDictionary keywords, @Nullable Zones zones, SectionInput directory) {
+ this.zones = zones;
     this.section = section;
     this.keywords = keywords;
     oneEach = directory.readVInt() == 1;
@@ -80,6 +83,11 @@ final class WrittenColumn implements Column {
   public NumberRange range(long min, long max) {
     int end = max == Long.MAX_VALUE ? numberCount : countBelow(max + 1);
     return ranges.between(countBelow(min), end, this);
+  }
+
+  @Override
+  public @Nullable Zones zones() {
+    return zones;
   }
 
   private int countBelow(long number) {

@@ -1,5 +1,6 @@
 package quillstone.index.format;
 
+import quillstone.index.segment.Zones;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static quillstone.index.segment.Vectors.BYTES;
 
@@ -41,7 +42,7 @@ final class WrittenField implements FieldIndex {
   private final Column column;
   private volatile @Nullable DocWindow withValue;
 
-  WrittenField(Section section, int documents, Mapping mapping, int field, SectionInput directory) {
+  WrittenField(Section section, int version, int documents, Mapping mapping, int field, SectionInput directory) {
     this.section = section;
     this.documents = documents;
     var data = new FieldData(section, documents, new PositionExtents(directory));
@@ -56,7 +57,9 @@ final class WrittenField implements FieldIndex {
     terms = new TermDictionary(data, directory);
     pairs = new TermDictionary(data, directory);
     type = mapping.fields().get(field).type();
-    column = new WrittenColumn(section, documents, type.isTextual() ? terms : null, directory);
+    var parts = new OptionalParts(section, version, directory);
+    Zones zones = parts.read(OptionalParts.Kind.ZONES, Zones::new);
+    column = new WrittenColumn(section, documents, type.isTextual() ? terms : null, zones, directory);
     section.pin(norms, directory.readVLong());
   }
 

@@ -17,10 +17,15 @@ import quillstone.model.schema.Mapping;
  * the {@link quillstone.index.io.Lease} in which they were opened.
  */
 public final class WrittenSegment implements Segment {
-  static final int VERSION = 4;
+  static final int VERSION = 6;
+
+  /** It has {@link BucketPostings}, fewer pairs, and no order but that of keys. There is no 5. */
+  static final int OLDEST_VERSION = 4;
 
   private final Section section;
-  private final int size;
+  private final int version;
+private final int size;
+ private final boolean hasZones;
   private final WrittenField[] fields;
   private final IdTable ids;
   private final long writerBytes;
@@ -32,8 +37,8 @@ public final class WrittenSegment implements Segment {
     section.pin(section.root(), section.size());
     var directory = new SectionInput(section, section.root());
     section.pin(directory.readVLong(), section.size());
-    int version = directory.readVInt();
-    if (version != VERSION) {
+    version = directory.readVInt();
+ if (version != VERSION && version != OLDEST_VERSION) {
       throw new IllegalArgumentException(
           "the segment is of version " + version + ", not " + VERSION);
     }
@@ -44,11 +49,12 @@ public final class WrittenSegment implements Segment {
       if (i >= mapping.fields().size() || !mapping.fields().get(i).name().equals(name)) {
         throw new IllegalArgumentException("the mapping lacks the segment's field [" + name + "]");
       }
-      fields[i] = new WrittenField(section, size, mapping, i, directory);
+      fields[i] = new WrittenField(section, version, size, mapping, i, directory);
     }
-    ids = new IdTable(section, directory);
+    ids = new IdTable(section, version, directory);
+ hasZones = Arrays.stream(fields).anyMatch(field -> field.column().zones() != null);
     long mostOfFields = Arrays.stream(fields).mapToLong(WrittenField::writerBytes).max().orElse(0);
-    writerBytes = 12L * size + Math.max(mostOfFields, ids.writerBytes(size));
+    writerBytes = 24L * size + Math.max(mostOfFields, ids.writerBytes(size));
     pinnedBytes = section.pinnedBytes();
   }
 
@@ -60,6 +66,11 @@ public final class WrittenSegment implements Segment {
   /** About the heap that it takes to write it again. The fields are written one by one. */
   public long writerBytes() {
     return writerBytes;
+  }
+
+  /** Whether an earlier release wrote it, so that it would be searched faster if rewritten. */
+  public boolean isOutdated() {
+    return version < VERSION;
   }
 
   public Section section() {
@@ -109,6 +120,11 @@ public final class WrittenSegment implements Segment {
   @Override
   public boolean hasExactRanges() {
     return true;
+  }
+
+  @Override
+  public boolean hasZones() {
+    return hasZones;
   }
 
   @Override

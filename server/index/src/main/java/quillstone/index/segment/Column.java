@@ -1,5 +1,6 @@
 package quillstone.index.segment;
 
+import org.jspecify.annotations.Nullable;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
 import quillstone.model.search.Value;
@@ -32,4 +33,9 @@ public interface Column {
 
   /** The documents with a date or number from min to max, both included. */
   NumberRange range(long min, long max);
+
+  /** Null unless long stretches of documents are in the order of this column. */
+  default @Nullable Zones zones() {
+    return null;
+  }
 }

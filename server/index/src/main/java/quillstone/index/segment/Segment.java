@@ -35,6 +35,11 @@ public interface Segment {
     return false;
   }
 
+  /** Whether any of its columns has {@link Zones}. */
+  default boolean hasZones() {
+    return false;
+  }
+
   /** Removes the documents of other shards from a window that lies in these shards' ranges. */
   void retainShards(DocWindow window, ShardSet shards);
 

@@ -51,7 +51,7 @@ public final class PassRanker {
   private double budget;
 
   public PassRanker(QueryPlan plan, List<SegmentView> views, ShardSet shards, TopScores top) {
-    this(plan, shards, top, scopes(views, shards));
+    this(plan, shards, top, scopes(plan, views, shards));
   }
 
   PassRanker(QueryPlan plan, ShardSet shards, TopScores top, List<Scope> scopes) {
@@ -167,13 +167,11 @@ public final class PassRanker {
     return candidates;
   }
 
-  private static List<Scope> scopes(List<SegmentView> views, ShardSet shards) {
+  private static List<Scope> scopes(QueryPlan plan, List<SegmentView> views, ShardSet shards) {
     var scopes = new ArrayList<Scope>(views.size());
     for (int i = 0; i < views.size(); i++) {
-      SegmentView view = views.get(i);
-      int[] ranges = view.segment().ranges(shards);
-      if (ranges.length > 0) {
-        scopes.add(new Scope(view, ranges));
+      Scope scope = plan.zones.scopeOf(views.get(i), shards);
+ if (scope.docs > 0) { scopes.add(scope);
       }
     }
     return scopes;

@@ -1,5 +1,6 @@
 package quillstone.search.match;
 
+import java.lang.reflect.Type;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class QueryPlan {
   private record Field(String name, int number, Mapping.@Nullable Type type, float averageLength) {}
 
   final Prefetcher prefetcher = new Prefetcher();
+ final ZoneFilter zones;
 
   private final CollectionSpec collection;
   private final Statistics statistics;
@@ -75,6 +77,7 @@ public final class QueryPlan {
     this.account = account;
     this.turnIsOver = turnIsOver;
     space = new Workspace(account);
+ zones = new ZoneFilter(collection.mapping(), query);
     root = compile(query, 1);
   }
 

@@ -43,6 +43,11 @@ final class Scope extends Binding {
     return ranges[ranges.length - 1];
   }
 
+  boolean contains(int doc) {
+    int edge = Arrays.binarySearch(ranges, doc);
+    return (edge < 0 ? ~edge : edge + 1) % 2 == 1;
+  }
+
   /** Whether the gaps between its ranges are far longer than those. */
   boolean isSparse() {
     return to() - from() > SPARSE_SPACING * (long) docs;

@@ -50,7 +50,7 @@ public final class SegmentSearch {
 
   /** A search that may miss, or score too low, any match whose score is below the bar. */
   public SegmentSearch(QueryPlan plan, SegmentView view, ShardSet shards, float bar) {
-    this(plan, new Scope(view, view.segment().ranges(shards)), null, shards, bar);
+    this(plan, plan.zones.scopeOf(view, shards), null, shards, bar);
   }
 
   /** With a binding, it finds only what the passes that gave that have not. */
@@ -168,12 +168,8 @@ public final class SegmentSearch {
     if (matcher == null || order == null) {
       return false;
     }
-    int docs = scope.docs;
-    boolean allShards = docs == segment.size();
-    IntPredicate isSearched =
-        doc ->
-            !view.deletions().contains(doc) && (allShards || shards.contains(segment.shard(doc)));
-    return new IdOrderRanker(matcher, segment, order, isSearched).rank(top, docs);
+    IntPredicate isSearched = doc -> scope.contains(doc) && !view.deletions().contains(doc);
+    return new IdOrderRanker(matcher, segment, order, isSearched).rank(top, scope.docs);
   }
 
   /** Offers the window's documents that may be hits, and leaves the window undefined. */

@@ -33,7 +33,7 @@ public record Manifest(
     @Added(1) @Nullable Damage damage,
     @Added(2) List<Head> unindexed) {
   public static final String NAME = "manifest";
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   /** It has the same shape, and names only segments that 6880e6d3 can read. */
   private static final int OLDEST_VERSION = 4;

@@ -28,7 +28,7 @@ final class RowScanner {
       Short.BYTES + VersionTable.MAX_ROW_BYTES + CheckedBytes.SUM_BYTES;
 
   /** A row that passes its checksum, and where it ends. */
-  record Row(int number, VersionKey key, Version version, BodyPlace place, long end) {}
+  record Row(int number, VersionKey key, int doc, Version version, BodyPlace place, long end) {}
 
   private final Section section;
   private final long size;
@@ -97,7 +97,7 @@ final class RowScanner {
     try {
       var in = new ByteArrayDataInput(bytes);
       return new Row(
-          number, VersionTable.readKey(in), VersionCodec.read(in), BodyPlace.read(in), end);
+          number, VersionTable.readKey(in), VersionTable.readDoc(in, number), VersionCodec.read(in), BodyPlace.read(in), end);
     } catch (RuntimeException _) {
       // The checksum matched by chance.
       return null;
@@ -116,9 +116,11 @@ final class RowScanner {
     }
     int idBytes = in.readVInt();
     in.skip(idBytes);
-    return idBytes > 0
-        && in.position() < start + length
-        && VersionCodec.mayBeginWith(in.readByte());
+    if (idBytes == 0 || in.position() >= start + length) {
+      return false;
+    }
+    int next = in.readByte();
+    return next == VersionTable.DOC_MARK || VersionCodec.mayBeginWith(next);
   }
 
   private boolean isShortNumber(long at) {

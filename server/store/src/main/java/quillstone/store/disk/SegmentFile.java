@@ -30,9 +30,12 @@ import quillstone.model.schema.Mapping;
  * <p>Any read may throw what {@link Section#check} does. Only {@link #verify} proves damage.
  */
 public final class SegmentFile implements VersionSource {
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
-  /** It differs only in that no row has the later flags of {@link VersionCodec}. */
+  /** Before it, each document had the row of its own number. */
+  static final int SORTED_VERSION = 6;
+
+  /** It differs from 5 only in that no row has the later flags of {@link VersionCodec}. */
   static final int OLDEST_VERSION = 4;
 
   private final String name;

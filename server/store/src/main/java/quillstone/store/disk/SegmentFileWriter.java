@@ -1,5 +1,7 @@
 package quillstone.store.disk;
 
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,12 +42,13 @@ public final class SegmentFileWriter {
   }
 
   /** The documents that the order takes from these sources. */
-  public static Content documents(Mapping mapping, DocOrder order, List<VersionSource> sources) {
+  public static Content documents(Mapping mapping, DocOrder numbering, List<VersionSource> sources) {
+ DocOrder order = numbering.byKey();
     IntFunction<StoredVersion> document =
-        doc -> sources.get(order.source(doc)).document(order.oldDoc(doc));
+        row -> sources.get(order.source(row)).document(order.oldDoc(row));
     return (stream, identity) -> {
       var counted = new CountingStream(stream);
-      SegmentWriter.write(mapping, order, counted);
+      SegmentWriter.write(mapping, numbering, counted);
       var out = new SectionOutput(stream);
       int sampled = Math.min(MAX_SAMPLE, order.size() / SAMPLED_ONE_IN);
       List<byte[]> sample =
@@ -58,7 +61,7 @@ public final class SegmentFileWriter {
       VersionCursor all =
           VersionCursor.of(IntStream.range(0, order.size()).mapToObj(document).iterator());
       writeTables(
-          listing -> listing == Listing.ALL ? all : () -> null, written, true, identity, out);
+          listing -> listing == Listing.ALL ? all : () -> null, written, numbering::docOfKey, identity, out);
       writeEnd(counted.bytes, stream);
     };
   }
@@ -71,7 +74,7 @@ public final class SegmentFileWriter {
   public static Content tombstones(Function<Listing, VersionCursor> versions) {
     return (stream, identity) -> {
       var out = new SectionOutput(stream);
-      writeTables(versions, writeReceipts(versions.apply(Listing.ALL), out), false, identity, out);
+      writeTables(versions, writeReceipts(versions.apply(Listing.ALL), out), null, identity, out);
       writeEnd(0, stream);
     };
   }
@@ -97,7 +100,7 @@ public final class SegmentFileWriter {
   private static void writeTables(
       Function<Listing, VersionCursor> versions,
       Written written,
-      boolean hasDocuments,
+      @Nullable IntUnaryOperator docsByRow,
       long identity,
       SectionOutput out)
       throws IOException {
@@ -120,10 +123,10 @@ public final class SegmentFileWriter {
           return version;
         };
     SummaryPacker.Packing summaries = written.summaries.packing();
-    VersionTable.write(noted, hasDocuments, written.places, summaries, out, directory);
+    VersionTable.write(noted, docsByRow, written.places, summaries, out, directory);
     for (Listing listing : List.of(Listing.TAKEDOWNS, Listing.OPEN_TAKEDOWNS)) {
       VersionTable.write(
-          versions.apply(listing), false, (_, _) -> BodyPlace.NONE, summaries, out, directory);
+          versions.apply(listing), null, (_, _) -> BodyPlace.NONE, summaries, out, directory);
     }
     filter.write(out, directory);
     byte[] shardBits = shards.toByteArray();

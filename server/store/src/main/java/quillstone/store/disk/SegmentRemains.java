@@ -82,7 +82,7 @@ public final class SegmentRemains {
         return Found.SOME;
       }
       VersionTable table = directory.table(Listing.ALL);
-      table.forEachSound((number, row) -> take(number, row.key(), row.version(), row::body));
+      table.forEachSound((number, row) -> take(number, row.isDocument() ? row.doc() : number, row.key(), row.version(), row::body));
       if (taken.cardinality() < table.size()) {
         // What is damaged may be only their offsets.
         scan(versions, 0, dictionary);
@@ -109,16 +109,15 @@ public final class SegmentRemains {
             from,
             row ->
                 take(
-                    row.number(),
-                    row.key(),
+                    row.number(), row.doc(), row.key(),
                     row.version(),
                     () -> row.place().readBody(versions, dictionary)));
   }
 
   /** A file of tombstones has no mask. */
-  private void take(int number, VersionKey key, Version version, Supplier<byte[]> text)
+  private void take(int number, int doc, VersionKey key, Version version, Supplier<byte[]> text)
       throws IOException {
-    if (!taken.get(number) && !dead.get(number) && entry.shards().contains(key.shard())) {
+    if (!taken.get(number) && !dead.get(doc) && entry.shards().contains(key.shard())) {
       give(key, version, text);
     }
 

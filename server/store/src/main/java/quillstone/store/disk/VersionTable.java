@@ -1,5 +1,6 @@
 package quillstone.store.disk;
 
+import java.util.function.IntUnaryOperator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ import quillstone.store.SummaryPacker;
 
 /**
  * Versions in order of key, and the offset of every so many. Each is a row with its length in
- * front: shard, id, version, the place of the body, and the packed summary. Thread-safe.
+ * front: shard, id, the document's number unless that is the row's own, version, the place of the body, and the packed summary. Thread-safe.
  *
  * <p>Invariant: no id, version or absence comes from a damaged byte, since a takedown that found
  * its id absent would leave the document live. Each row's checksum covers its number, so a damaged
@@ -31,6 +32,9 @@ import quillstone.store.SummaryPacker;
 final class VersionTable {
   /** Room for an id of 32 KB and any summary. The length takes two bytes. */
   static final int MAX_ROW_BYTES = 0xFFFF;
+
+  /** Comes before a document's number in a row. No version begins with this byte. */
+  static final int DOC_MARK = 0x7F;
 
   /** A row seldom lies in more lines of the cache. */
   private static final int ROW_LINES = 3;
@@ -80,13 +84,15 @@ final class VersionTable {
   private final int size;
   private final PackedArray offsets;
 
+  /** Null if each document has the row of its own number. */
+  private final @Nullable PackedArray rowsByDoc;
+
   VersionTable(
       Section section,
       SectionInput directory,
       SummaryPacker summaries,
       SourceDictionary dictionary,
-      boolean hasDocuments) {
-    this.dictionary = dictionary;
+      boolean hasDocuments, int version) { this.dictionary = dictionary;
     this.summaries = summaries;
     this.section = section;
     root = section.root();
@@ -95,18 +101,27 @@ final class VersionTable {
     size = directory.readVInt();
     offsets = PackedArray.read(section, directory);
     offsets.pin(Math.ceilDiv(size, stride));
+    if (hasDocuments && size > 0 && version >= SegmentFile.SORTED_VERSION) {
+      rowsByDoc = PackedArray.read(section, directory);
+      rowsByDoc.pin(size);
+    } else {
+      rowsByDoc = null;
+    }
   }
 
-  /** Writes a table. It needs under a byte of heap for each tombstone. */
+  /**
+   * Writes a table. It needs under a byte of heap for each tombstone.
+   *
+   * @param docsByRow null for tombstones
+   */
   static void write(
-      VersionCursor versions,
-      boolean hasDocuments,
+      VersionCursor versions, @Nullable IntUnaryOperator docsByRow,
       Places places,
       SummaryPacker.Packing summaries,
       SectionOutput out,
       DataOutput directory)
       throws IOException {
-    int stride = hasDocuments ? 1 : TOMBSTONE_STRIDE;
+    int stride = docsByRow != null ? 1 : TOMBSTONE_STRIDE;
     var offsets = PackedLongValues.monotonicBuilder(PackedInts.COMPACT);
     byte[] bytes = new byte[MAX_ROW_BYTES];
     int size = 0;
@@ -115,7 +130,7 @@ final class VersionTable {
         offsets.add(out.position());
       }
       var row = new ByteArrayDataOutput(bytes);
-      encodeHead(version, row);
+      encodeHead(version, size, docsByRow == null ? size : docsByRow.applyAsInt(size), row);
       places.of(size, version.content().bodyBytes()).write(row);
       summaries.pack(version.summary(), row);
       int length = row.getPosition();
@@ -126,6 +141,13 @@ final class VersionTable {
     directory.writeVInt(size);
     PackedLongValues built = offsets.build();
     PackedArray.write((int) built.size(), built::get, out, directory);
+    if (docsByRow != null && size > 0) {
+      int[] rows = new int[size];
+      for (int row = 0; row < size; row++) {
+        rows[docsByRow.applyAsInt(row)] = row;
+      }
+      PackedArray.write(size, doc -> rows[doc], out, directory);
+    }
   }
 
   int size() {
@@ -138,14 +160,15 @@ final class VersionTable {
   }
 
   StoredVersion document(int doc) {
-    return decode(offsets.get(Objects.checkIndex(doc, size)), doc);
+    int number = rowOf(doc);
+    return confirmed(decode(offsets.get(number), number), doc);
   }
 
   /** Each step is taken for all the documents, so that their cache misses overlap. */
   List<StoredVersion> documents(int[] docs) {
     long[] starts = new long[docs.length];
     for (int i = 0; i < docs.length; i++) {
-      starts[i] = offsets.get(Objects.checkIndex(docs[i], size));
+      starts[i] = offsets.get(rowOf(docs[i]));
     }
     var versions = new ArrayList<StoredVersion>(docs.length);
     try (Lease _ = section.lease()) {
@@ -160,7 +183,8 @@ final class VersionTable {
       }
       Prefetcher.keep(touched);
       for (int i = 0; i < docs.length; i++) {
-        versions.add(decode(leasedRow(starts[i], docs[i]), docs[i]));
+        int number = rowOf(docs[i]);
+ versions.add(confirmed(decode(leasedRow(starts[i], number), number), docs[i]));
       }
     }
     return versions;
@@ -197,6 +221,18 @@ final class VersionTable {
     }
   }
 
+  private int rowOf(int doc) {
+    Objects.checkIndex(doc, size);
+    return rowsByDoc == null ? doc : Math.min(size - 1, rowsByDoc.getInt(doc));
+  }
+
+  private static StoredVersion confirmed(StoredVersion found, int doc) {
+    if (found.isDocument() && found.doc() != doc) {
+      throw new CorruptSectionException("the document " + doc + " leads to another's row");
+    }
+    return found;
+  }
+
   private long after(long offset) {
     try (Lease _ = section.lease()) {
       return after(offset, lengthAt(offset));
@@ -227,10 +263,14 @@ final class VersionTable {
     }
   }
 
-  private static void encodeHead(StoredVersion stored, DataOutput out) throws IOException {
+  private static void encodeHead(StoredVersion stored, int number, int doc, DataOutput out) throws IOException {
     out.writeVInt(stored.key().shard());
     out.writeVInt(stored.key().id().length);
     out.writeBytes(stored.key().id(), stored.key().id().length);
+    if (doc != number) {
+      out.writeByte((byte) DOC_MARK);
+      out.writeVInt(doc);
+    }
     VersionCodec.write(stored.version(), out);
   }
 
@@ -241,10 +281,11 @@ final class VersionTable {
   private StoredVersion decode(byte[] row, int number) {
     var in = new ByteArrayDataInput(row);
     VersionKey key = readKey(in);
-    Version version = VersionCodec.read(in);
+    int doc = readDoc(in, number);
+Version version = VersionCodec.read(in);
     var content = new InFile(this, BodyPlace.read(in), row, in.getPosition());
     return new StoredVersion(
-        key, version, hasDocuments ? number : StoredVersion.TOMBSTONE, content);
+        key, version, hasDocuments ? doc : StoredVersion.TOMBSTONE, content);
   }
 
   private byte[] row(long offset, int number) {
@@ -272,6 +313,15 @@ final class VersionTable {
 
   static VersionKey readKey(ByteArrayDataInput in) {
     return new VersionKey(in.readVInt(), readBytes(in));
+  }
+
+  /** Reads on from the key of the row with this number. */
+  static int readDoc(ByteArrayDataInput in, int number) {
+    if (in.readByte() == DOC_MARK) {
+      return in.readVInt();
+    }
+    in.setPosition(in.getPosition() - 1);
+    return number;
   }
 
   private static byte[] readBytes(ByteArrayDataInput in) {

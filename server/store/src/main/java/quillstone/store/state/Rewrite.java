@@ -1,5 +1,6 @@
 package quillstone.store.state;
 
+import quillstone.model.schema.Mapping;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -32,16 +33,16 @@ public final class Rewrite {
   private final DocOrder order;
   private final List<SegmentFile> files = new ArrayList<>();
 
-  private Rewrite(List<MaskedSource> sources, OwnedSections copies) {
+  private Rewrite(Mapping mapping, List<MaskedSource> sources, OwnedSections copies) {
     this.sources = sources;
     indexed = sources.stream().filter(MaskedSource::hasIndex).toList();
-    order = new DocOrder(indexed.stream().map(each -> viewOf(each, copies)).toList(), _ -> true);
+    order = new DocOrder(indexed.stream().map(each -> viewOf(each, copies)).toList(), _ -> true).sortedFor(mapping);
   }
 
   /** Writes a file of documents and one of tombstones, or as many of those as have content. */
   public static Rewrite write(List<MaskedSource> sources, SegmentFiles folder) throws IOException {
     try (var copies = new OwnedSections(folder.pool())) {
-      var rewrite = new Rewrite(sources, copies);
+      var rewrite = new Rewrite(folder.mapping(), sources, copies);
       try {
         rewrite.writeFiles(folder);
       } catch (IOException | RuntimeException | Error e) {
