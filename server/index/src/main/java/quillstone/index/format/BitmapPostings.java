@@ -29,14 +29,7 @@ final class BitmapPostings extends ImpactArrayPostings {
 
   @Override
   public int find(int[] docs, int count, int[] indexes, int[] found) {
-    int present = 0;
-    for (int from = 0; from < count; from += Long.SIZE) {
-      long holders = 0;
-      for (int i = Math.min(count, from + Long.SIZE) - 1; i >= from; i--) {
-        holders = 2 * holders + (word(docs[i] >> 6) >>> docs[i] & 1);
-      }
-      present = DocWindow.appendDocs(holders, from / Long.SIZE, indexes, present);
-    }
+    int present = sift(bitmap, 0, docs, count, indexes);
     for (int i = 0; i < present; i++) {
       int doc = docs[indexes[i]];
       found[i] = rankOfWord(doc >> 6) + Long.bitCount(word(doc >> 6) << ~doc) - 1;

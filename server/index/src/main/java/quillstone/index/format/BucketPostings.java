@@ -7,26 +7,20 @@ import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.PostingBatch;
-import quillstone.index.segment.SortedDocs;
 
 /**
- * A list in which a document is found without searching: the {@link EliasFano} code, with one or
+ * A list in a segment of the oldest version, which is read until that has been rewritten: the {@link EliasFano} code, with one or
  * two postings to a bucket. An int for each <em>group</em> of 16 buckets is the rank of its first
  * posting, so one load of the highs nearly always finds a bucket. The highs follow those, and then
  * the lows and the impacts.
  */
 final class BucketPostings extends ImpactArrayPostings {
-  static final int GROUP_BUCKETS = 16;
+  private static final int GROUP_BUCKETS = 16;
 
   /** One load then holds the lows of four postings at least. */
   private static final int MAX_WIDTH = 14;
 
-  private static final int MIN_BATCH = 6;
-  private static final int MAX_GUESSED_DOCS = 32;
-
-  // With so few postings for each document of a batch, it is merged with them, or they are loaded.
-  private static final int MAX_MERGED_RATIO = 4;
-  private static final int MAX_STREAMED_RATIO = 64;
+  
 
   private final int documents;
   private final int width;
@@ -49,11 +43,11 @@ final class BucketPostings extends ImpactArrayPostings {
     lows = highs + highBytes * Byte.SIZE;
   }
 
-  static int lowWidth(int postings, int documents) {
+  private static int lowWidth(int postings, int documents) {
     return Math.clamp(BitPacker.widthOf((documents - documents / 8) / postings), 1, MAX_WIDTH);
   }
 
-  static int bucketCount(int lowWidth, int documents) {
+  private static int bucketCount(int lowWidth, int documents) {
     return ((documents - 1) >> lowWidth) + 1;
   }
 
@@ -67,56 +61,8 @@ final class BucketPostings extends ImpactArrayPostings {
 
   @Override
   public int find(int[] docs, int count, int[] indexes, int[] ranks) {
-    if (count < MIN_BATCH) {
-      touchPlaces(docs, count);
-      return lookUp(docs, count, indexes, ranks);
-    }
-    int from = docs[0];
-    int to = docs[count - 1] + 1;
-    float postingsPerDoc = (to - from) * (float) size() / documents / count;
-    if (postingsPerDoc < MAX_MERGED_RATIO && count >= INTS.length()) {
-      int rank = seek(from);
-      int postings = seek(to) - rank;
-      if (Math.max(postings, count) <= SortedDocs.CAPACITY) {
-        var stretch = SortedDocs.ofThread();
-        decode(rank, rank + (from >> width), postings, stretch.docs, 0);
-        return stretch.find(postings, rank, docs, count, indexes, ranks);
-      }
-    }
-    if (postingsPerDoc < MAX_STREAMED_RATIO) {
-      touchStretch(from, to);
-    } else if (count <= MAX_GUESSED_DOCS) {
-      touchPlaces(docs, count);
-    }
     return lookUp(docs, count, indexes, ranks);
-  }
-
-  /** The loads of a look-up wait for each other. Those of a guess at its places do not. */
-  private void touchPlaces(int[] docs, int count) {
-    float density = size() / (float) documents;
-    int loaded = 0;
-    for (int i = 0; i < count; i++) {
-      int bucket = docs[i] >> width;
-      long rank = (int) (docs[i] * density);
-      loaded +=
-          section.getByte(groups + (bucket >> 2))
-              + section.getByte((highs + bucket + rank) >>> 3)
-              + section.getByte((lows + rank * width) >>> 3);
-    }
-    Prefetcher.keep(loaded);
-  }
-
-  /** A look-up takes so many instructions that the misses of only a few overlap. */
-  private void touchStretch(int from, int to) {
-    long first = (long) from * size() / documents;
-    long last = (long) to * size() / documents;
-    int firstBucket = from >> width;
-    int lastBucket = (to - 1) >> width;
-    Prefetcher.keep(
-        section.touch(groups + (firstBucket >> 2), groups + (lastBucket >> 2))
-            + section.touch((highs + firstBucket + first) >>> 3, (highs + lastBucket + last) >>> 3)
-            + section.touch((lows + first * width) >>> 3, (lows + last * width) >>> 3));
-  }
+ }
 
   /**
    * No branch waits for a load, so the processor overlaps the cache misses. The few documents that
@@ -215,17 +161,7 @@ final class BucketPostings extends ImpactArrayPostings {
     }
   }
 
-  /** Looks up again those of so many found documents whose rank is negative. */
-  private int settle(int[] docs, int count, int[] indexes, int[] ranks) {
-    int found = 0;
-    for (int i = 0; i < count; i++) {
-      int rank = ranks[i] < 0 ? rank(docs[indexes[i]]) : ranks[i];
-      indexes[found] = indexes[i];
-      ranks[found] = rank;
-      found += ~rank >>> 31;
-    }
-    return found;
-  }
+  
 
   /** Writes so many documents from a rank and its bit on, and may spoil the 15 ints after them. */
   private void decode(int rank, int firstBit, int count, int[] docs, int at) {

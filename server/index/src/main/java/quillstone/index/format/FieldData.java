@@ -4,8 +4,12 @@ import quillstone.index.io.Section;
 import quillstone.index.segment.Positions;
 
 /** What it takes, beside a {@link TermEntry}, to read a term of one field. */
-record FieldData(Section section, int documents, PositionExtents extents) {
-  Positions positions(TermEntry term) {
+record FieldData(Section section, int version, int documents, PositionExtents extents) {
+  boolean isOldest() {
+ return version == WrittenSegment.OLDEST_VERSION;
+ }
+
+ Positions positions(TermEntry term) {
     return extents.open(section, term.positions(), term.size());
   }
 }

@@ -1,5 +1,6 @@
 package quillstone.index.format;
 
+import quillstone.index.segment.DocWindow;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static quillstone.index.segment.Vectors.BYTES;
 import static quillstone.index.segment.Vectors.INTS;
@@ -81,6 +82,37 @@ abstract class ImpactArrayPostings implements Postings {
           .and(ImpactScale.MAX)
           .intoArray(batch.impacts, batch.size + i);
     }
+  }
+
+  /**
+   * Lists the indexes of those among so many documents whose bit is set in a bitmap, and returns how
+   * many they are.
+   *
+   * @param shift a bit stands for 2 to the power of this many documents
+   */
+  final int sift(long bitmap, int shift, int[] docs, int count, int[] indexes) {
+    int kept = 0;
+    for (int from = 0; from < count; from += Long.SIZE) {
+      long holders = 0;
+      for (int i = Math.min(count, from + Long.SIZE) - 1; i >= from; i--) {
+        int bit = docs[i] >> shift;
+        holders = 2 * holders + (section.getLong(bitmap + (long) (bit >> 6) * Long.BYTES) >>> bit & 1);
+      }
+      kept = DocWindow.appendDocs(holders, from / Long.SIZE, indexes, kept);
+    }
+    return kept;
+  }
+
+  /** Looks up again those of so many found documents whose rank is negative. */
+  final int settle(int[] docs, int count, int[] indexes, int[] ranks) {
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      int rank = ranks[i] < 0 ? rank(docs[indexes[i]]) : ranks[i];
+      indexes[found] = indexes[i];
+      ranks[found] = rank;
+      found += ~rank >>> 31;
+    }
+    return found;
   }
 
   final int impact(int rank) {

@@ -5,22 +5,22 @@ enum PostingsLayout {
   /** {@link WrittenListPostings}. */
   LIST,
 
-  /** {@link BucketPostings}. */
-  BUCKETS,
+  /** {@link FlatPostings}, or {@link BucketPostings} in a segment of the oldest version. */
+ FLAT,
 
   /** {@link BitmapPostings}. */
   BITMAP;
 
-  /** With more documents than this for each posting, most buckets would be empty. */
-  private static final int MAX_BUCKETS_SPACING = 1 << 14;
+  /** With more documents than this for each posting, many blocks would be empty. */
+ private static final int MAX_FLAT_SPACING = 1 << 14;
 
-  /** At one document in 24 a bitmap takes 5.5 bytes a posting, and buckets about 2. */
+  /** At one document in 24 a bitmap takes 5.5 bytes a posting, about as a flat list does. */
   private static final int MAX_BITMAP_SPACING = 24;
 
   static PostingsLayout of(int postings, int documents) {
-    if (postings <= TermEntry.MAX_INLINE_POSTINGS || postings < documents / MAX_BUCKETS_SPACING) {
+    if (postings <= TermEntry.MAX_INLINE_POSTINGS || postings < documents / MAX_FLAT_SPACING) {
       return LIST;
     }
-    return postings < documents / MAX_BITMAP_SPACING ? BUCKETS : BITMAP;
+    return postings < documents / MAX_BITMAP_SPACING ? FLAT : BITMAP;
   }
 }

@@ -1,5 +1,6 @@
 package quillstone.index.format;
 
+import org.apache.lucene.util.BitUtil;
 import static quillstone.index.segment.ListPostings.docOf;
 import static quillstone.index.segment.ListPostings.entryOf;
 import static quillstone.index.segment.ListPostings.impactOf;
@@ -22,7 +23,7 @@ final class PostingsWriter {
   private final SectionOutput out;
   private final DocWindow present;
   private final byte[] bytes;
-  private final BitPacker packer = new BitPacker();
+  private final int[] groupEnds;
   private final int[] countsByImpact = new int[ImpactScale.MAX + 1];
   private final IntArrayList tiers = new IntArrayList();
 
@@ -31,6 +32,7 @@ final class PostingsWriter {
     this.out = out;
     present = new DocWindow(0, documents);
     bytes = new byte[documents];
+ groupEnds = new int[present.words()];
   }
 
   /**
@@ -52,7 +54,7 @@ final class PostingsWriter {
     dictionary.writeVLong(out.position());
     switch (PostingsLayout.of(size, documents)) {
       case LIST -> writeList(entries, size, out);
-      case BUCKETS -> writeBuckets(entries, size);
+      case FLAT -> writeFlat(entries, size);
       case BITMAP -> writeBitmap(entries, size);
     }
     if (size >= TermEntry.MIN_TIERED_POSTINGS) {
@@ -68,25 +70,27 @@ final class PostingsWriter {
     }
   }
 
-  private void writeBuckets(int[] entries, int size) throws IOException {
-    int width = BucketPostings.lowWidth(size, documents);
-    int buckets = BucketPostings.bucketCount(width, documents);
-    for (int first = 0, rank = 0; first < buckets; first += BucketPostings.GROUP_BUCKETS) {
-      while (rank < size && docOf(entries[rank]) >> width < first) {
-        rank++;
-      }
-      out.writeInt(rank);
-    }
-    int highBytes = Math.ceilDiv(buckets + size, Byte.SIZE);
-    Arrays.fill(bytes, 0, highBytes, (byte) 0);
+  private void writeFlat(int[] entries, int size) throws IOException {
+    int shift = FlatPostings.shiftOf(size, documents);
+    int groups = FlatPostings.groupCount(shift, documents);
+    long[] presence = present.bits();
+    Arrays.fill(presence, 0, groups, 0);
+    Arrays.fill(groupEnds, 0, groups, 0);
     for (int i = 0; i < size; i++) {
-      int bit = (docOf(entries[i]) >> width) + i;
-      bytes[bit >> 3] |= (byte) (1 << (bit & 7));
-      packer.add(docOf(entries[i]) & ((1 << width) - 1), width);
+      int bit = docOf(entries[i]) >> shift;
+      presence[bit >> 6] |= 1L << bit;
+      groupEnds[bit >> 6] = i + 1;
+      BitUtil.VH_LE_SHORT.set(bytes, i * Short.BYTES, (short) docOf(entries[i]));
     }
-    out.writeBytes(bytes, highBytes);
-    packer.finish();
-    packer.drainTo(out);
+    for (int group = 0; group < groups; group++) {
+      out.writeLong(presence[group]);
+    }
+    out.writeInt(0);
+    for (int group = 0, end = 0; group < groups; group++) {
+      end = Math.max(end, groupEnds[group]);
+      out.writeInt(end);
+    }
+    out.writeBytes(bytes, size * Short.BYTES);
     writeImpacts(entries, size);
   }
 

@@ -65,7 +65,7 @@ record TermEntry(
   Postings open(FieldData field) {
     return switch (PostingsLayout.of(size, field.documents())) {
       case LIST -> new WrittenListPostings(field, this);
-      case BUCKETS -> new BucketPostings(field, this);
+      case FLAT -> field.isOldest() ? new BucketPostings(field, this) : new FlatPostings(field, this);
       case BITMAP -> new BitmapPostings(field, this);
     };
   }

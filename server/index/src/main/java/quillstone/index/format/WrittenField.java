@@ -45,7 +45,7 @@ final class WrittenField implements FieldIndex {
   WrittenField(Section section, int version, int documents, Mapping mapping, int field, SectionInput directory) {
     this.section = section;
     this.documents = documents;
-    var data = new FieldData(section, documents, new PositionExtents(directory));
+    var data = new FieldData(section, version, documents, new PositionExtents(directory));
     for (int left = directory.readVInt(); left > 0; left--) {
       var term = new BytesRef(directory.readBytes());
       commonTerms.put(term, commonTerms.size());

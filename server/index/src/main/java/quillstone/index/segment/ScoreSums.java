@@ -1,5 +1,7 @@
 package quillstone.index.segment;
 
+import quillstone.index.io.Section;
+import java.lang.foreign.ValueLayout;
 import static quillstone.index.segment.Vectors.SHORTS;
 
 import java.lang.foreign.MemorySegment;
@@ -99,6 +101,17 @@ public final class ScoreSums {
       for (int i = 0; i < batch.size; i++) {
         add(batch.docs[i], batch.impacts[i]);
       }
+    }
+  }
+
+  /**
+   * Adds so many of that term's postings from a flat list.
+   *
+   * @param base what their documents have beside their lows
+   */
+  public void addList(MemorySegment memory, int base, long lows, long impacts, int count) {
+    for (int i = 0; i < count; i++) {
+      add(base + memory.get(Section.CHAR, lows + (long) i * Character.BYTES), memory.get(ValueLayout.JAVA_BYTE, impacts + i) & ImpactScale.MAX);
     }
   }
 

@@ -32,12 +32,12 @@ class PostingsLayoutTest {
   @CsvSource({
     "LIST, 100, 16, 1",
     "LIST, 8388608, 500, 3",
-    "BUCKETS, 1000, 17, 1",
-    "BUCKETS, 2000000, 130, 1",
-    "BUCKETS, 2000000, 20000, 1",
-    "BUCKETS, 2000000, 20000, 700",
-    "BUCKETS, 8388608, 600, 40",
-    "BUCKETS, 8388608, 140000, 70000",
+    "FLAT, 1000, 17, 1",
+    "FLAT, 2000000, 130, 1",
+    "FLAT, 2000000, 20000, 1",
+    "FLAT, 2000000, 20000, 700",
+    "FLAT, 8388608, 600, 40",
+    "FLAT, 8388608, 140000, 70000",
     "BITMAP, 64, 64, 64",
     "BITMAP, 200001, 10000, 1",
     "BITMAP, 200000, 20000, 5000",
@@ -90,7 +90,7 @@ class PostingsLayoutTest {
   /** It asks for holders, their neighbours, and documents with the same low bits. */
   private void checkFind(Postings list, int[] entries, int documents) {
     int[] held = docsOf(entries);
-    int lowSpan = 1 << BucketPostings.lowWidth(held.length, documents);
+    int lowSpan = 1 << Character.SIZE;
     int[] offsets = {0, 0, 1, -1, lowSpan, -lowSpan};
     int[] asked =
         random
@@ -145,7 +145,7 @@ class PostingsLayoutTest {
     var section = Section.of(MemorySegment.ofArray(bytes.toByteArray()));
     section.pin(root, section.size());
     var in = new SectionInput(section, root);
-    var field = new FieldData(section, documents, new PositionExtents(in));
+    var field = new FieldData(section, WrittenSegment.VERSION, documents, new PositionExtents(in));
     return TermEntry.read(in).open(field);
   }
 
