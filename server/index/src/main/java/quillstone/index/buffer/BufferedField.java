@@ -82,15 +82,7 @@ record BufferedField(
     return new Cursor(table.list().sorted(), this);
   }
 
-  @Override
-  public boolean hasPairs(BytesRef first, BytesRef second) {
-    return false;
-  }
-
-  @Override
-  public @Nullable Postings pair(BytesRef first, BytesRef second) {
-    return null;
-  }
+  
 
   @Override
   public DocumentRows rows() {

@@ -50,7 +50,7 @@ this.order = order;
     scale = new ImpactScale(mapping.b(), type == Mapping.Type.TEXT ? (float) averageLength : 1);
     postings = new PostingsWriter(order.size(), out);
     positions = new PositionsWriter(out);
-    pairs = new PairWriter(order, sources, norms, scale);
+    pairs = new PairWriter(lengths, norms, scale);
     column = new ColumnWriter(type == Mapping.Type.TEXT ? new int[0] : lengths);
   }
 
@@ -60,21 +60,23 @@ this.order = order;
     DocumentRows rows = only == null ? null : only.rows();
     TermSource source =
         rows == null ? new TermMerger(order, sources) : new RowInverter(order, rows);
-    while (source.next()) {
+    try (pairs) {
+while (source.next()) {
       if (type == Mapping.Type.TEXT) {
         writeWord(source, entries);
       } else {
         writeKeyword(source, entries);
       }
     }
+}
     positions.finish(directory);
-    DictionaryWriter pairTerms = pairs.write(postings, directory);
+    
     directory.writeVInt(Float.floatToIntBits(scale.averageLength()));
     directory.writeVLong(out.position());
     out.writeBytes(norms, norms.length);
     PackedArray.write(lengths.length, doc -> lengths[doc] - FieldIndex.ABSENT, out, directory);
     terms.write(out, directory);
-    pairTerms.write(out, directory);
+    pairs.writeCosts(directory);
     if (!type.isTextual()) {
       column.addNumbers(order, sources);
     }
@@ -95,10 +97,9 @@ this.order = order;
       occurrences += frequencies[i];
       entries[i] = entryOf(docs[i], frequencies[i]);
     }
-    if (hasPairs) {
-      pairs.consider(source.term(), size, occurrences);
-    }
-    long positionsOffset = positions.write(frequencies, size, source);
+    PositionsWriter.Source watched = hasPairs ? pairs.start(source, docs, frequencies, size, occurrences) : source;
+    long positionsOffset = positions.write(frequencies, size, watched);
+    pairs.finish(postings, out);
     postings.write(entries, size, positionsOffset, terms.add(source.term()));
   }
 

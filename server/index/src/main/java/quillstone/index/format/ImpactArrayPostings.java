@@ -17,7 +17,7 @@ import quillstone.index.segment.PostingBatch;
 import quillstone.index.segment.Postings;
 
 /** Postings that end with their impacts, a byte for each, of which 64 are compared at once. */
-abstract class ImpactArrayPostings implements Postings {
+abstract class ImpactArrayPostings implements WrittenPostings {
   /** A longer list takes longer to load whole than the few places that a search may need. */
   private static final int MAX_PREFETCHED_BYTES = 4096;
 
@@ -33,6 +33,11 @@ abstract class ImpactArrayPostings implements Postings {
     section = field.section();
     impacts = term.postingsOffset() + docBytes;
     section.check(term.postingsOffset(), impacts + term.size());
+  }
+
+  @Override
+  public final TermEntry term() {
+    return term;
   }
 
   @Override

@@ -1,161 +1,200 @@
 package quillstone.index.format;
 
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.segment.FieldIndex;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.store.ByteBuffersDataOutput;
 import quillstone.index.segment.ImpactScale;
-import quillstone.index.segment.ListPostings;
+import java.util.Arrays;
 import quillstone.model.runtime.HeapShare;
-
+import quillstone.index.io.SectionOutput;
+import java.io.IOException;
+import static java.util.Objects.requireNonNull;
+import quillstone.index.segment.ListPostings;
 /**
- * Chooses a field's commonest terms, and writes postings for each pair of them that stand side by
- * side. Without those, a phrase such as "of the" would read positions in nearly every document.
+ * Writes postings for each two common words that stand side by side. Without those, a phrase such
+ * as "of the" would read positions in nearly every document.
+ *
+ * <p>It sees each common word's positions as they are written, and finds its neighbours among the
+ * common words before it in the dictionary. Those pairs are the word's {@link PairTable}.
  */
-final class PairWriter {
+final class PairWriter implements AutoCloseable {
   /** The heap that a posting takes until it is written, in a list that grows by halves. */
-  static final int POSTING_BYTES = 5;
-
-  /** These many words are about half of English text, so a quarter of its pairs are of them. */
-  private static final int MAX_COMMON_TERMS = 127;
-
-  // A common term is in so many documents at least, and in one of so many.
-  private static final int MIN_POSTINGS = 32;
-  private static final int MAX_SPACING = 8;
-
-  /** Long documents that are alike have millions of terms that could be common. */
-  private static final int MAX_CANDIDATES = 4096;
+  private static final int POSTING_BYTES = 5;
 
   /**
-   * The postings that fit the heap of a merge. One is planned by those of its sources, but may find
-   * many times as many if its common terms are not theirs.
+   * A common word occurs this many times the root of all words' occurrences. So even two of the
+   * rarest are likely to meet somewhere, and a larger segment, in which a phrase costs more, has
+   * more of them.
    */
-  private static final long MAX_POSTINGS = HeapShare.MERGES.bytes() / POSTING_BYTES;
+  private static final double COMMON_FACTOR = Double.parseDouble(System.getProperty("common", "1"));
 
-  private record Candidate(BytesRef term, long occurrences) {}
+  private static final int MIN_POSTINGS = 32;
+  private static final int MAX_KEPT_LIST = 64;
 
-  private final DocOrder order;
-  private final @Nullable FieldIndex[] sources;
+  /** A word whose pairs would take more heap than this has none. */
+  private static final long MAX_HEAP_BYTES = Math.min(1 << 30, HeapShare.MERGES.bytes() / 2);
+
+  private final int[] lengths;
   private final byte[] norms;
   private final ImpactScale scale;
-  private final List<Candidate> candidates = new ArrayList<>();
+  private final long words;
+  private @Nullable CodedText text;
+  private long mostHeapBytes;
 
-  // By pair: its frequency in the document at hand, its entries, and how many those are.
-  private int[] frequencies = new int[0];
-  private int[][] lists = new int[0][];
+  // The word at hand.
+  private int code;
+  private long postings;
+  private boolean isPaired;
+
+  // By its slots: the pair's entries, how many those are, its last document and its frequency there.
+  private int[] @Nullable [] lists = new int[0][];
   private int[] sizes = new int[0];
+  private int[] lastDocs = new int[0];
+  private int[] frequencies = new int[0];
 
-  private int[] seenPairs = new int[0];
-  private int commonCount;
+  /** For some of its occurrences, each document above a slot. */
+  private long[] neighbours = new long[0];
 
-  PairWriter(DocOrder order, @Nullable FieldIndex[] sources, byte[] norms, ImpactScale scale) {
+  PairWriter(int[] lengths, byte[] norms, ImpactScale scale) {
+    this.lengths = lengths;
     this.norms = norms;
-    this.order = order;
-    this.sources = sources;
     this.scale = scale;
+    words = Arrays.stream(lengths).filter(length -> length > 0).asLongStream().sum();
   }
 
-  /** The name in the dictionary of pairs of two common terms, by their places among those. */
-  static BytesRef key(int first, int second) {
-    return new BytesRef(new byte[] {(byte) first, (byte) second});
+  /** Turns to the next word, and gives what its positions must be read through. */
+  PositionsWriter.Source start(PositionsWriter.Source source, int[] docs, int[] counts, int size, long occurrences) {
+    postings = 0;
+    isPaired =
+        size >= MIN_POSTINGS
+            && occurrences >= COMMON_FACTOR * Math.sqrt((double) words)
+            && code < Character.MAX_VALUE
+            && fits();
+    if (!isPaired) {
+      return source;
+    }
+    text = text == null ? new CodedText(lengths) : text;
+    int slots = PairTable.slotCount(++code);
+    lists = ArrayUtil.grow(lists, slots);
+    sizes = new int[slots];
+    frequencies = new int[slots];
+    lastDocs = new int[slots];
+    Arrays.fill(lastDocs, -1);
+    return new Watcher(source, text, docs, counts);
   }
 
-  void consider(BytesRef term, int postings, long occurrences) {
-    if (postings >= Math.max(MIN_POSTINGS, order.size() / MAX_SPACING)) {
-      candidates.add(new Candidate(BytesRef.deepCopyOf(term), occurrences));
-      if (candidates.size() == MAX_CANDIDATES) {
-        keepCommonest();
+  /** Writes the pairs of the word at hand, if it is common, and tells its entry where they are. */
+  void finish(PostingsWriter writer, SectionOutput out) throws IOException {
+    if (!isPaired) {
+      return;
+    }
+    var entries = new ByteBuffersDataOutput();
+    int[] offsets = new int[sizes.length];
+    for (int slot = 0; slot < sizes.length; slot++) {
+      offsets[slot] = sizes[slot] == 0 ? -1 : (int) entries.size();
+      if (sizes[slot] > 0) {
+        writer.write(requireNonNull(lists[slot]), sizes[slot], 0, entries);
+      }
+    }
+    dropLongLists();
+    TermEntry.writePairs(code, PairTable.write(offsets, entries, out), writer.extensions());
+  }
+
+  /** Tells a later merge what this one took. */
+  void writeCosts(DataOutput directory) throws IOException {
+    directory.writeVLong(text == null ? 0 : words * Character.BYTES);
+    directory.writeVLong(mostHeapBytes);
+  }
+
+  @Override
+  public void close() {
+    if (text != null) {
+      text.close();
+      text = null;
+    }
+  }
+
+  private boolean fits() {
+    long bytes = postings * POSTING_BYTES + (text == null ? 0 : text.heapBytesOfRuns());
+    mostHeapBytes = Math.max(mostHeapBytes, bytes);
+    return bytes <= MAX_HEAP_BYTES;
+  }
+
+  private void dropLongLists() {
+    for (int slot = 0; slot < sizes.length; slot++) {
+      if (sizes[slot] > MAX_KEPT_LIST) {
+        lists[slot] = null;
       }
     }
   }
 
-  /** Lists the common terms in the directory, and returns the dictionary of their pairs. */
-  DictionaryWriter write(PostingsWriter out, DataOutput directory) throws IOException {
-    keepCommonest();
-    List<BytesRef> common = candidates.stream().map(Candidate::term).toList();
-    while (!invert(common)) {
-      common = common.subList(0, common.size() / 2);
+  private void add(int doc, int slot) {
+    int isNew = (lastDocs[slot] - doc) >> 31;
+    int size = sizes[slot] - isNew;
+    int frequency = (frequencies[slot] & ~isNew) + 1;
+    int[] list = lists[slot];
+    if (list == null || size > list.length) {
+      list = list == null ? new int[8] : Arrays.copyOf(list, size + size / 2);
+      lists[slot] = list;
     }
-    directory.writeVInt(commonCount);
-    for (BytesRef term : common) {
-      directory.writeVInt(term.length);
-      directory.writeBytes(term.bytes, term.offset, term.length);
-    }
-    var dictionary = new DictionaryWriter();
-    for (int pair = 0; pair < lists.length; pair++) {
-      if (sizes[pair] > 0) {
-        out.write(
-            lists[pair],
-            sizes[pair],
-            0,
-            dictionary.add(key(pair / commonCount, pair % commonCount)));
-      }
-    }
-    return dictionary;
+    list[size - 1] = ListPostings.entryOf(doc, scale.impact(frequency, Byte.toUnsignedInt(norms[doc])));
+    sizes[slot] = size;
+    frequencies[slot] = frequency;
+    lastDocs[slot] = doc;
+    postings -= isNew;
   }
 
-  private void keepCommonest() {
-    candidates.sort(Comparator.comparingLong(Candidate::occurrences).reversed());
-    candidates.subList(Math.min(candidates.size(), MAX_COMMON_TERMS), candidates.size()).clear();
-  }
+  private final class Watcher implements PositionsWriter.Source {
+    private final PositionsWriter.Source source;
+    private final CodedText coded;
+    private final int[] docs;
+    private final int[] counts;
+    private int posting;
 
-  /**
-   * Says whether the pairs fit. It takes the documents in their new order, so that each list comes
-   * out sorted.
-   */
-  private boolean invert(List<BytesRef> common) {
-    commonCount = common.size();
-    frequencies = new int[commonCount * commonCount];
-    seenPairs = new int[frequencies.length + 1];
-    sizes = new int[frequencies.length];
-    lists = new int[frequencies.length][];
-    Arrays.fill(lists, new int[0]);
-    long postings = 0;
-    var scratch = new PairFinder.Scratch();
-    var finders = new PairFinder[sources.length];
-    for (int doc = 0; commonCount > 0 && doc < order.size(); doc++) {
-      int source = order.source(doc);
-      FieldIndex field = sources[source];
-      if (field != null) {
-        if (finders[source] == null) {
-          finders[source] =
-              PairFinder.of(field, order.segments().get(source).size(), common, scratch);
+    Watcher(PositionsWriter.Source source, CodedText coded, int[] docs, int[] counts) {
+      this.source = source;
+      this.coded = coded;
+      this.docs = docs;
+      this.counts = counts;
+    }
+
+    @Override
+    public void readPositions(int count, int[] into) {
+      source.readPositions(count, into);
+      if (isPaired) {
+        for (int i = 0, found = findNeighbours(count, into); i < found; i++) {
+          add((int) (neighbours[i] >> Integer.SIZE), (int) neighbours[i]);
         }
-        int count = finders[source].find(order.oldDoc(doc));
-        int different = countPairs(scratch.pairs, count);
-        postings += different;
-        if (postings > MAX_POSTINGS) {
-          return false;
+        isPaired = fits();
+        if (!isPaired) {
+          dropLongLists();
         }
-        addPostings(doc, Byte.toUnsignedInt(norms[doc]), different);
       }
     }
-    return true;
-  }
 
-  /** Returns how many different ones there are. */
-  private int countPairs(int[] pairs, int count) {
-    int seen = 0;
-    for (int i = 0; i < count; i++) {
-      seenPairs[seen] = pairs[i];
-      seen += (frequencies[pairs[i]]++ - 1) >>> 31;
-    }
-    return seen;
-  }
-
-  private void addPostings(int doc, int norm, int count) {
-    for (int i = 0; i < count; i++) {
-      int pair = seenPairs[i];
-      if (sizes[pair] == lists[pair].length) {
-        lists[pair] = Arrays.copyOf(lists[pair], sizes[pair] + sizes[pair] / 2 + 8);
+    /** It has no branch on the text or on where a posting ends, so the cache misses overlap. */
+    private int findNeighbours(int count, int[] positions) {
+      neighbours = ArrayUtil.growNoCopy(neighbours, 2 * count);
+      long[] all = neighbours;
+      int at = posting;
+      for (int i = 0, seen = 0; i < count; i++) {
+        int doc = docs[at];
+        long high = (long) doc << Integer.SIZE;
+        all[2 * i] = high | PairTable.slotOf(coded.get(doc, positions[i] - 1), false);
+        all[2 * i + 1] = high | PairTable.slotOf(coded.get(doc, positions[i] + 1), true);
+        coded.set(doc, positions[i], code);
+        int goesOn = (++seen - counts[at]) >> 31;
+        seen &= goesOn;
+        at += 1 + goesOn;
       }
-      lists[pair][sizes[pair]++] = ListPostings.entryOf(doc, scale.impact(frequencies[pair], norm));
-      frequencies[pair] = 0;
+      posting = at;
+      int found = 0;
+      for (int i = 0; i < 2 * count; i++) {
+        all[found] = all[i];
+        found += (int) (~all[i] >>> 63);
+      }
+      return found;
     }
   }
 }

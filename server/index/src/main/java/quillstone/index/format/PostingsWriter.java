@@ -1,5 +1,6 @@
 package quillstone.index.format;
 
+import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.util.BitUtil;
 import static quillstone.index.segment.ListPostings.docOf;
 import static quillstone.index.segment.ListPostings.entryOf;
@@ -19,6 +20,8 @@ final class PostingsWriter {
   /** A tier has at most one in so many of the postings before it. */
   private static final int TIER_RATIO = 14;
 
+ private static final int MAX_EXTENSION_BYTES = 256;
+
   private final int documents;
   private final SectionOutput out;
   private final DocWindow present;
@@ -26,6 +29,8 @@ final class PostingsWriter {
   private final int[] groupEnds;
   private final int[] countsByImpact = new int[ImpactScale.MAX + 1];
   private final IntArrayList tiers = new IntArrayList();
+ private final byte[] extensionBytes = new byte[MAX_EXTENSION_BYTES];
+ private final ByteArrayDataOutput extensions = new ByteArrayDataOutput(extensionBytes);
 
   PostingsWriter(int documents, SectionOutput out) {
     this.documents = documents;
@@ -33,6 +38,11 @@ final class PostingsWriter {
     present = new DocWindow(0, documents);
     bytes = new byte[documents];
  groupEnds = new int[present.words()];
+  }
+
+  /** Takes the extensions of the next entry. */
+  DataOutput extensions() {
+    return extensions;
   }
 
   /**
@@ -45,6 +55,8 @@ final class PostingsWriter {
       maxImpact = Math.max(maxImpact, impactOf(entries[i]));
     }
     dictionary.writeVInt(size);
+    dictionary.writeBytes(extensionBytes, extensions.getPosition());
+    extensions.reset(extensionBytes);
     dictionary.writeByte((byte) maxImpact);
     dictionary.writeVLong(positions);
     if (size <= TermEntry.MAX_INLINE_POSTINGS) {

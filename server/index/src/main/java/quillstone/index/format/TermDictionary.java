@@ -62,23 +62,14 @@ final class TermDictionary {
     return groups.firstBit() / Byte.SIZE - entries + 16L * size;
   }
 
-  /** The postings of all its terms. It reads every entry. */
-  long postingCount() {
-    long count = 0;
-    var in = new SectionInput(section, entries);
-    for (int term = 0; term < size; term++) {
-      in.skip(in.readVInt());
-      count += TermEntry.read(in).size();
-    }
-    return count;
-  }
+  
 
   @Nullable Postings find(HashedTerm term) {
     TermEntry entry = entryOf(term);
     return entry == null ? null : entry.open(field);
   }
 
-  private @Nullable TermEntry entryOf(HashedTerm term) {
+  @Nullable TermEntry entryOf(HashedTerm term) {
     int hash = term.hash(seed);
     for (int at = nextSlot(hash, home(hash, slotCount)); at >= 0; at = nextSlot(hash, at + 1)) {
       var in = new SectionInput(section, entryOf(at));

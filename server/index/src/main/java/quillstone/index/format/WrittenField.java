@@ -1,5 +1,7 @@
 package quillstone.index.format;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import quillstone.index.segment.Zones;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static quillstone.index.segment.Vectors.BYTES;
@@ -24,39 +26,45 @@ import quillstone.model.schema.Mapping;
 
 /** One field of a {@link WrittenSegment}. */
 final class WrittenField implements FieldIndex {
-  private static final int SKETCH_BITS = 10;
+  
 
   private final Section section;
   private final int documents;
   private final Mapping.Type type;
-  private final Map<BytesRef, Integer> commonTerms = new HashMap<>();
-
-  /** A bit for the {@link #sketch} of each of those, which spares most phrases the map. */
-  private final long[] commonSketches = new long[(1 << SKETCH_BITS) / Long.SIZE];
+  private final FieldData data;
 
   private final ImpactScale scale;
   private final long norms;
   private final PackedArray lengths;
   private final TermDictionary terms;
-  private final TermDictionary pairs;
+  private final @Nullable OldestPairs oldestPairs;
   private final Column column;
   private volatile @Nullable DocWindow withValue;
+
+  // What finding its pairs takes, outside the heap and on it.
+  private final long scratchBytes;
+  private final long pairingBytes;
 
   WrittenField(Section section, int version, int documents, Mapping mapping, int field, SectionInput directory) {
     this.section = section;
     this.documents = documents;
-    var data = new FieldData(section, version, documents, new PositionExtents(directory));
-    for (int left = directory.readVInt(); left > 0; left--) {
-      var term = new BytesRef(directory.readBytes());
-      commonTerms.put(term, commonTerms.size());
-      commonSketches[sketch(term) >> 6] |= 1L << sketch(term);
-    }
+    data = new FieldData(section, version, documents, new PositionExtents(directory));
+    List<BytesRef> common = data.isOldest() ? OldestPairs.readWords(directory) : List.of();
     scale = new ImpactScale(mapping.b(), Float.intBitsToFloat(directory.readVInt()));
     norms = directory.readVLong();
     lengths = PackedArray.read(section, directory);
     terms = new TermDictionary(data, directory);
-    pairs = new TermDictionary(data, directory);
     type = mapping.fields().get(field).type();
+    if (data.isOldest()) {
+      oldestPairs = new OldestPairs(common, terms, new TermDictionary(data, directory));
+      long words = IntStream.range(0, common.isEmpty() ? 0 : documents).mapToLong(lengths::get).sum();
+      scratchBytes = words * Character.BYTES;
+      pairingBytes = words / 2;
+    } else {
+      oldestPairs = null;
+      scratchBytes = directory.readVLong();
+      pairingBytes = directory.readVLong();
+    }
     var parts = new OptionalParts(section, version, directory);
     Zones zones = parts.read(OptionalParts.Kind.ZONES, Zones::new);
     column = new WrittenColumn(section, documents, type.isTextual() ? terms : null, zones, directory);
@@ -71,13 +79,17 @@ final class WrittenField implements FieldIndex {
   /** About the heap that a {@link FieldWriter} takes to write it again. */
   long writerBytes() {
     long values = type == Mapping.Type.TEXT ? 0 : column.start(documents);
-    return 48L * documents
+    return 56L * documents
         + terms.writerBytes()
-        + PairWriter.POSTING_BYTES * pairs.postingCount()
+        + pairingBytes
         + (type.isTextual() ? 4 : 32) * values;
   }
 
-  @Override
+  long scratchBytes() {
+ return scratchBytes;
+ }
+
+ @Override
   public int length(int doc) {
     return lengths.getInt(doc) + ABSENT;
   }
@@ -153,19 +165,15 @@ final class WrittenField implements FieldIndex {
   }
 
   @Override
-  public boolean hasPairs(BytesRef first, BytesRef second) {
-    return mayBeCommon(first)
-        && mayBeCommon(second)
-        && commonTerms.containsKey(first)
-        && commonTerms.containsKey(second);
+  public boolean isCommon(Postings word) {
+    return oldestPairs == null ? termOf(word).code() > 0 : oldestPairs.isCommon(termOf(word));
   }
 
   @Override
-  public @Nullable Postings pair(BytesRef first, BytesRef second) {
-    return pairs.find(
-        new HashedTerm(
-            PairWriter.key(
-                commonTerms.getOrDefault(first, -1), commonTerms.getOrDefault(second, -1))));
+  public @Nullable Postings pair(Postings first, Postings second) {
+    return oldestPairs == null
+        ? PairTable.find(data, termOf(first), termOf(second))
+        : oldestPairs.find(termOf(first), termOf(second));
   }
 
   @Override
@@ -173,14 +181,7 @@ final class WrittenField implements FieldIndex {
     return column;
   }
 
-  private boolean mayBeCommon(BytesRef term) {
-    return (commonSketches[sketch(term) >> 6] >>> sketch(term) & 1) != 0;
-  }
-
-  /** A hash of its length and its outer bytes. */
-  private static int sketch(BytesRef term) {
-    int last = term.offset + term.length - 1;
-    int outer = term.length == 0 ? 0 : (term.bytes[term.offset] << Byte.SIZE) + term.bytes[last];
-    return (((outer << Byte.SIZE) + term.length) * 0x9E3779B9) >>> -SKETCH_BITS;
+  private static TermEntry termOf(Postings own) {
+    return ((WrittenPostings) own).term();
   }
 }

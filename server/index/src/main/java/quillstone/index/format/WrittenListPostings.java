@@ -14,7 +14,7 @@ import quillstone.index.segment.Positions;
 import quillstone.index.segment.Postings;
 
 /** A short list or a tier: an int for each posting. */
-final class WrittenListPostings extends ListPostings {
+final class WrittenListPostings extends ListPostings implements WrittenPostings {
   private static final int MAX_PREFETCHED_POSTINGS = 1024;
 
   /** A posting is mostly within so many of where it would be if they were evenly spread. */
@@ -32,6 +32,11 @@ final class WrittenListPostings extends ListPostings {
     section = field.section();
     offset = term.postingsOffset();
     section.check(offset, end());
+  }
+
+  @Override
+  public TermEntry term() {
+    return term;
   }
 
   @Override

@@ -68,6 +68,11 @@ private final int size;
     return writerBytes;
   }
 
+  /** About the memory of the pool that it takes besides. */
+  public long scratchBytes() {
+    return Arrays.stream(fields).mapToLong(WrittenField::scratchBytes).max().orElse(0);
+  }
+
   /** Whether an earlier release wrote it, so that it would be searched faster if rewritten. */
   public boolean isOutdated() {
     return version < VERSION;

@@ -28,6 +28,11 @@ public final class SectionInput {
     return section.getByte(position++);
   }
 
+  /** The next eight bytes, which it does not pass. */
+  public long peekLong() {
+    return section.getLong(position);
+  }
+
   /** A number of seven bits to the byte, the lowest first. */
   public long readVLong() {
     long word = section.getLong(position);

@@ -43,11 +43,15 @@ public interface FieldIndex {
   /** All terms, in the order of their bytes. */
   TermCursor sortedTerms();
 
-  /** Whether both terms are so common that {@link #pair} knows where one follows the other. */
-  boolean hasPairs(BytesRef first, BytesRef second);
+  /** Whether it has the {@link #pair}s of the word with these postings, which are its own. */
+  default boolean isCommon(Postings word) {
+    return false;
+  }
 
-  /** The postings, without positions, of one term right after another. Null if there are none. */
-  @Nullable Postings pair(BytesRef first, BytesRef second);
+  /** The postings, without positions, of one common word right after another. Null if none. */
+  default @Nullable Postings pair(Postings first, Postings second) {
+    return null;
+  }
 
   /** Null unless it keeps them. */
   default @Nullable DocumentRows rows() {

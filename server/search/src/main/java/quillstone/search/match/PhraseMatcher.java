@@ -28,13 +28,13 @@ final class PhraseMatcher extends PostingsMatcher {
     var parts = new ArrayList<Postings>();
     boolean inPair = false;
     for (int i = 0; i < words.length; i++) {
-      BytesRef word = phrase.word(i);
+      
       boolean startsPair =
           i + 1 < words.length
               && phrase.offsets()[i + 1] == phrase.offsets()[i] + 1
-              && field.hasPairs(word, phrase.word(i + 1));
+              && field.isCommon(words[i]) && field.isCommon(words[i + 1]);
       if (startsPair) {
-        Postings pair = field.pair(word, phrase.word(i + 1));
+        Postings pair = field.pair(words[i], words[i + 1]);
         if (pair == null) {
           return null;
         }
