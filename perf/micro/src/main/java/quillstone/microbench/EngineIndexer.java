@@ -131,7 +131,8 @@ final class EngineIndexer {
     Path unfinished = Path.of(file + ".tmp");
     try {
       try (OutputStream out = Files.newOutputStream(unfinished)) {
-        SegmentWriter.write(mapping, new DocOrder(views(sources), _ -> true).sortedFor(mapping), out);
+        SegmentWriter.write(
+            mapping, new DocOrder(views(sources), _ -> true).sortedFor(mapping), out);
       }
       return read(Files.move(unfinished, file), sections);
     } catch (IOException e) {

@@ -20,6 +20,7 @@ import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Task;
 import quillstone.model.search.Value;
+import quillstone.search.HitCollector.Candidate;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.match.SegmentSearch;
 import quillstone.search.match.WindowFilter;

@@ -82,8 +82,6 @@ record BufferedField(
     return new Cursor(table.list().sorted(), this);
   }
 
-  
-
   @Override
   public DocumentRows rows() {
     return new DocumentRows(table, postingsByTerm.rows());

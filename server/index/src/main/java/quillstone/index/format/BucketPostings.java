@@ -1,7 +1,5 @@
 package quillstone.index.format;
 
-import static quillstone.index.segment.Vectors.INTS;
-
 import quillstone.index.io.BitPacker;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
@@ -9,18 +7,16 @@ import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.PostingBatch;
 
 /**
- * A list in a segment of the oldest version, which is read until that has been rewritten: the {@link EliasFano} code, with one or
- * two postings to a bucket. An int for each <em>group</em> of 16 buckets is the rank of its first
- * posting, so one load of the highs nearly always finds a bucket. The highs follow those, and then
- * the lows and the impacts.
+ * A list in a segment of the oldest version, which is read until that has been rewritten: the
+ * {@link EliasFano} code, with one or two postings to a bucket. An int for each <em>group</em> of
+ * 16 buckets is the rank of its first posting, so one load of the highs nearly always finds a
+ * bucket. The highs follow those, and then the lows and the impacts.
  */
 final class BucketPostings extends ImpactArrayPostings {
   private static final int GROUP_BUCKETS = 16;
 
   /** One load then holds the lows of four postings at least. */
   private static final int MAX_WIDTH = 14;
-
-  
 
   private final int documents;
   private final int width;
@@ -62,7 +58,7 @@ final class BucketPostings extends ImpactArrayPostings {
   @Override
   public int find(int[] docs, int count, int[] indexes, int[] ranks) {
     return lookUp(docs, count, indexes, ranks);
- }
+  }
 
   /**
    * No branch waits for a load, so the processor overlaps the cache misses. The few documents that
@@ -160,8 +156,6 @@ final class BucketPostings extends ImpactArrayPostings {
       }
     }
   }
-
-  
 
   /** Writes so many documents from a rank and its bit on, and may spoil the 15 ints after them. */
   private void decode(int rank, int firstBit, int count, int[] docs, int at) {

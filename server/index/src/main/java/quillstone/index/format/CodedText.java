@@ -1,10 +1,12 @@
 package quillstone.index.format;
 
 import com.carrotsearch.hppc.LongIntHashMap;
+import java.lang.foreign.MemorySegment;
 import org.apache.lucene.util.ArrayUtil;
 import quillstone.index.io.PoolScratch;
+import quillstone.index.io.Prefetcher;
 import quillstone.index.io.Section;
-import java.lang.foreign.MemorySegment;
+
 /**
  * A field's text while it is written: the code of the common word at each position of each
  * document, or 0. It takes two bytes for each word, outside the heap.
@@ -33,7 +35,7 @@ final class CodedText implements AutoCloseable {
       // There is a place before its first word, and one after its last.
       starts[doc + 1] = starts[doc] + (lengths[doc] > 0 ? lengths[doc] + 2 : 0);
     }
-    scratch = new PoolScratch(starts[lengths.length] * Character.BYTES);
+    scratch = new PoolScratch(starts[lengths.length] * Character.BYTES + Long.BYTES);
     codes = scratch.memory();
   }
 
@@ -41,15 +43,52 @@ final class CodedText implements AutoCloseable {
     return (long) runStarts.size() * RUN_BYTES;
   }
 
+  /**
+   * Puts a code at so many positions in turn, and tells what each then has beside it.
+   *
+   * @param sides gets for each, in the low 16 bits of each half: the code before it, and the code
+   *     after it
+   */
+  void put(int code, int[] docs, int[] positions, int count, long[] sides) {
+    long room = 0;
+    for (int i = 0; i < count; i++) {
+      sides[i] = starts[docs[i]] + positions[i];
+      room |= starts[docs[i] + 1] - sides[i] - 3;
+    }
+    if (room >= 0) {
+      putWithin(code, count, sides);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      sides[i] =
+          get(docs[i], positions[i] - 1) | (long) get(docs[i], positions[i] + 1) << Integer.SIZE;
+      set(docs[i], positions[i], code);
+    }
+  }
+
+  /** In the first loop the cache misses overlap. */
+  private void putWithin(int code, int count, long[] placesBefore) {
+    int loaded = 0;
+    for (int i = 0; i < count; i++) {
+      loaded += codes.get(Section.CHAR, placesBefore[i] * Character.BYTES);
+    }
+    Prefetcher.keep(loaded);
+    for (int i = 0; i < count; i++) {
+      long offset = placesBefore[i] * Character.BYTES;
+      placesBefore[i] = codes.get(Section.LONG, offset);
+      codes.set(Section.CHAR, offset + Character.BYTES, (char) code);
+    }
+  }
+
   /** The position may be -1. */
-  int get(int doc, int position) {
+  private int get(int doc, int position) {
     long place = starts[doc] + position + 1;
     return place < starts[doc + 1]
         ? codes.get(Section.CHAR, place * Character.BYTES)
         : runs[runStarts.get(runOf(doc, position)) + position % RUN_CODES];
   }
 
-  void set(int doc, int position, int code) {
+  private void set(int doc, int position, int code) {
     long place = starts[doc] + position + 1;
     if (place < starts[doc + 1]) {
       codes.set(Section.CHAR, place * Character.BYTES, (char) code);

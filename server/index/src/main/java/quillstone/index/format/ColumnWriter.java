@@ -1,9 +1,8 @@
 package quillstone.index.format;
 
-import quillstone.index.segment.Zones;
-import java.util.function.IntToLongFunction;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.analysis.DocumentAnalyzer;
@@ -11,13 +10,14 @@ import quillstone.index.io.PackedArray;
 import quillstone.index.io.SectionOutput;
 import quillstone.index.segment.Column;
 import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.Zones;
 
 /** Gathers a {@link WrittenColumn} on the heap, and then writes it. */
 final class ColumnWriter {
   /** In smaller shards, a filter would leave too many ranges to be worth seeking. */
-  private static final int MIN_ZONED_SHARD_DOCS = Integer.getInteger("zmin", 4096);
+  private static final int MIN_ZONED_SHARD_DOCS = 4096;
 
-  private static final int MIN_ZONE_DOCS = Integer.getInteger("zdocs", 128);
+  private static final int MIN_ZONE_DOCS = 128;
   private static final int ZONES_PER_SHARD = 256;
 
   private final int[] starts;

@@ -1,16 +1,16 @@
 package quillstone.index.format;
 
-import java.util.stream.IntStream;
-import quillstone.model.schema.Mapping;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
+import quillstone.model.schema.Mapping;
 
 /**
  * Numbers the live documents of some segments for a new one: by shard, then by any {@link
@@ -59,7 +59,7 @@ public final class DocOrder {
     byKey = null;
     sortFields = List.of();
     shardEnds = new int[byShard.size()];
- int shards = 0;
+    int shards = 0;
     int doc = 0;
     for (List<Origin> origins : byShard.values()) {
       origins.sort(Comparator.comparing(Origin::id, Arrays::compareUnsigned));
@@ -68,7 +68,7 @@ public final class DocOrder {
         oldDocs[doc] = origin.doc;
         newDocs[origin.source][origin.doc] = doc++;
       }
- shardEnds[shards++] = doc;
+      shardEnds[shards++] = doc;
     }
   }
 

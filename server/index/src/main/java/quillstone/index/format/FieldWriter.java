@@ -16,7 +16,7 @@ import quillstone.model.schema.Mapping;
 final class FieldWriter {
   private final Mapping.Type type;
   private final int field;
-private final DocOrder order;
+  private final DocOrder order;
   private final SectionOutput out;
   private final @Nullable FieldIndex[] sources;
   private final int[] lengths;
@@ -34,7 +34,7 @@ private final DocOrder order;
 
   FieldWriter(Mapping mapping, int field, DocOrder order, SectionOutput out) {
     this.field = field;
-this.order = order;
+    this.order = order;
     this.out = out;
     type = mapping.fields().get(field).type();
     hasPairs = !mapping.fields().get(field).stacks();
@@ -61,16 +61,16 @@ this.order = order;
     TermSource source =
         rows == null ? new TermMerger(order, sources) : new RowInverter(order, rows);
     try (pairs) {
-while (source.next()) {
-      if (type == Mapping.Type.TEXT) {
-        writeWord(source, entries);
-      } else {
-        writeKeyword(source, entries);
+      while (source.next()) {
+        if (type == Mapping.Type.TEXT) {
+          writeWord(source, entries);
+        } else {
+          writeKeyword(source, entries);
+        }
       }
     }
-}
     positions.finish(directory);
-    
+
     directory.writeVInt(Float.floatToIntBits(scale.averageLength()));
     directory.writeVLong(out.position());
     out.writeBytes(norms, norms.length);
@@ -80,12 +80,13 @@ while (source.next()) {
     if (!type.isTextual()) {
       column.addNumbers(order, sources);
     }
-    
+
     if (order.isSortedBy(field)) {
       column.writeZones(order.docsPerShard(), directory);
     }
     OptionalParts.finish(directory);
- column.write(out, directory); directory.writeVLong(out.position());
+    column.write(out, directory);
+    directory.writeVLong(out.position());
   }
 
   private void writeWord(TermSource source, int[] entries) throws IOException {
@@ -97,7 +98,8 @@ while (source.next()) {
       occurrences += frequencies[i];
       entries[i] = entryOf(docs[i], frequencies[i]);
     }
-    PositionsWriter.Source watched = hasPairs ? pairs.start(source, docs, frequencies, size, occurrences) : source;
+    PositionsWriter.Source watched =
+        hasPairs ? pairs.start(source, docs, frequencies, size, occurrences) : source;
     long positionsOffset = positions.write(frequencies, size, watched);
     pairs.finish(postings, out);
     postings.write(entries, size, positionsOffset, terms.add(source.term()));

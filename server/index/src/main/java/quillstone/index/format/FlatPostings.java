@@ -1,32 +1,34 @@
 package quillstone.index.format;
 
-import quillstone.index.segment.PostingBatch;
-import quillstone.index.segment.DocWindow;
-import static quillstone.index.segment.Vectors.SHORTS;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import quillstone.index.segment.ImpactScale;
-import java.lang.foreign.MemorySegment;
-import quillstone.index.segment.ScoreSums;
-import quillstone.index.io.Prefetcher;
 import static quillstone.index.segment.Vectors.INTS;
-import jdk.incubator.vector.VectorOperators;
+import static quillstone.index.segment.Vectors.SHORTS;
+
+import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.IntVector;
-import quillstone.index.io.BitPacker;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import quillstone.index.io.BitPacker;
+import quillstone.index.io.Prefetcher;
+import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.ImpactScale;
+import quillstone.index.segment.PostingBatch;
+import quillstone.index.segment.ScoreSums;
+
 /**
  * A list that needs no decoding: each posting has the <em>low</em> 16 bits of its document.
  *
- * <p>First comes a <em>presence bit</em> for each few documents, 8 to 16 bits for each posting, by
- * which one load rules out nine in ten of the documents that lack the term. The documents of 64 such
- * bits are a <em>group</em>, and no group spans two <em>blocks</em> of 65,536. The rank at which
- * each group starts follows, and the size. Then come the lows, and the impacts.
+ * <p>First comes a <em>presence bit</em> for each few documents, 4 to 8 bits for each posting, by
+ * which one load rules out five in six of the documents that lack the term. The documents of 64
+ * such bits are a <em>group</em>, and no group spans two <em>blocks</em> of 65,536. The rank at
+ * which each group starts follows, and the size. Then come the lows, and the impacts.
  */
 final class FlatPostings extends ImpactArrayPostings {
   private static final int BLOCK_BITS = Character.SIZE;
   private static final int BLOCK_DOCS = 1 << BLOCK_BITS;
   private static final int MAX_SHIFT = BLOCK_BITS - 6;
-  private static final int MIN_PRESENCE_BITS = Integer.getInteger("presence", 8);
+  private static final int MIN_PRESENCE_BITS = 4;
 
   /** A group seldom has more postings than this has lanes. */
   private static final VectorSpecies<Short> GROUP_LOWS =
@@ -54,7 +56,8 @@ final class FlatPostings extends ImpactArrayPostings {
 
   /** A presence bit stands for 2 to the power of this many documents. */
   static int shiftOf(int postings, int documents) {
-    return Math.clamp(BitPacker.widthOf(documents / postings / MIN_PRESENCE_BITS) - 1, 0, MAX_SHIFT);
+    return Math.clamp(
+        BitPacker.widthOf(documents / postings / MIN_PRESENCE_BITS) - 1, 0, MAX_SHIFT);
   }
 
   static int groupCount(int shift, int documents) {
@@ -87,7 +90,10 @@ final class FlatPostings extends ImpactArrayPostings {
       long offset = lows + (long) first * Character.BYTES;
       long equal =
           ShortVector.fromMemorySegment(
-                  GROUP_LOWS, section.memoryAt(offset, GROUP_LOWS.vectorByteSize()), offset, LITTLE_ENDIAN)
+                  GROUP_LOWS,
+                  section.memoryAt(offset, GROUP_LOWS.vectorByteSize()),
+                  offset,
+                  LITTLE_ENDIAN)
               .eq((short) docs[index])
               .toLong();
       int lane = Long.numberOfTrailingZeros(equal | 1L << GROUP_LOWS.length());
@@ -103,7 +109,9 @@ final class FlatPostings extends ImpactArrayPostings {
   @Override
   public void collect(DocWindow among, int minImpact, DocWindow found) {
     int end = seek(found.to());
-    for (int rank = seek(found.from()), base = found.from() & -BLOCK_DOCS; rank < end; base += BLOCK_DOCS) {
+    for (int rank = seek(found.from()), base = found.from() & -BLOCK_DOCS;
+        rank < end;
+        base += BLOCK_DOCS) {
       int stop = Math.min(end, endOfBlock(base));
       if (minImpact <= ImpactScale.MIN) {
         collectAll(rank, stop, (base >> 6) - found.firstWord(), found.bits());
@@ -181,7 +189,9 @@ final class FlatPostings extends ImpactArrayPostings {
   @Override
   public void addTo(ScoreSums sums) {
     int end = seek(sums.to());
-    for (int rank = seek(sums.from()), base = sums.from() & -BLOCK_DOCS; rank < end; base += BLOCK_DOCS) {
+    for (int rank = seek(sums.from()), base = sums.from() & -BLOCK_DOCS;
+        rank < end;
+        base += BLOCK_DOCS) {
       int count = Math.min(end, endOfBlock(base)) - rank;
       long offset = lows + (long) rank * Character.BYTES;
       MemorySegment memory = section.memoryAt(offset, (int) (impacts + rank + count - offset));
@@ -195,7 +205,8 @@ final class FlatPostings extends ImpactArrayPostings {
     int first = start(from >> shift >> 6);
     int end = start(Math.min(groups, groupCount(shift, to)));
     if (first < end) {
-      prefetcher.add(section, lows + (long) first * Character.BYTES, lows + (long) end * Character.BYTES);
+      prefetcher.add(
+          section, lows + (long) first * Character.BYTES, lows + (long) end * Character.BYTES);
       prefetcher.add(section, impacts + first, impacts + end);
     }
   }

@@ -1,10 +1,10 @@
 package quillstone.index.format;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.MSBRadixSorter;
+import org.jspecify.annotations.Nullable;
 import quillstone.index.io.PackedArray;
 import quillstone.index.io.Section;
 import quillstone.index.io.SectionInput;

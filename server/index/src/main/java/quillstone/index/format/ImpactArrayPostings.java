@@ -1,6 +1,5 @@
 package quillstone.index.format;
 
-import quillstone.index.segment.DocWindow;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static quillstone.index.segment.Vectors.BYTES;
 import static quillstone.index.segment.Vectors.INTS;
@@ -11,6 +10,7 @@ import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.io.Section;
+import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.Positions;
 import quillstone.index.segment.PostingBatch;
@@ -90,8 +90,8 @@ abstract class ImpactArrayPostings implements WrittenPostings {
   }
 
   /**
-   * Lists the indexes of those among so many documents whose bit is set in a bitmap, and returns how
-   * many they are.
+   * Lists the indexes of those among so many documents whose bit is set in a bitmap, and returns
+   * how many they are.
    *
    * @param shift a bit stands for 2 to the power of this many documents
    */
@@ -101,7 +101,8 @@ abstract class ImpactArrayPostings implements WrittenPostings {
       long holders = 0;
       for (int i = Math.min(count, from + Long.SIZE) - 1; i >= from; i--) {
         int bit = docs[i] >> shift;
-        holders = 2 * holders + (section.getLong(bitmap + (long) (bit >> 6) * Long.BYTES) >>> bit & 1);
+        holders =
+            2 * holders + (section.getLong(bitmap + (long) (bit >> 6) * Long.BYTES) >>> bit & 1);
       }
       kept = DocWindow.appendDocs(holders, from / Long.SIZE, indexes, kept);
     }

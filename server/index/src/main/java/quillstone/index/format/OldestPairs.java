@@ -1,15 +1,19 @@
 package quillstone.index.format;
 
+import static java.util.Objects.requireNonNull;
+
+import com.carrotsearch.hppc.LongIntHashMap;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
-import com.carrotsearch.hppc.LongIntHashMap;
-import quillstone.index.segment.HashedTerm;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.SectionInput;
+import quillstone.index.segment.HashedTerm;
 import quillstone.index.segment.Postings;
-import static java.util.Objects.requireNonNull;
-import java.util.List;
-/** The pairs of a segment of the oldest version: of 127 words at most, in a dictionary of their own. */
+
+/**
+ * The pairs of a segment of the oldest version: of 127 words at most, in a dictionary of their own.
+ */
 final class OldestPairs {
   /** By the offset of a common word's postings. */
   private final LongIntHashMap places = new LongIntHashMap();
@@ -19,12 +23,15 @@ final class OldestPairs {
   OldestPairs(List<BytesRef> common, TermDictionary terms, TermDictionary pairs) {
     this.pairs = pairs;
     for (BytesRef word : common) {
-      places.put(requireNonNull(terms.entryOf(new HashedTerm(word))).postingsOffset(), places.size());
+      places.put(
+          requireNonNull(terms.entryOf(new HashedTerm(word))).postingsOffset(), places.size());
     }
   }
 
   static List<BytesRef> readWords(SectionInput directory) {
-    return IntStream.range(0, directory.readVInt()).mapToObj(_ -> new BytesRef(directory.readBytes())).toList();
+    return IntStream.range(0, directory.readVInt())
+        .mapToObj(_ -> new BytesRef(directory.readBytes()))
+        .toList();
   }
 
   boolean isCommon(TermEntry word) {
@@ -32,7 +39,9 @@ final class OldestPairs {
   }
 
   @Nullable Postings find(TermEntry first, TermEntry second) {
-    byte[] key = {(byte) places.get(first.postingsOffset()), (byte) places.get(second.postingsOffset())};
+    byte[] key = {
+      (byte) places.get(first.postingsOffset()), (byte) places.get(second.postingsOffset())
+    };
     return pairs.find(new HashedTerm(new BytesRef(key)));
   }
 }

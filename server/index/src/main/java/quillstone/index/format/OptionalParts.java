@@ -1,18 +1,19 @@
 package quillstone.index.format;
 
-import org.apache.lucene.util.IOConsumer;
 import java.io.IOException;
 import java.util.HashMap;
-import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.store.ByteBuffersDataOutput;
-import quillstone.index.io.Section;
-import quillstone.index.io.SectionInput;
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.function.Function;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.IOConsumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.io.Section;
+import quillstone.index.io.SectionInput;
+
 /**
- * The parts of a field's directory, or of a segment's, that a reader can do without. Each has a
- * tag and a length, so a new kind needs no new version of the format. A zero follows the last.
+ * The parts of a field's directory, or of a segment's, that a reader can do without. Each has a tag
+ * and a length, so a new kind needs no new version of the format. A zero follows the last.
  */
 final class OptionalParts {
   /** A tag never changes, and is never used again. */

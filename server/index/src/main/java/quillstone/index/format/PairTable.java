@@ -1,12 +1,13 @@
 package quillstone.index.format;
 
-import org.jspecify.annotations.Nullable;
-import quillstone.index.io.SectionInput;
-import quillstone.index.segment.Postings;
-import quillstone.index.io.Section;
-import quillstone.index.io.SectionOutput;
 import java.io.IOException;
 import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.io.Section;
+import quillstone.index.io.SectionInput;
+import quillstone.index.io.SectionOutput;
+import quillstone.index.segment.Postings;
+
 /**
  * A common word's pairs with itself and with the common words before it in the dictionary. Those
  * have <em>codes</em> from 1 up, and each has two <em>slots</em>: for where it precedes the word,
@@ -29,7 +30,8 @@ final class PairTable {
   }
 
   /** Takes by slot the offset among the entries, or -1. Returns the offset of the table. */
-  static long write(int[] offsets, ByteBuffersDataOutput entries, SectionOutput out) throws IOException {
+  static long write(int[] offsets, ByteBuffersDataOutput entries, SectionOutput out)
+      throws IOException {
     entries.copyTo(out);
     long table = out.position();
     for (int first = 0, before = 0; first < offsets.length; first += Integer.SIZE) {

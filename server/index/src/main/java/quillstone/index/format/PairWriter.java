@@ -1,19 +1,25 @@
 package quillstone.index.format;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
-import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.store.ByteBuffersDataOutput;
-import quillstone.index.segment.ImpactScale;
-import java.util.Arrays;
-import quillstone.model.runtime.HeapShare;
 import quillstone.index.io.SectionOutput;
-import java.io.IOException;
-import static java.util.Objects.requireNonNull;
+import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
+import quillstone.model.runtime.HeapShare;
+
 /**
  * Writes postings for each two common words that stand side by side. Without those, a phrase such
  * as "of the" would read positions in nearly every document.
+ *
+ * <p>A word is <em>common</em> if its occurrences are at least the root of all words' together. So
+ * even two of the rarest are likely to meet somewhere, and a larger segment, in which a phrase
+ * costs more, has more of them.
  *
  * <p>It sees each common word's positions as they are written, and finds its neighbours among the
  * common words before it in the dictionary. Those pairs are the word's {@link PairTable}.
@@ -22,15 +28,9 @@ final class PairWriter implements AutoCloseable {
   /** The heap that a posting takes until it is written, in a list that grows by halves. */
   private static final int POSTING_BYTES = 5;
 
-  /**
-   * A common word occurs this many times the root of all words' occurrences. So even two of the
-   * rarest are likely to meet somewhere, and a larger segment, in which a phrase costs more, has
-   * more of them.
-   */
-  private static final double COMMON_FACTOR = Double.parseDouble(System.getProperty("common", "1"));
-
   private static final int MIN_POSTINGS = 32;
   private static final int MAX_KEPT_LIST = 64;
+  private static final int PIECE = 256;
 
   /** A word whose pairs would take more heap than this has none. */
   private static final long MAX_HEAP_BYTES = Math.min(1 << 30, HeapShare.MERGES.bytes() / 2);
@@ -47,14 +47,18 @@ final class PairWriter implements AutoCloseable {
   private long postings;
   private boolean isPaired;
 
-  // By its slots: the pair's entries, how many those are, its last document and its frequency there.
+  // By its slots: the pair's entries, how many those are, its last document and its frequency
+  // there.
   private int[] @Nullable [] lists = new int[0][];
   private int[] sizes = new int[0];
   private int[] lastDocs = new int[0];
   private int[] frequencies = new int[0];
 
-  /** For some of its occurrences, each document above a slot. */
-  private long[] neighbours = new long[0];
+  // For some of its occurrences: documents, positions, sides, and each document above a slot.
+  private final int[] owners = new int[PIECE];
+  private final int[] positions = new int[PIECE];
+  private final long[] sides = new long[PIECE];
+  private final long[] neighbours = new long[2 * PIECE];
 
   PairWriter(int[] lengths, byte[] norms, ImpactScale scale) {
     this.lengths = lengths;
@@ -64,11 +68,12 @@ final class PairWriter implements AutoCloseable {
   }
 
   /** Turns to the next word, and gives what its positions must be read through. */
-  PositionsWriter.Source start(PositionsWriter.Source source, int[] docs, int[] counts, int size, long occurrences) {
+  PositionsWriter.Source start(
+      PositionsWriter.Source source, int[] docs, int[] counts, int size, long occurrences) {
     postings = 0;
     isPaired =
         size >= MIN_POSTINGS
-            && occurrences >= COMMON_FACTOR * Math.sqrt((double) words)
+            && occurrences >= Math.sqrt((double) words)
             && code < Character.MAX_VALUE
             && fits();
     if (!isPaired) {
@@ -138,7 +143,8 @@ final class PairWriter implements AutoCloseable {
       list = list == null ? new int[8] : Arrays.copyOf(list, size + size / 2);
       lists[slot] = list;
     }
-    list[size - 1] = ListPostings.entryOf(doc, scale.impact(frequency, Byte.toUnsignedInt(norms[doc])));
+    list[size - 1] =
+        ListPostings.entryOf(doc, scale.impact(frequency, Byte.toUnsignedInt(norms[doc])));
     sizes[slot] = size;
     frequencies[slot] = frequency;
     lastDocs[slot] = doc;
@@ -151,6 +157,7 @@ final class PairWriter implements AutoCloseable {
     private final int[] docs;
     private final int[] counts;
     private int posting;
+    private int seenOfPosting;
 
     Watcher(PositionsWriter.Source source, CodedText coded, int[] docs, int[] counts) {
       this.source = source;
@@ -162,8 +169,10 @@ final class PairWriter implements AutoCloseable {
     @Override
     public void readPositions(int count, int[] into) {
       source.readPositions(count, into);
-      if (isPaired) {
-        for (int i = 0, found = findNeighbours(count, into); i < found; i++) {
+      for (int done = 0; done < count && isPaired; done += PIECE) {
+        int size = Math.min(PIECE, count - done);
+        System.arraycopy(into, done, positions, 0, size);
+        for (int i = 0, found = findNeighbours(size); i < found; i++) {
           add((int) (neighbours[i] >> Integer.SIZE), (int) neighbours[i]);
         }
         isPaired = fits();
@@ -173,26 +182,28 @@ final class PairWriter implements AutoCloseable {
       }
     }
 
-    /** It has no branch on the text or on where a posting ends, so the cache misses overlap. */
-    private int findNeighbours(int count, int[] positions) {
-      neighbours = ArrayUtil.growNoCopy(neighbours, 2 * count);
-      long[] all = neighbours;
+    /** It has no branch on the text, or on where a posting ends. */
+    private int findNeighbours(int count) {
       int at = posting;
-      for (int i = 0, seen = 0; i < count; i++) {
-        int doc = docs[at];
-        long high = (long) doc << Integer.SIZE;
-        all[2 * i] = high | PairTable.slotOf(coded.get(doc, positions[i] - 1), false);
-        all[2 * i + 1] = high | PairTable.slotOf(coded.get(doc, positions[i] + 1), true);
-        coded.set(doc, positions[i], code);
+      int seen = seenOfPosting;
+      for (int i = 0; i < count; i++) {
+        owners[i] = docs[at];
         int goesOn = (++seen - counts[at]) >> 31;
         seen &= goesOn;
         at += 1 + goesOn;
       }
       posting = at;
+      seenOfPosting = seen;
+      coded.put(code, owners, positions, count, sides);
       int found = 0;
-      for (int i = 0; i < 2 * count; i++) {
-        all[found] = all[i];
-        found += (int) (~all[i] >>> 63);
+      for (int i = 0; i < count; i++) {
+        long high = (long) owners[i] << Integer.SIZE;
+        int before = PairTable.slotOf((char) sides[i], false);
+        int after = PairTable.slotOf((char) (sides[i] >> Integer.SIZE), true);
+        neighbours[found] = high | before;
+        found += ~before >>> 31;
+        neighbours[found] = high | after;
+        found += ~after >>> 31;
       }
       return found;
     }

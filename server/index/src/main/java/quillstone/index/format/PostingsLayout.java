@@ -6,13 +6,13 @@ enum PostingsLayout {
   LIST,
 
   /** {@link FlatPostings}, or {@link BucketPostings} in a segment of the oldest version. */
- FLAT,
+  FLAT,
 
   /** {@link BitmapPostings}. */
   BITMAP;
 
   /** With more documents than this for each posting, many blocks would be empty. */
- private static final int MAX_FLAT_SPACING = 1 << 14;
+  private static final int MAX_FLAT_SPACING = 1 << 14;
 
   /** At one document in 24 a bitmap takes 5.5 bytes a posting, about as a flat list does. */
   private static final int MAX_BITMAP_SPACING = 24;

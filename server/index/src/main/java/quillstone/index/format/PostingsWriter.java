@@ -1,7 +1,5 @@
 package quillstone.index.format;
 
-import org.apache.lucene.store.ByteArrayDataOutput;
-import org.apache.lucene.util.BitUtil;
 import static quillstone.index.segment.ListPostings.docOf;
 import static quillstone.index.segment.ListPostings.entryOf;
 import static quillstone.index.segment.ListPostings.impactOf;
@@ -9,8 +7,9 @@ import static quillstone.index.segment.ListPostings.impactOf;
 import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
 import java.util.Arrays;
+import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.store.DataOutput;
-import quillstone.index.io.BitPacker;
+import org.apache.lucene.util.BitUtil;
 import quillstone.index.io.SectionOutput;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.ImpactScale;
@@ -20,7 +19,7 @@ final class PostingsWriter {
   /** A tier has at most one in so many of the postings before it. */
   private static final int TIER_RATIO = 14;
 
- private static final int MAX_EXTENSION_BYTES = 256;
+  private static final int MAX_EXTENSION_BYTES = 256;
 
   private final int documents;
   private final SectionOutput out;
@@ -29,15 +28,15 @@ final class PostingsWriter {
   private final int[] groupEnds;
   private final int[] countsByImpact = new int[ImpactScale.MAX + 1];
   private final IntArrayList tiers = new IntArrayList();
- private final byte[] extensionBytes = new byte[MAX_EXTENSION_BYTES];
- private final ByteArrayDataOutput extensions = new ByteArrayDataOutput(extensionBytes);
+  private final byte[] extensionBytes = new byte[MAX_EXTENSION_BYTES];
+  private final ByteArrayDataOutput extensions = new ByteArrayDataOutput(extensionBytes);
 
   PostingsWriter(int documents, SectionOutput out) {
     this.documents = documents;
     this.out = out;
     present = new DocWindow(0, documents);
     bytes = new byte[documents];
- groupEnds = new int[present.words()];
+    groupEnds = new int[present.words()];
   }
 
   /** Takes the extensions of the next entry. */

@@ -29,7 +29,7 @@ public final class SegmentWriter {
     }
     long idsOffset = out.position();
     IdTable.write(order, out, directory);
- OptionalParts.finish(directory);
+    OptionalParts.finish(directory);
     long directoryOffset = out.position();
     out.writeVLong(idsOffset);
     directory.copyTo(out);

@@ -1,20 +1,22 @@
 package quillstone.index.format;
 
-import java.util.function.LongToIntFunction;
-import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
-import quillstone.index.analysis.DocumentAnalyzer;
-import org.apache.lucene.util.BytesRef;
-import quillstone.index.segment.FieldIndex;
-import java.util.stream.IntStream;
-import quillstone.model.schema.Mapping;
-import quillstone.index.segment.Column;
 import java.util.function.IntFunction;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
-import static java.util.Objects.requireNonNull;
-import quillstone.index.segment.Segment;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
+import quillstone.index.analysis.DocumentAnalyzer;
+import quillstone.index.segment.Column;
+import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.Segment;
+import quillstone.model.schema.Mapping;
+
 /**
  * A field that orders the documents of each shard, so that a filter on it leaves a few ranges of
  * them. No answer depends on the order.

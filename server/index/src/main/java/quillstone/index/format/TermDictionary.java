@@ -62,8 +62,6 @@ final class TermDictionary {
     return groups.firstBit() / Byte.SIZE - entries + 16L * size;
   }
 
-  
-
   @Nullable Postings find(HashedTerm term) {
     TermEntry entry = entryOf(term);
     return entry == null ? null : entry.open(field);

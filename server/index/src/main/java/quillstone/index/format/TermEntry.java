@@ -1,8 +1,8 @@
 package quillstone.index.format;
 
-import org.apache.lucene.store.DataOutput;
 import java.io.IOException;
 import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.SectionInput;
@@ -16,8 +16,8 @@ import quillstone.index.segment.Postings;
  * with hundreds of rare spellings reads one stretch of memory. For many, the number of tiers
  * follows, and an int for each with its size above its lowest impact.
  *
- * <p>No impact is 0. That byte in its place begins an <em>extension</em>, which has a tag and a length
- * of one byte each. A reader skips those that it does not know.
+ * <p>No impact is 0. That byte in its place begins an <em>extension</em>, which has a tag and a
+ * length of one byte each. A reader skips those that it does not know.
  *
  * @param positions an offset among the field's {@link PositionExtents}, above the size of its
  *     blocks
@@ -32,7 +32,9 @@ record TermEntry(
     long postingsOffset,
     int minImpact,
     int tiers,
-    long tiersOffset, int code, long pairs) {
+    long tiersOffset,
+    int code,
+    long pairs) {
   static final int MAX_INLINE_POSTINGS = 16;
 
   /** A shorter list is read sooner than a tier is found. */
@@ -68,7 +70,16 @@ record TermEntry(
     int tiers = size < MIN_TIERED_POSTINGS ? 0 : in.readByte();
     long tiersOffset = in.position();
     in.skip((long) (inline ? size : tiers) * Integer.BYTES);
-    return new TermEntry(size, maxImpact, positions, postings, ImpactScale.MIN, tiers, tiersOffset, (char) pairs, pairs >>> Character.SIZE);
+    return new TermEntry(
+        size,
+        maxImpact,
+        positions,
+        postings,
+        ImpactScale.MIN,
+        tiers,
+        tiersOffset,
+        (char) pairs,
+        pairs >>> Character.SIZE);
   }
 
   /** Where an entry in a copy of the dictionary ends. The copy has eight bytes to spare. */
@@ -97,7 +108,8 @@ record TermEntry(
   Postings open(FieldData field) {
     return switch (PostingsLayout.of(size, field.documents())) {
       case LIST -> new WrittenListPostings(field, this);
-      case FLAT -> field.isOldest() ? new BucketPostings(field, this) : new FlatPostings(field, this);
+      case FLAT ->
+          field.isOldest() ? new BucketPostings(field, this) : new FlatPostings(field, this);
       case BITMAP -> new BitmapPostings(field, this);
     };
   }
@@ -117,6 +129,8 @@ record TermEntry(
             end,
             ListPostings.impactOf(tier),
             tiers - 1,
-            tiersOffset + Integer.BYTES, 0, 0));
+            tiersOffset + Integer.BYTES,
+            0,
+            0));
   }
 }

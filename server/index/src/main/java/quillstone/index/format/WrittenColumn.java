@@ -1,6 +1,5 @@
 package quillstone.index.format;
 
-import quillstone.index.segment.Zones;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.IntFunction;
@@ -12,6 +11,7 @@ import quillstone.index.io.SectionInput;
 import quillstone.index.segment.Bisection;
 import quillstone.index.segment.Column;
 import quillstone.index.segment.NumberRange;
+import quillstone.index.segment.Zones;
 import quillstone.model.search.Value;
 
 /** A column of a {@link WrittenSegment}. A keyword's ordinal is its place in the dictionary. */
@@ -27,11 +27,15 @@ final class WrittenColumn implements Column {
   private final int numberCount;
   private final long numbers;
   private final RangeBitmaps ranges;
- private final @Nullable Zones zones;
+  private final @Nullable Zones zones;
 
   WrittenColumn(
-      Section section, int documents, @Nullable TermDictionary keywords, @Nullable Zones zones, SectionInput directory) {
- this.zones = zones;
+      Section section,
+      int documents,
+      @Nullable TermDictionary keywords,
+      @Nullable Zones zones,
+      SectionInput directory) {
+    this.zones = zones;
     this.section = section;
     this.keywords = keywords;
     oneEach = directory.readVInt() == 1;

@@ -1,13 +1,10 @@
 package quillstone.index.format;
 
-import java.util.List;
-import java.util.stream.IntStream;
-import quillstone.index.segment.Zones;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static quillstone.index.segment.Vectors.BYTES;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +19,11 @@ import quillstone.index.segment.HashedTerm;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.Postings;
 import quillstone.index.segment.TermCursor;
+import quillstone.index.segment.Zones;
 import quillstone.model.schema.Mapping;
 
 /** One field of a {@link WrittenSegment}. */
 final class WrittenField implements FieldIndex {
-  
 
   private final Section section;
   private final int documents;
@@ -45,7 +42,13 @@ final class WrittenField implements FieldIndex {
   private final long scratchBytes;
   private final long pairingBytes;
 
-  WrittenField(Section section, int version, int documents, Mapping mapping, int field, SectionInput directory) {
+  WrittenField(
+      Section section,
+      int version,
+      int documents,
+      Mapping mapping,
+      int field,
+      SectionInput directory) {
     this.section = section;
     this.documents = documents;
     data = new FieldData(section, version, documents, new PositionExtents(directory));
@@ -55,20 +58,18 @@ final class WrittenField implements FieldIndex {
     lengths = PackedArray.read(section, directory);
     terms = new TermDictionary(data, directory);
     type = mapping.fields().get(field).type();
-    if (data.isOldest()) {
-      oldestPairs = new OldestPairs(common, terms, new TermDictionary(data, directory));
-      long words = IntStream.range(0, common.isEmpty() ? 0 : documents).mapToLong(lengths::get).sum();
-      scratchBytes = words * Character.BYTES;
-      pairingBytes = words / 2;
-    } else {
-      oldestPairs = null;
-      scratchBytes = directory.readVLong();
-      pairingBytes = directory.readVLong();
-    }
+    TermDictionary pairs = data.isOldest() ? new TermDictionary(data, directory) : null;
+    long scratch = pairs == null ? directory.readVLong() : 0;
+    long pairing = pairs == null ? directory.readVLong() : 0;
     var parts = new OptionalParts(section, version, directory);
     Zones zones = parts.read(OptionalParts.Kind.ZONES, Zones::new);
-    column = new WrittenColumn(section, documents, type.isTextual() ? terms : null, zones, directory);
+    column =
+        new WrittenColumn(section, documents, type.isTextual() ? terms : null, zones, directory);
     section.pin(norms, directory.readVLong());
+    oldestPairs = pairs == null ? null : new OldestPairs(common, terms, pairs);
+    long oldestWords = IntStream.range(0, common.isEmpty() ? 0 : documents).mapToLong(lengths::get).sum();
+    scratchBytes = scratch + oldestWords * Character.BYTES;
+    pairingBytes = pairing + oldestWords / 2;
   }
 
   /** Says whether postings and positions that were opened before must be opened again. */
@@ -86,10 +87,10 @@ final class WrittenField implements FieldIndex {
   }
 
   long scratchBytes() {
- return scratchBytes;
- }
+    return scratchBytes;
+  }
 
- @Override
+  @Override
   public int length(int doc) {
     return lengths.getInt(doc) + ABSENT;
   }

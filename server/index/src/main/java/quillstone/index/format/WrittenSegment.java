@@ -24,8 +24,8 @@ public final class WrittenSegment implements Segment {
 
   private final Section section;
   private final int version;
-private final int size;
- private final boolean hasZones;
+  private final int size;
+  private final boolean hasZones;
   private final WrittenField[] fields;
   private final IdTable ids;
   private final long writerBytes;
@@ -38,7 +38,7 @@ private final int size;
     var directory = new SectionInput(section, section.root());
     section.pin(directory.readVLong(), section.size());
     version = directory.readVInt();
- if (version != VERSION && version != OLDEST_VERSION) {
+    if (version != VERSION && version != OLDEST_VERSION) {
       throw new IllegalArgumentException(
           "the segment is of version " + version + ", not " + VERSION);
     }
@@ -52,7 +52,7 @@ private final int size;
       fields[i] = new WrittenField(section, version, size, mapping, i, directory);
     }
     ids = new IdTable(section, version, directory);
- hasZones = Arrays.stream(fields).anyMatch(field -> field.column().zones() != null);
+    hasZones = Arrays.stream(fields).anyMatch(field -> field.column().zones() != null);
     long mostOfFields = Arrays.stream(fields).mapToLong(WrittenField::writerBytes).max().orElse(0);
     writerBytes = 24L * size + Math.max(mostOfFields, ids.writerBytes(size));
     pinnedBytes = section.pinnedBytes();

@@ -1,8 +1,8 @@
 package quillstone.index.segment;
 
-import org.jspecify.annotations.Nullable;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.search.Value;
 
 /**

@@ -215,6 +215,14 @@ public final class DocWindow {
     }
   }
 
+  public void forEachBackward(IntConsumer action) {
+    for (int i = words - 1; i >= 0; i--) {
+      for (long rest = bits[i]; rest != 0; rest ^= Long.highestOneBit(rest)) {
+        action.accept(((firstWord + i) << 6) + 63 - Long.numberOfLeadingZeros(rest));
+      }
+    }
+  }
+
   /** Asks about its documents in ascending order. */
   public void retainIf(IntPredicate keep) {
     for (int i = 0; i < words; i++) {

@@ -1,14 +1,14 @@
 package quillstone.index.segment;
 
-import quillstone.index.io.Section;
-import java.lang.foreign.ValueLayout;
 import static quillstone.index.segment.Vectors.SHORTS;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
+import quillstone.index.io.Section;
 
 /**
  * For each document of a window's stretch, a sum of bounds on its clauses' scores, in whole
@@ -111,7 +111,9 @@ public final class ScoreSums {
    */
   public void addList(MemorySegment memory, int base, long lows, long impacts, int count) {
     for (int i = 0; i < count; i++) {
-      add(base + memory.get(Section.CHAR, lows + (long) i * Character.BYTES), memory.get(ValueLayout.JAVA_BYTE, impacts + i) & ImpactScale.MAX);
+      add(
+          base + memory.get(Section.CHAR, lows + (long) i * Character.BYTES),
+          memory.get(ValueLayout.JAVA_BYTE, impacts + i) & ImpactScale.MAX);
     }
   }
 

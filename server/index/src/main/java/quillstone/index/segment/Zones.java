@@ -1,14 +1,15 @@
 package quillstone.index.segment;
 
 import java.io.IOException;
-import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.util.ArrayUtil;
-import java.util.stream.IntStream;
-import org.apache.lucene.util.BitUtil;
-import quillstone.index.io.SectionInput;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
-import java.util.ArrayList;
+import java.util.stream.IntStream;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
+import quillstone.index.io.SectionInput;
+
 /**
  * A column's least and greatest value in each <em>zone</em>, which is a stretch of documents. A
  * keyword's value is its ordinal here. Immutable.
@@ -52,6 +53,15 @@ public final class Zones {
       out.writeZLong(zone.min);
       out.writeZLong(zone.max);
     }
+  }
+
+  /** Whether values mostly fall from one zone to the next. */
+  public boolean descends() {
+    int balance = 0;
+    for (int i = 2; i < extremes.length; i += 2) {
+      balance += Long.compare(extremes[i], extremes[i - 2]);
+    }
+    return balance < 0;
   }
 
   /**

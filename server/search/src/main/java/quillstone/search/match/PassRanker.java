@@ -171,7 +171,8 @@ public final class PassRanker {
     var scopes = new ArrayList<Scope>(views.size());
     for (int i = 0; i < views.size(); i++) {
       Scope scope = plan.zones.scopeOf(views.get(i), shards);
- if (scope.docs > 0) { scopes.add(scope);
+      if (scope.docs > 0) {
+        scopes.add(scope);
       }
     }
     return scopes;

@@ -1,7 +1,6 @@
 package quillstone.search.match;
 
 import java.util.ArrayList;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.Postings;
@@ -28,11 +27,12 @@ final class PhraseMatcher extends PostingsMatcher {
     var parts = new ArrayList<Postings>();
     boolean inPair = false;
     for (int i = 0; i < words.length; i++) {
-      
+
       boolean startsPair =
           i + 1 < words.length
               && phrase.offsets()[i + 1] == phrase.offsets()[i] + 1
-              && field.isCommon(words[i]) && field.isCommon(words[i + 1]);
+              && field.isCommon(words[i])
+              && field.isCommon(words[i + 1]);
       if (startsPair) {
         Postings pair = field.pair(words[i], words[i + 1]);
         if (pair == null) {

@@ -40,7 +40,7 @@ public final class QueryPlan {
   private record Field(String name, int number, Mapping.@Nullable Type type, float averageLength) {}
 
   final Prefetcher prefetcher = new Prefetcher();
- final ZoneFilter zones;
+  final ZoneFilter zones;
 
   private final CollectionSpec collection;
   private final Statistics statistics;
@@ -77,7 +77,7 @@ public final class QueryPlan {
     this.account = account;
     this.turnIsOver = turnIsOver;
     space = new Workspace(account);
- zones = new ZoneFilter(collection.mapping(), query);
+    zones = new ZoneFilter(collection.mapping(), query);
     root = compile(query, 1);
   }
 

@@ -43,6 +43,7 @@ public final class SegmentSearch {
   private boolean holdsOnlyMatches;
   private int range;
   private int nextDoc;
+  private boolean goesBackward;
 
   public SegmentSearch(QueryPlan plan, SegmentView view, ShardSet shards) {
     this(plan, view, shards, 0);
@@ -76,6 +77,16 @@ public final class SegmentSearch {
     return new PassRanker(plan, shards, top, List.of(new Scope(view, left)));
   }
 
+  /** Makes the windows come from the last to the first. None may have been taken yet. */
+  public void goBackward() {
+    goesBackward = true;
+    nextDoc = segment.size();
+  }
+
+  public boolean goesBackward() {
+    return goesBackward;
+  }
+
   /** Moves to the next window, which then has its live documents. False if none can match. */
   public boolean nextWindow() {
     return nextWindow(DocWindow.MAX_DOCS);
@@ -86,6 +97,29 @@ public final class SegmentSearch {
     if (matcher == null || range == ranges.length) {
       return false;
     }
+    window = WINDOWS.get();
+    holdsOnlyMatches = false;
+    if (goesBackward) {
+      coverEarlier(maxDocs);
+    } else {
+      coverLater(maxDocs);
+    }
+    view.deletions().removeFrom(window);
+    return true;
+  }
+
+  /** Ranges are then counted from the end. */
+  private void coverEarlier(int maxDocs) {
+    int start = ranges[ranges.length - range - 2];
+    int to = Math.min(nextDoc, ranges[ranges.length - range - 1]);
+    nextDoc = Math.max(start, Math.ceilDiv(to, Long.SIZE) * Long.SIZE - maxDocs);
+    window.cover(nextDoc, to);
+    window.clear();
+    window.addRange(nextDoc, to);
+    range += nextDoc == start ? 2 : 0;
+  }
+
+  private void coverLater(int maxDocs) {
     int from = Math.max(nextDoc, ranges[range]);
     int limit = (from & -Long.SIZE) + maxDocs;
     int last = range;
@@ -94,16 +128,12 @@ public final class SegmentSearch {
       last += 2;
     }
     nextDoc = Math.min(limit, ranges[last + 1]);
-    window = WINDOWS.get();
     window.cover(from, nextDoc);
-    holdsOnlyMatches = false;
     window.clear();
     for (int i = range; i <= last; i += 2) {
       window.addRange(Math.max(from, ranges[i]), Math.min(nextDoc, ranges[i + 1]));
     }
     range = nextDoc == ranges[last + 1] ? last + 2 : last;
-    view.deletions().removeFrom(window);
-    return true;
   }
 
   /** The window. The caller may remove documents from it, and so narrow the other calls. */

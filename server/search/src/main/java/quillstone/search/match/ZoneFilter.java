@@ -1,19 +1,20 @@
 package quillstone.search.match;
 
-import quillstone.model.cluster.ShardSet;
-import quillstone.model.search.Query;
-import quillstone.model.schema.Mapping;
-import org.apache.lucene.util.BytesRef;
-import quillstone.index.segment.Column;
-import quillstone.index.segment.Segment;
-import quillstone.index.segment.Zones;
-import quillstone.index.segment.FieldIndex;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Bisection;
-import java.util.ArrayList;
+import quillstone.index.segment.Column;
+import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
+import quillstone.index.segment.Zones;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Query;
+
 /**
  * Finds the ranges of a segment in which a query can match, by the {@link Zones} of the keywords,
  * dates and numbers that it requires. Those clauses are still checked there. Owned by one thread at
@@ -49,7 +50,8 @@ final class ZoneFilter {
     int[] ranges = all;
     for (int i = 0, applied = 0; i < conditions.size() && applied < MAX_APPLIED; i++) {
       FieldIndex field = segment.field(conditions.get(i).field);
-      if (field != null && field.column().zones() instanceof Zones zones) {
+      Zones zones = field == null ? null : field.column().zones();
+ if (field != null && zones != null) {
         applied++;
         if (conditions.get(i).query instanceof Query.Range range) {
           ranges = zones.narrow(ranges, range.min(), range.max());

@@ -1,6 +1,7 @@
 package quillstone.search.match;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.search.TestSegments.describe;
 
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -123,6 +125,11 @@ class RankingTest {
     }
   }
 
+  private Query someDays() {
+    long first = DAYS.toMillis(random.nextInt(-21, 21) * 17L);
+    return new Query.Range("published", first, first + DAYS.toMillis(random.nextInt(20) * 17L));
+  }
+
   private Query manyAlternatives() {
     List<Query> many =
         Stream.generate(
@@ -142,6 +149,29 @@ class RankingTest {
     start(Integer.getInteger("seed", 3), Mapping.DEFAULT);
     addSegments(4, 5000);
     checkRandomQueries(Integer.getInteger("queries", 60));
+  }
+
+  /** Filters on the fields that order the shards leave ranges of documents. */
+  @ParameterizedTest(name = "{0} shards")
+  @ValueSource(ints = {1, 2})
+  void filtersOnLargeShards(int shards) {
+    shardCount = shards;
+    shardSpacing = 2;
+    start(shards, Mapping.DEFAULT);
+    addSegments(2, 2600 * shards);
+    segments.flush(2);
+    segments.apply(corpus.churn(200));
+    assertThat(segments.views().getFirst().segment().hasZones()).isTrue();
+    for (int i = 0; i < 60; i++) {
+      List<Query> filters =
+          Stream.generate(
+                  () -> random.nextBoolean() ? queries.term(mapping.field("kind")) : someDays())
+              .limit(random.nextInt(1, 4))
+              .toList();
+      Query wanted = i % 5 == 0 ? manyAlternatives() : queries.plain();
+      var query = new Query.Bool(List.of(wanted), List.of(), filters, List.of(), 0);
+      check(i % 7 == 0 ? filters.getFirst() : query, segments.views(), corpus.documents());
+    }
   }
 
   @Test

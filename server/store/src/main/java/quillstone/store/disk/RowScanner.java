@@ -97,7 +97,12 @@ final class RowScanner {
     try {
       var in = new ByteArrayDataInput(bytes);
       return new Row(
-          number, VersionTable.readKey(in), VersionTable.readDoc(in, number), VersionCodec.read(in), BodyPlace.read(in), end);
+          number,
+          VersionTable.readKey(in),
+          VersionTable.readDoc(in, number),
+          VersionCodec.read(in),
+          BodyPlace.read(in),
+          end);
     } catch (RuntimeException _) {
       // The checksum matched by chance.
       return null;

@@ -122,9 +122,12 @@ public final class SegmentFile implements VersionSource {
     return shards;
   }
 
-  /** Whether one bad block could cost all of its short sources, as in those of f9b1651. */
-  public boolean lacksSpareDictionary() {
-    return lacksSpareDictionary;
+  /**
+   * Whether it should be rewritten: its index is of a slower format, or one bad block could cost
+   * all of its short sources, as in those of f9b1651.
+   */
+  public boolean isOutdated() {
+    return lacksSpareDictionary || (index != null && index.isOutdated());
   }
 
   @Override

@@ -1,7 +1,5 @@
 package quillstone.store.disk;
 
-import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,8 +10,10 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.jspecify.annotations.Nullable;
 import quillstone.index.format.DocOrder;
 import quillstone.index.format.SegmentWriter;
 import quillstone.index.io.SectionOutput;
@@ -42,8 +42,9 @@ public final class SegmentFileWriter {
   }
 
   /** The documents that the order takes from these sources. */
-  public static Content documents(Mapping mapping, DocOrder numbering, List<VersionSource> sources) {
- DocOrder order = numbering.byKey();
+  public static Content documents(
+      Mapping mapping, DocOrder numbering, List<VersionSource> sources) {
+    DocOrder order = numbering.byKey();
     IntFunction<StoredVersion> document =
         row -> sources.get(order.source(row)).document(order.oldDoc(row));
     return (stream, identity) -> {
@@ -61,7 +62,11 @@ public final class SegmentFileWriter {
       VersionCursor all =
           VersionCursor.of(IntStream.range(0, order.size()).mapToObj(document).iterator());
       writeTables(
-          listing -> listing == Listing.ALL ? all : () -> null, written, numbering::docOfKey, identity, out);
+          listing -> listing == Listing.ALL ? all : () -> null,
+          written,
+          numbering::docOfKey,
+          identity,
+          out);
       writeEnd(counted.bytes, stream);
     };
   }

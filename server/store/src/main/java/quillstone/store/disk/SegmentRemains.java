@@ -82,7 +82,14 @@ public final class SegmentRemains {
         return Found.SOME;
       }
       VersionTable table = directory.table(Listing.ALL);
-      table.forEachSound((number, row) -> take(number, row.isDocument() ? row.doc() : number, row.key(), row.version(), row::body));
+      table.forEachSound(
+          (number, row) ->
+              take(
+                  number,
+                  row.isDocument() ? row.doc() : number,
+                  row.key(),
+                  row.version(),
+                  row::body));
       if (taken.cardinality() < table.size()) {
         // What is damaged may be only their offsets.
         scan(versions, 0, dictionary);
@@ -109,7 +116,9 @@ public final class SegmentRemains {
             from,
             row ->
                 take(
-                    row.number(), row.doc(), row.key(),
+                    row.number(),
+                    row.doc(),
+                    row.key(),
                     row.version(),
                     () -> row.place().readBody(versions, dictionary)));
   }

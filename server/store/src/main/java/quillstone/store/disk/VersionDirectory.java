@@ -43,7 +43,8 @@ record VersionDirectory(
     var dictionary = new SourceDictionary(in.readBytes());
     var tables = new EnumMap<Listing, VersionTable>(Listing.class);
     for (Listing listing : Listing.values()) {
-      tables.put(listing, new VersionTable(versions, in, summaries, dictionary, hasDocuments, version));
+      tables.put(
+          listing, new VersionTable(versions, in, summaries, dictionary, hasDocuments, version));
     }
     return new VersionDirectory(identity, dictionary, tables);
   }

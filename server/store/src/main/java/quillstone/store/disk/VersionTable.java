@@ -1,10 +1,10 @@
 package quillstone.store.disk;
 
-import java.util.function.IntUnaryOperator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.store.DataOutput;
@@ -23,7 +23,8 @@ import quillstone.store.SummaryPacker;
 
 /**
  * Versions in order of key, and the offset of every so many. Each is a row with its length in
- * front: shard, id, the document's number unless that is the row's own, version, the place of the body, and the packed summary. Thread-safe.
+ * front: shard, id, the document's number unless that is the row's own, version, the place of the
+ * body, and the packed summary. Thread-safe.
  *
  * <p>Invariant: no id, version or absence comes from a damaged byte, since a takedown that found
  * its id absent would leave the document live. Each row's checksum covers its number, so a damaged
@@ -92,7 +93,9 @@ final class VersionTable {
       SectionInput directory,
       SummaryPacker summaries,
       SourceDictionary dictionary,
-      boolean hasDocuments, int version) { this.dictionary = dictionary;
+      boolean hasDocuments,
+      int version) {
+    this.dictionary = dictionary;
     this.summaries = summaries;
     this.section = section;
     root = section.root();
@@ -115,7 +118,8 @@ final class VersionTable {
    * @param docsByRow null for tombstones
    */
   static void write(
-      VersionCursor versions, @Nullable IntUnaryOperator docsByRow,
+      VersionCursor versions,
+      @Nullable IntUnaryOperator docsByRow,
       Places places,
       SummaryPacker.Packing summaries,
       SectionOutput out,
@@ -184,7 +188,7 @@ final class VersionTable {
       Prefetcher.keep(touched);
       for (int i = 0; i < docs.length; i++) {
         int number = rowOf(docs[i]);
- versions.add(confirmed(decode(leasedRow(starts[i], number), number), docs[i]));
+        versions.add(confirmed(decode(leasedRow(starts[i], number), number), docs[i]));
       }
     }
     return versions;
@@ -263,7 +267,8 @@ final class VersionTable {
     }
   }
 
-  private static void encodeHead(StoredVersion stored, int number, int doc, DataOutput out) throws IOException {
+  private static void encodeHead(StoredVersion stored, int number, int doc, DataOutput out)
+      throws IOException {
     out.writeVInt(stored.key().shard());
     out.writeVInt(stored.key().id().length);
     out.writeBytes(stored.key().id(), stored.key().id().length);
@@ -282,10 +287,9 @@ final class VersionTable {
     var in = new ByteArrayDataInput(row);
     VersionKey key = readKey(in);
     int doc = readDoc(in, number);
-Version version = VersionCodec.read(in);
+    Version version = VersionCodec.read(in);
     var content = new InFile(this, BodyPlace.read(in), row, in.getPosition());
-    return new StoredVersion(
-        key, version, hasDocuments ? doc : StoredVersion.TOMBSTONE, content);
+    return new StoredVersion(key, version, hasDocuments ? doc : StoredVersion.TOMBSTONE, content);
   }
 
   private byte[] row(long offset, int number) {

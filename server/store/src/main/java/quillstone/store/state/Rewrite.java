@@ -1,6 +1,5 @@
 package quillstone.store.state;
 
-import quillstone.model.schema.Mapping;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,6 +10,7 @@ import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Mapping;
 import quillstone.store.IndexFollower;
 import quillstone.store.disk.Listing;
 import quillstone.store.disk.SegmentFile;
@@ -36,7 +36,9 @@ public final class Rewrite {
   private Rewrite(Mapping mapping, List<MaskedSource> sources, OwnedSections copies) {
     this.sources = sources;
     indexed = sources.stream().filter(MaskedSource::hasIndex).toList();
-    order = new DocOrder(indexed.stream().map(each -> viewOf(each, copies)).toList(), _ -> true).sortedFor(mapping);
+    order =
+        new DocOrder(indexed.stream().map(each -> viewOf(each, copies)).toList(), _ -> true)
+            .sortedFor(mapping);
   }
 
   /** Writes a file of documents and one of tombstones, or as many of those as have content. */

@@ -39,7 +39,7 @@ record MergePolicy(
           List<MaskedSource> chosen = room.lendsTo(limit.firstOf(expired(bySize)));
           chosen = chosen.isEmpty() ? peersThatFit(bySize, room) : chosen;
           chosen = chosen.isEmpty() ? room.lendsTo(limit.firstOf(wasteful(bySize))) : chosen;
-          return chosen.isEmpty() ? room.lendsTo(firstFragile(bySize)) : chosen;
+          return chosen.isEmpty() ? room.lendsTo(firstOutdated(bySize)) : chosen;
         });
   }
 
@@ -117,8 +117,8 @@ record MergePolicy(
         : bySize.stream().filter(masked -> 1 - masked.keptShare() > MAX_WASTE / 2).toList();
   }
 
-  private static List<MaskedSource> firstFragile(List<MaskedSource> bySize) {
-    return bySize.stream().filter(masked -> masked.file().lacksSpareDictionary()).limit(1).toList();
+  private static List<MaskedSource> firstOutdated(List<MaskedSource> bySize) {
+    return bySize.stream().filter(masked -> masked.file().isOutdated()).limit(1).toList();
   }
 
   private static long weight(MaskedSource masked) {
