@@ -97,6 +97,8 @@ final class SegmentSorter {
       scores.scoreAbove(search, new ScoreBar(), (doc, score) -> offer(search, doc, score));
     } else if (scoreKey == 0) {
       search.scoreWindow((doc, score) -> offer(search, doc, score));
+    } else if (search.goesBackward()) {
+      search.window().forEachBackward(doc -> offer(search, doc, Float.NaN));
     } else {
       search.window().forEach(doc -> offer(search, doc, Float.NaN));
     }

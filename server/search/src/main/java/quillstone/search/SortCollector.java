@@ -112,6 +112,9 @@ final class SortCollector implements HitCollector {
     Arrays.setAll(
         columns,
         i -> new SortColumn(mapping, i < sort.size() ? sort.get(i) : TIE_BREAK, next, account));
+    if (columns[0].runsAgainstDocuments()) {
+      search.goBackward();
+    }
     groups =
         collapse == null
             ? null

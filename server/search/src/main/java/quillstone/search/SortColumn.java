@@ -12,6 +12,7 @@ import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.NumberRange;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.TermCursor;
+import quillstone.index.segment.Zones;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.HitOrder;
 import quillstone.model.search.SortKey;
@@ -60,6 +61,12 @@ final class SortColumn {
           case SortKey.ID -> Kind.ID;
           default -> numeric ? Kind.NUMBER : Kind.KEYWORD;
         };
+  }
+
+  /** Whether later documents mostly come first, so that each would displace an earlier hit. */
+  boolean runsAgainstDocuments() {
+    Zones zones = column == null ? null : column.zones();
+    return zones != null && zones.descends() != descending;
   }
 
   /** Of several values, the one that comes first. */

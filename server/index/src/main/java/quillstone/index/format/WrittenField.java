@@ -67,7 +67,8 @@ final class WrittenField implements FieldIndex {
         new WrittenColumn(section, documents, type.isTextual() ? terms : null, zones, directory);
     section.pin(norms, directory.readVLong());
     oldestPairs = pairs == null ? null : new OldestPairs(common, terms, pairs);
-    long oldestWords = IntStream.range(0, common.isEmpty() ? 0 : documents).mapToLong(lengths::get).sum();
+    long oldestWords =
+        IntStream.range(0, common.isEmpty() ? 0 : documents).mapToLong(lengths::get).sum();
     scratchBytes = scratch + oldestWords * Character.BYTES;
     pairingBytes = pairing + oldestWords / 2;
   }

@@ -51,7 +51,7 @@ final class ZoneFilter {
     for (int i = 0, applied = 0; i < conditions.size() && applied < MAX_APPLIED; i++) {
       FieldIndex field = segment.field(conditions.get(i).field);
       Zones zones = field == null ? null : field.column().zones();
- if (field != null && zones != null) {
+      if (field != null && zones != null) {
         applied++;
         if (conditions.get(i).query instanceof Query.Range range) {
           ranges = zones.narrow(ranges, range.min(), range.max());

@@ -12,9 +12,6 @@ record MergeLimit(
   /** Merges of small segments must go on however short memory is, since they free some. */
   private static final long MIN_PINNED_BYTES = 24 << 20;
 
-  /** A smaller segment has too few pairs of common terms to tell how many a merge will find. */
-  private static final int TELLING_DOCUMENTS = 256;
-
   /** For the thread that may be busy for minutes. */
   static MergeLimit large(long mergeBytes) {
     return new MergeLimit(mergeBytes / 8 * 7, Long.MAX_VALUE, 1 << 21, 1 << 30, Long.MAX_VALUE);
@@ -53,11 +50,10 @@ record MergeLimit(
       } else {
         documentCount += source.keptVersions();
         bytes += MergeRoom.keptBytes(source);
-        pinned += index.pinnedBytes();
+        // Scratch is taken only once.
+        pinned += index.pinnedBytes() + index.scratchBytes() / 2;
         // Masked documents earn no discount, since those that are kept may have all the terms.
-        long whole =
-            index.writerBytes() + (index.size() < TELLING_DOCUMENTS ? index.section().size() : 0);
-        heap += source.keptVersions() == 0 ? 0 : whole;
+        heap += source.keptVersions() == 0 ? 0 : index.writerBytes();
       }
     }
     return heap <= heapBytes
