@@ -14,10 +14,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Query;
+import quillstone.model.search.Refinement;
+import quillstone.model.search.Rescoring;
+import quillstone.model.search.ScoreCurve;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Statistics;
@@ -33,7 +37,12 @@ class LargeSegmentTest {
       List.of(
           new Facet.ByValue("kind"),
           new Facet.ByCalendar("published", Facet.Unit.YEAR),
-          new Facet.ByInterval("published", 1L << 33));
+          new Facet.ByInterval("published", 1L << 33),
+          new Facet.Extremes("published", Mapping.Type.DATE),
+          new Facet.Filtered(
+              new Query.Term("body", "half"),
+              new Facet.Nested(
+                  new Facet.ByValue("kind"), new Facet.Summary("published", Mapping.Type.DATE))));
   private static final List<List<SortKey>> SORTS =
       List.of(
           List.of(),
@@ -83,6 +92,15 @@ class LargeSegmentTest {
     var plain = new Search(query, 20, sort, null, 100, List.of(), Fetch.NOTHING);
     Search next = sort.isEmpty() ? plain : RandomQueries.after(plain, first.hits().getLast());
     agree(index, new Task.Rank(next, statistics, 0), shards, searched);
+    var decay = new ScoreCurve.Decay("published", ScoreCurve.Shape.EXP, 0, 0, 1e11, 0.5);
+    var rescoring =
+        new Rescoring(
+            List.of(new Rescoring.ScoreFunction(null, 2, decay)),
+            Rescoring.Mode.FIRST,
+            Rescoring.Mode.MULTIPLY,
+            Float.MAX_VALUE);
+    Search rescored = plain.refinedBy(new Refinement(null, null, rescoring));
+    agree(index, new Task.Rank(rescored, statistics, 0), shards, searched);
   }
 
   private Finding agree(TestIndex index, Task task, ShardSet shards, List<Change> searched) {

@@ -18,9 +18,14 @@ record MetricAggregation(String typeName, int facet, KeyFormat format) implement
 
   static MetricAggregation parse(AggregationScope scope, Options options) {
     Mapping.Field field = scope.field(options, Mapping.Type.DOUBLE);
+    boolean readsAll =
+        !List.of("min", "max").contains(options.name()) || !scope.buckets().isEmpty();
     return new MetricAggregation(
         options.name(),
-        scope.count(new Facet.Summary(field.name(), field.type())),
+        scope.count(
+            readsAll
+                ? new Facet.Summary(field.name(), field.type())
+                : new Facet.Extremes(field.name(), field.type())),
         KeyFormat.parse(scope, options, field));
   }
 
@@ -49,7 +54,7 @@ record MetricAggregation(String typeName, int facet, KeyFormat format) implement
 
   private void write(JsonGenerator json, String name, FacetCounts found, String key)
       throws IOException {
-    if (found.size() > 0 || typeName.equals("sum")) {
+    if (value(found, "min") <= value(found, "max") || typeName.equals("sum")) {
       format.writeReal(json, name, value(found, key));
     } else if (key.equals("sum")) {
       json.writeNumberField(name, 0.0);

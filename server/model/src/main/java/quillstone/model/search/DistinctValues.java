@@ -20,6 +20,10 @@ public record DistinctValues(int exactUpTo, long[] hashes, byte[] registers)
   private static final int INDEX_BITS = 14;
   private static final int REGISTERS = 1 << INDEX_BITS;
 
+  public static long numberOf(BytesRef keyword) {
+    return StringHelper.murmurhash3_x64_128(keyword)[0];
+  }
+
   /** Takes values in any order, and any number of times. */
   public static final class Builder {
     private final int exactUpTo;
@@ -30,12 +34,9 @@ public record DistinctValues(int exactUpTo, long[] hashes, byte[] registers)
       this.exactUpTo = exactUpTo;
     }
 
+    /** Adds a date, a number, or the {@linkplain #numberOf number of a keyword}. */
     public void add(long number) {
       addHash(BitMixer.mix64(number));
-    }
-
-    public void add(BytesRef keyword) {
-      addHash(StringHelper.murmurhash3_x64_128(keyword)[0]);
     }
 
     /** Prepares for so many values that all differ from one another. */

@@ -87,6 +87,13 @@ public sealed interface Facet {
     }
   }
 
+  /**
+   * One bucket of all the documents, with a {@link NumberSummary} that has no count and no sum. It
+   * is not nested.
+   */
+  @Tag(12)
+  record Extremes(String field, Mapping.Type type) implements Facet {}
+
   /** A calendar unit. Weeks start on Monday. */
   enum Unit {
     @Tag(0)

@@ -59,7 +59,12 @@ public record FacetCounts(
   /** The inner counts of a {@link Facet.Nested} for the bucket with this key. */
   public FacetCounts within(byte[] key) {
     int found = search(0, new FacetCounts(numeric, key, new int[] {key.length}, new long[1]), 0);
-    return found < 0 ? EMPTY : ((BucketDetail.Inner) details.get(found)).counts();
+    if (found < 0) {
+      return EMPTY;
+    }
+    return details.get(found) instanceof NumberSummary summary
+        ? summary.asCounts()
+        : ((BucketDetail.Inner) details.get(found)).counts();
   }
 
   /** Takes buckets in the order of their keys. */

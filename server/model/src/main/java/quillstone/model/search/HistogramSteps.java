@@ -31,7 +31,12 @@ public interface HistogramSteps {
       case Facet.InZone(Facet inner, String name, long offset) ->
           new DateSteps.Shifted(of(inner, ZoneId.of(name)), offset);
       case Facet.OfNanos(Facet inner) -> new DateSteps.OfNanos(of(inner, zone));
-      case Facet.Total _, Facet.Summary _, Facet.Distinct _, Facet.Nested _, Facet.Filtered _ ->
+      case Facet.Total _,
+          Facet.Summary _,
+          Facet.Extremes _,
+          Facet.Distinct _,
+          Facet.Nested _,
+          Facet.Filtered _ ->
           throw new IllegalArgumentException(facet.getClass().getSimpleName() + " has no steps");
     };
   }

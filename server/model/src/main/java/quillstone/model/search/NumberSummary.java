@@ -7,17 +7,17 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Tag;
 
 /**
- * The least, the greatest and the sum of some numbers.
+ * The least, the greatest and the sum of so many numbers.
  *
  * @param lost what rounding has taken from the rough sum. With it a sum has about 100 bits, so the
  *     order in which segments and shards are added up hardly ever shows.
  */
 @Tag(2)
-public record NumberSummary(double min, double max, double roughSum, double lost)
+public record NumberSummary(long count, double min, double max, double roughSum, double lost)
     implements BucketDetail {
   public static final NumberSummary EMPTY =
-      new NumberSummary(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 0, 0);
-  public static final int HEAP_BYTES = 48;
+      new NumberSummary(0, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 0, 0);
+  public static final int HEAP_BYTES = 56;
 
   /** The number that an indexed one stands for. That of a date is its millisecond. */
   public static double realOf(Mapping.Type type, long indexed) {
@@ -35,6 +35,11 @@ public record NumberSummary(double min, double max, double roughSum, double lost
     return (a - (sum - ofB)) + (b - ofB);
   }
 
+  /** As the counts of a {@link Facet.Summary}. Within a bucket it stands for those by itself. */
+  public FacetCounts asCounts() {
+    return FacetCounts.whole(count, this);
+  }
+
   public double sum() {
     return Double.isFinite(lost) ? roughSum + lost : roughSum;
   }
@@ -43,6 +48,7 @@ public record NumberSummary(double min, double max, double roughSum, double lost
   public BucketDetail plus(BucketDetail detail) {
     var other = (NumberSummary) detail;
     return new NumberSummary(
+        count + other.count,
         Math.min(min, other.min),
         Math.max(max, other.max),
         roughSum + other.roughSum,
@@ -65,6 +71,6 @@ public record NumberSummary(double min, double max, double roughSum, double lost
   }
 
   private List<Double> shown() {
-    return List.of(min, max, sum());
+    return List.of((double) count, min, max, sum());
   }
 }

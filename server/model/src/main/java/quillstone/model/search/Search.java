@@ -128,6 +128,6 @@ public record Search(
 
   /** Whether it wants the best hits by score, and nothing about the other matches. */
   public boolean ranksOnly() {
-    return sort.isEmpty() && facets.isEmpty() && countUpTo == 0;
+    return sort.isEmpty() && facets.isEmpty() && countUpTo == 0 && refinement == null;
   }
 }

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.util.BytesRef;
+import quillstone.model.search.DistinctValues;
 import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Value;
 
@@ -23,19 +24,20 @@ final class BucketCodes {
   private static final int MAX_KEY_BYTES = 2 << 20;
 
   /** The heap that a bucket takes beside two copies of its key. */
-  private static final int BUCKET_BYTES = 100;
+  private static final int BUCKET_BYTES = 108;
 
   /**
    * The buckets that count.
    *
    * @param sorted each one's count is its code
    * @param places where the bucket of each code is among them
+   * @param hashes of the key of each code
    */
-  private record Published(FacetCounts sorted, int[] places) {}
+  private record Published(FacetCounts sorted, int[] places, long[] hashes) {}
 
   private final boolean numeric;
   private final Map<BytesRef, Integer> codes = new ConcurrentHashMap<>();
-  private volatile Published published = new Published(FacetCounts.EMPTY, new int[0]);
+  private volatile Published published = new Published(FacetCounts.EMPTY, new int[0], new long[0]);
   private int keyBytes;
 
   BucketCodes(boolean numeric) {
@@ -69,6 +71,21 @@ final class BucketCodes {
     return codes.getOrDefault(key, Integer.MAX_VALUE);
   }
 
+  /** The key of a published code. */
+  BytesRef keyOfCode(int code) {
+    Published all = published;
+    return all.sorted.keyBytes(all.places[code]);
+  }
+
+  long hashOfCode(int code) {
+    return published.hashes[code];
+  }
+
+  /** For each published code, a number that sorts as its key does. */
+  int[] places() {
+    return published.places;
+  }
+
   /** Returns a number above every code so far. */
   synchronized int publish() {
     int known = published.sorted.size();
@@ -80,10 +97,15 @@ final class BucketCodes {
           .forEachOrdered(bucket -> added.add(bucket.getKey().bytes, bucket.getValue()));
       FacetCounts sorted = published.sorted.plus(added.build());
       int[] places = new int[FIRST + sorted.size()];
+      long[] hashes = Arrays.copyOf(published.hashes, places.length);
       for (int place = 0; place < sorted.size(); place++) {
-        places[(int) sorted.count(place)] = place;
+        int code = (int) sorted.count(place);
+        places[code] = place;
+        if (code >= FIRST + known) {
+          hashes[code] = DistinctValues.numberOf(sorted.keyBytes(place));
+        }
       }
-      published = new Published(sorted, places);
+      published = new Published(sorted, places, hashes);
     }
     return FIRST + codes.size();
   }

@@ -1,5 +1,8 @@
 package quillstone.search.facet;
 
+import static java.util.Objects.requireNonNull;
+
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,6 +14,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Column;
 import quillstone.index.segment.Segment;
+import quillstone.model.search.DistinctValues;
 import quillstone.model.search.Facet;
 import quillstone.model.search.HistogramSteps;
 
@@ -30,8 +34,15 @@ final class BucketIds {
   private final Facet facet;
   private final HistogramSteps steps;
   private final CountContext context;
+
+  /** For each id its code, or else the complement of its place among {@link #keys}. */
+  private final IntArrayList codes = new IntArrayList();
+
+  // The buckets that were met with no code.
   private final Map<BytesRef, Integer> ids = new HashMap<>();
   private final List<BytesRef> keys = new ArrayList<>();
+
+  private int @Nullable [] places;
   private @Nullable FacetTables tables;
 
   /** One more than the id of each code that has been met. */
@@ -82,11 +93,7 @@ final class BucketIds {
 
   int ofOrdinal(int ordinal) {
     if (table != null) {
-      int code = table.codeOf(ordinal);
-      if (byCode[code] == 0) {
-        byCode[code] = 1 + byKey(ordinal);
-      }
-      return byCode[code] - 1;
+      return ofCode(table.codeOf(ordinal));
     }
     int id = byOrdinal.getOrDefault(ordinal, UNKNOWN);
     if (id == UNKNOWN) {
@@ -97,20 +104,63 @@ final class BucketIds {
     return id;
   }
 
+  /** A table has it at hand, where the dictionary would decode a block. */
+  long hashOfOrdinal(int ordinal) {
+    if (table != null) {
+      return allCodes().hashOfCode(table.codeOf(ordinal));
+    }
+    BytesRef key = keyOfOrdinal.apply(ordinal);
+    context.account.poll(key.length);
+    return DistinctValues.numberOf(key);
+  }
+
   BytesRef keyOf(int id) {
-    return keys.get(id);
+    int code = codes.get(id);
+    return code < 0 ? keys.get(~code) : allCodes().keyOfCode(code);
+  }
+
+  /**
+   * Once all are met, a number that sorts as the key does, or {@link #UNKNOWN} if it has no code.
+   */
+  int placeOf(int id) {
+    if (codes.get(id) < 0) {
+      return UNKNOWN;
+    }
+    places = places == null ? allCodes().places() : places;
+    return places[codes.get(id)];
+  }
+
+  private int ofCode(int code) {
+    if (byCode[code] == 0) {
+      Integer known = ids.isEmpty() ? null : ids.get(allCodes().keyOfCode(code));
+      byCode[code] = 1 + (known == null ? add(code) : known);
+    }
+    return byCode[code] - 1;
   }
 
   private int byKey(int ordinal) {
     BytesRef key = keyOfOrdinal.apply(ordinal);
     context.account.poll((long) KEY_BYTES + key.length);
-    Integer id = ids.get(key);
-    if (id != null) {
-      return id;
+    int code = tables == null ? byCode.length : allCodes().find(key);
+    if (code < byCode.length) {
+      return ofCode(code);
     }
-    context.account.charge((long) KEY_BYTES + key.length);
-    keys.add(BytesRef.deepCopyOf(key));
-    ids.put(keys.getLast(), keys.size() - 1);
-    return keys.size() - 1;
+    Integer id = ids.get(key);
+    if (id == null) {
+      context.account.charge((long) KEY_BYTES + key.length);
+      id = add(~keys.size());
+      keys.add(BytesRef.deepCopyOf(key));
+      ids.put(keys.getLast(), id);
+    }
+    return id;
+  }
+
+  private int add(int code) {
+    codes.add(code);
+    return codes.size() - 1;
+  }
+
+  private BucketCodes allCodes() {
+    return requireNonNull(tables).codes();
   }
 }

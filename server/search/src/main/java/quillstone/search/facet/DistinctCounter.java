@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Column;
 import quillstone.index.segment.DocWindow;
@@ -26,7 +24,7 @@ final class DistinctCounter implements SlotCounter {
   private @Nullable Column column;
 
   /** Null for dates and numbers. */
-  private @Nullable IntFunction<BytesRef> keywords;
+  private final @Nullable BucketIds keywords;
 
   /**
    * With one slot, the segment's ordinals that were met. Each value is then read once, in order.
@@ -39,6 +37,10 @@ final class DistinctCounter implements SlotCounter {
     this.facet = facet;
     this.context = context;
     this.outermost = outermost;
+    keywords =
+        context.isNumeric(facet.field())
+            ? null
+            : new BucketIds(new Facet.ByValue(facet.field()), context);
   }
 
   @Override
@@ -50,9 +52,12 @@ final class DistinctCounter implements SlotCounter {
 
   @Override
   public void startSegment(Segment segment) {
-    column = context.columnOf(segment, facet.field());
+    column =
+        keywords == null
+            ? context.columnOf(segment, facet.field())
+            : keywords.startSegment(segment);
     if (column != null) {
-      keywords = context.isNumeric(facet.field()) ? null : column.keywordReader();
+
       segmentBytes = outermost ? DocWindow.bytesOf(column.valueCount()) : 0;
       context.account.charge(segmentBytes);
       met = outermost ? new DocWindow(0, column.valueCount()) : null;
@@ -98,13 +103,10 @@ final class DistinctCounter implements SlotCounter {
   /** A set grows by at most half a megabyte at once. Its result will be a second copy. */
   private void add(DistinctValues.Builder set, int ordinal) {
     long before = set.heapBytes();
-    if (keywords == null) {
-      set.add(requireNonNull(column).number(ordinal));
-    } else {
-      BytesRef keyword = keywords.apply(ordinal);
-      context.account.poll(keyword.length);
-      set.add(keyword);
-    }
+    set.add(
+        keywords == null
+            ? requireNonNull(column).number(ordinal)
+            : keywords.hashOfOrdinal(ordinal));
     if (set.heapBytes() != before) {
       context.account.charge(2 * (set.heapBytes() - before));
     }

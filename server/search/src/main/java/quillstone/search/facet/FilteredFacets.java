@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.Segment;
 import quillstone.model.search.Facet;
@@ -23,13 +24,12 @@ final class FilteredFacets {
 
   private final List<Facet> facets;
 
-  /** Those that have no further filter, and read a field. */
+  /** Those that have no further filter, and look at each match. */
   private final List<Facet> plain = new ArrayList<>();
 
   private final FacetCounter counter;
   private final List<Branch> branches = new ArrayList<>();
-  private final boolean countsTotal;
-  private long total;
+  private final Map<Facet, WindowCounter> byWindow = new LinkedHashMap<>();
 
   FilteredFacets(List<Facet> facets, WindowFilter.Factory filters, CountContext context) {
     this.facets = facets;
@@ -37,7 +37,8 @@ final class FilteredFacets {
     for (Facet facet : facets) {
       if (facet instanceof Facet.Filtered(Query filter, Facet inner)) {
         byFilter.computeIfAbsent(filter, _ -> new ArrayList<>()).add(inner);
-      } else if (!(facet instanceof Facet.Total) && !plain.contains(facet)) {
+      } else if (byWindow.computeIfAbsent(facet, _ -> WindowCounter.of(facet, context)) == null
+          && !plain.contains(facet)) {
         plain.add(facet);
       }
     }
@@ -46,12 +47,13 @@ final class FilteredFacets {
             branches.add(
                 new Branch(query, filters.of(query), new FilteredFacets(inner, filters, context))));
     counter = new FacetCounter(plain, context);
-    countsTotal = facets.contains(new Facet.Total());
   }
 
   /** It leaves the window as it is. */
   void count(Segment segment, DocWindow matches) {
-    total += countsTotal ? matches.count() : 0;
+    for (WindowCounter each : byWindow.values()) {
+      each.count(segment, matches);
+    }
     if (!plain.isEmpty()) {
       counter.count(segment, matches);
     }
@@ -74,7 +76,8 @@ final class FilteredFacets {
       all.add(
           switch (facet) {
             case Facet.Filtered(Query filter, _) -> requireNonNull(byFilter.get(filter)).next();
-            case Facet.Total _ -> FacetCounts.whole(total);
+            case Facet _ when byWindow.containsKey(facet) ->
+                requireNonNull(byWindow.get(facet)).finish();
             default -> own.get(plain.indexOf(facet));
           });
     }

@@ -3,8 +3,11 @@ package quillstone.search.facet;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import org.apache.lucene.util.ArrayUtil;
+import java.util.function.IntUnaryOperator;
+import org.apache.lucene.internal.hppc.LongArrayList;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Column;
 import quillstone.index.segment.Segment;
@@ -88,18 +91,32 @@ final class NestedCounter implements SlotCounter {
 
   @Override
   public FacetCounts countsOf(int slot) {
-    var own = new ArrayList<Integer>();
+    var placed = new LongArrayList();
+    var others = new ArrayList<Integer>();
     for (int cell = lastCells.get(slot); cell != NONE; cell = earlierCells.get(cell)) {
-      own.add(cell);
+      context.account.poll(CELL_BYTES);
+      int place = buckets.placeOf(ids.get(cell));
+      if (place == BucketIds.UNKNOWN) {
+        others.add(cell);
+      } else {
+        placed.add((long) place << Integer.SIZE | cell);
+      }
     }
-    context.account.poll((long) CELL_BYTES * own.size());
-    own.sort(Comparator.comparing(cell -> buckets.keyOf(ids.get(cell))));
-    var builder = new FacetCounts.Builder(buckets.numeric, own.size());
-    var details = new ArrayList<BucketDetail>();
-    for (int cell : own) {
-      builder.add(buckets.keyOf(ids.get(cell)).bytes, counts[cell]);
+    placed.sort();
+    others.sort(Comparator.comparing(cell -> buckets.keyOf(ids.get(cell))));
+    return countsOf(placed.size(), i -> (int) placed.get(i))
+        .plus(countsOf(others.size(), others::get));
+  }
+
+  private FacetCounts countsOf(int size, IntUnaryOperator cellsInOrder) {
+    var builder = new FacetCounts.Builder(buckets.numeric, size);
+    var details = new ArrayList<BucketDetail>(inner == null ? 0 : size);
+    for (int i = 0; i < size; i++) {
+      int cell = cellsInOrder.applyAsInt(i);
+      BytesRef key = buckets.keyOf(ids.get(cell));
+      builder.add(key.bytes, key.offset, key.offset + key.length, counts[cell]);
       if (inner != null) {
-        details.add(new BucketDetail.Inner(inner.countsOf(cell)));
+        details.add(inner.detailOf(cell));
       }
     }
     return builder.build().withDetails(details);
@@ -140,7 +157,11 @@ final class NestedCounter implements SlotCounter {
     }
     ids.add(id);
     earlierCells.add(lastCells.set(slot, cell));
-    counts = ArrayUtil.grow(counts, cell + 1);
+    if (cell == counts.length) {
+      counts = Arrays.copyOf(counts, 2 * cell + 1);
+      ids.ensureCapacity(counts.length);
+      earlierCells.ensureCapacity(counts.length);
+    }
     if (inner != null) {
       context.reserve(BucketDetail.Inner.FRAME_BYTES);
       inner.addSlot(cell);

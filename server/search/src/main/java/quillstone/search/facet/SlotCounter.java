@@ -2,6 +2,7 @@ package quillstone.search.facet;
 
 import org.apache.lucene.util.ArrayUtil;
 import quillstone.index.segment.Segment;
+import quillstone.model.search.BucketDetail;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
 
@@ -33,6 +34,11 @@ interface SlotCounter {
 
   /** Once the last segment has finished. */
   FacetCounts countsOf(int slot);
+
+  /** The same, as the bucket around it holds them. */
+  default BucketDetail detailOf(int slot) {
+    return new BucketDetail.Inner(countsOf(slot));
+  }
 
   /** Counts documents. */
   final class OfTotal implements SlotCounter {

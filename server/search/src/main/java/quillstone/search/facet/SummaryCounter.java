@@ -1,6 +1,6 @@
 package quillstone.search.facet;
 
-import org.apache.lucene.util.ArrayUtil;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Column;
 import quillstone.index.segment.Segment;
@@ -31,7 +31,7 @@ final class SummaryCounter implements SlotCounter {
   @Override
   public void addSlot(int slot) {
     context.reserve(NumberSummary.HEAP_BYTES);
-    cells = ArrayUtil.grow(cells, CELLS * (slot + 1));
+    cells = CELLS * slot < cells.length ? cells : Arrays.copyOf(cells, CELLS * (2 * slot + 1));
     cells[CELLS * slot + MIN] = NumberSummary.EMPTY.min();
     cells[CELLS * slot + MAX] = NumberSummary.EMPTY.max();
   }
@@ -67,10 +67,17 @@ final class SummaryCounter implements SlotCounter {
 
   @Override
   public FacetCounts countsOf(int slot) {
+    return detailOf(slot).asCounts();
+  }
+
+  @Override
+  public NumberSummary detailOf(int slot) {
     int first = CELLS * slot;
-    return FacetCounts.whole(
+    return new NumberSummary(
         (long) cells[first + COUNT],
-        new NumberSummary(
-            cells[first + MIN], cells[first + MAX], cells[first + SUM], cells[first + LOST]));
+        cells[first + MIN],
+        cells[first + MAX],
+        cells[first + SUM],
+        cells[first + LOST]);
   }
 }

@@ -37,6 +37,10 @@ record Buckets(BiPredicate<Query, ParsedDocument> matches) {
       case Facet.Total _ -> FacetCounts.whole(documents.size());
       case Facet.Summary(_, Mapping.Type type) ->
           FacetCounts.whole(values.size(), summary(type, values));
+      case Facet.Extremes(_, Mapping.Type type) -> {
+        NumberSummary all = summary(type, values);
+        yield FacetCounts.whole(documents.size(), new NumberSummary(0, all.min(), all.max(), 0, 0));
+      }
       case Facet.Distinct(_, int exactUpTo) ->
           FacetCounts.whole(values.size(), distinct(exactUpTo, values));
       case Facet.Filtered(Query filter, Facet inner) ->
@@ -45,7 +49,7 @@ record Buckets(BiPredicate<Query, ParsedDocument> matches) {
           count(outer, documents)
               .withDetails(
                   byBucket(outer, documents).values().stream()
-                      .<BucketDetail>map(own -> new BucketDetail.Inner(count(inner, own)))
+                      .map(own -> detailOf(inner, count(inner, own)))
                       .toList());
       default -> {
         var counts = new LinkedHashMap<Value, Long>();
@@ -53,6 +57,12 @@ record Buckets(BiPredicate<Query, ParsedDocument> matches) {
         yield FacetCounts.of(counts);
       }
     };
+  }
+
+  private static BucketDetail detailOf(Facet inner, FacetCounts counts) {
+    return inner instanceof Facet.Summary
+        ? counts.details().stream().findFirst().orElse(NumberSummary.EMPTY)
+        : new BucketDetail.Inner(counts);
   }
 
   private static Map<Value, List<ParsedDocument>> byBucket(
@@ -72,14 +82,14 @@ record Buckets(BiPredicate<Query, ParsedDocument> matches) {
     return buckets;
   }
 
-  private static BucketDetail summary(Mapping.Type type, List<Value> values) {
+  private static NumberSummary summary(Mapping.Type type, List<Value> values) {
     List<Double> reals =
         values.stream()
             .map(value -> NumberSummary.realOf(type, ((Value.Numeric) value).value()))
             .toList();
     DoubleSummaryStatistics all = reals.stream().mapToDouble(real -> real).summaryStatistics();
     BigDecimal sum = reals.stream().map(BigDecimal::new).reduce(BigDecimal.ZERO, BigDecimal::add);
-    return new NumberSummary(all.getMin(), all.getMax(), sum.doubleValue(), 0);
+    return new NumberSummary(values.size(), all.getMin(), all.getMax(), sum.doubleValue(), 0);
   }
 
   private static BucketDetail distinct(int exactUpTo, List<Value> values) {
@@ -88,7 +98,7 @@ record Buckets(BiPredicate<Query, ParsedDocument> matches) {
       if (value instanceof Value.Numeric(long number)) {
         all.add(number);
       } else {
-        all.add(new BytesRef(FacetCounts.keyOf(value)));
+        all.add(DistinctValues.numberOf(new BytesRef(FacetCounts.keyOf(value))));
       }
     }
     return all.build();

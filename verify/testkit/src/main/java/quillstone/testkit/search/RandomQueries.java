@@ -274,6 +274,11 @@ public final class RandomQueries {
   }
 
   private Facet facet() {
+    if (random.nextInt(8) == 0) {
+      Mapping.Field number = field(DATE, LONG, DOUBLE);
+      return new Facet.Extremes(number.name(), number.type());
+    }
+
     return random.nextInt(3) == 0
         ? new Facet.Filtered(random.nextBoolean() ? any() : new Query.Exists("title"), facet())
         : unfilteredFacet();
