@@ -82,6 +82,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Hunting for the worst queries](query-hunt.md)
 - [Split a long search only on a quiet node](splitting-long-searches.md)
 - [Counting and sending facets](counting-facets.md)
+- [Result pages: filters, metrics, groups and score functions](result-pages.md)
 - [Choose the snippets first, and cut only those](choosing-snippets.md)
 
 ## Storage and memory
