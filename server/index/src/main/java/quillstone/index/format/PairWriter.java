@@ -8,6 +8,7 @@ import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.io.PoolScratch;
 import quillstone.index.io.SectionOutput;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
@@ -39,6 +40,11 @@ final class PairWriter implements AutoCloseable {
   private final byte[] norms;
   private final ImpactScale scale;
   private final long words;
+
+  /** An erasure must rewrite a segment even if the node has less memory than when it wrote it. */
+  private final boolean hasRoom;
+
+  private boolean hasCommonWords;
   private @Nullable CodedText text;
   private long mostHeapBytes;
 
@@ -65,17 +71,16 @@ final class PairWriter implements AutoCloseable {
     this.norms = norms;
     this.scale = scale;
     words = Arrays.stream(lengths).filter(length -> length > 0).asLongStream().sum();
+    hasRoom = PoolScratch.canTake(words * Character.BYTES);
   }
 
   /** Turns to the next word, and gives what its positions must be read through. */
   PositionsWriter.Source start(
       PositionsWriter.Source source, int[] docs, int[] counts, int size, long occurrences) {
     postings = 0;
-    isPaired =
-        size >= MIN_POSTINGS
-            && occurrences >= Math.sqrt((double) words)
-            && code < Character.MAX_VALUE
-            && fits();
+    boolean common = size >= MIN_POSTINGS && occurrences >= Math.sqrt((double) words);
+    hasCommonWords |= common;
+    isPaired = common && hasRoom && code < Character.MAX_VALUE && fits();
     if (!isPaired) {
       return source;
     }
@@ -108,7 +113,7 @@ final class PairWriter implements AutoCloseable {
 
   /** Tells a later merge what this one took. */
   void writeCosts(DataOutput directory) throws IOException {
-    directory.writeVLong(text == null ? 0 : words * Character.BYTES);
+    directory.writeVLong(hasCommonWords ? words * Character.BYTES : 0);
     directory.writeVLong(mostHeapBytes);
   }
 

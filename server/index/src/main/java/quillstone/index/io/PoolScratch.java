@@ -8,6 +8,9 @@ import java.lang.foreign.MemorySegment;
  * thread.
  */
 public final class PoolScratch implements AutoCloseable {
+  /** The margin of a node's memory covers this much. */
+  private static final long ALWAYS_BYTES = 32 << 20;
+
   private final BlockPool.Hold hold;
   private final Arena arena = Arena.ofConfined();
   private final MemorySegment memory;
@@ -18,6 +21,12 @@ public final class PoolScratch implements AutoCloseable {
     pool.pages().preferHuge(memory, true);
     hold = pool.hold(bytes);
     pool.pages().take(memory);
+  }
+
+  /** False if the pool could not evict enough. */
+  public static boolean canTake(long bytes) {
+    BlockPool pool = BlockPool.ofProcess();
+    return bytes <= Math.max(ALWAYS_BYTES, (pool.budgetBytes() - pool.pinnedBytes()) / 4 * 3);
   }
 
   public MemorySegment memory() {

@@ -14,7 +14,7 @@ record MergeLimit(
 
   /** For the thread that may be busy for minutes. */
   static MergeLimit large(long mergeBytes) {
-    return new MergeLimit(mergeBytes / 8 * 7, Long.MAX_VALUE, 1 << 21, 1 << 30, Long.MAX_VALUE);
+    return new MergeLimit(mergeBytes / 8 * 7, Long.MAX_VALUE, 3 << 20, 1 << 30, Long.MAX_VALUE);
   }
 
   /** For the thread that keeps up with flushes meanwhile. */
@@ -24,14 +24,17 @@ record MergeLimit(
 
   /**
    * Peers with smaller segments take puts until their disks are down to the reserve. A replica that
-   * follows them that far must still be able to rewrite what it has joined, with room to spare.
+   * follows them that far must still be able to rewrite what it has joined, with room to spare. The
+   * reserve is too small for a full shard, so a large disk that is far from full allows more. If
+   * that one fills, its node stops following a little before its peers.
    */
   MergeLimit on(Space disk) {
     long erasable = (disk.reserveBytes() - disk.floorBytes()) * 2 / 3;
-    return new MergeLimit(heapBytes, erasable, documents, tombstones, pinnedBytes);
+    long ample = Math.min(disk.totalBytes() / 32, disk.freeBytes() / 8) - disk.floorBytes();
+    return new MergeLimit(heapBytes, Math.max(erasable, ample), documents, tombstones, pinnedBytes);
   }
 
-  /** What its sources have pinned is taken twice more: for its own copies, and for its result. */
+  /** Its result and its scratch leave searches half the room. So no segment pins over a quarter. */
   MergeLimit in(BlockPool pool) {
     long room = Math.max(MIN_PINNED_BYTES, (pool.budgetBytes() - pool.pinnedBytes()) / 2);
     return new MergeLimit(heapBytes, documentBytes, documents, tombstones, room);
@@ -50,8 +53,7 @@ record MergeLimit(
       } else {
         documentCount += source.keptVersions();
         bytes += MergeRoom.keptBytes(source);
-        // Scratch is taken only once.
-        pinned += index.pinnedBytes() + index.scratchBytes() / 2;
+        pinned += index.pinnedBytes() + Math.max(index.pinnedBytes(), index.scratchBytes());
         // Masked documents earn no discount, since those that are kept may have all the terms.
         heap += source.keptVersions() == 0 ? 0 : index.writerBytes();
       }
