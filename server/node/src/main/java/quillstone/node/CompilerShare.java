@@ -5,12 +5,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /**
  * Keeps a third of a core for a thread of the optimizing compiler while it has work. Cold code
  * fills a node, a full node has many threads runnable, and as one of them the compiler would get a
- * seventh of a core, so the node would stay cold. A fixed high priority would instead delay
- * searches on a node that has room for both.
+ * seventh of a core, so the node would stay cold. Until it has been short for some seconds it
+ * yields to the searches: a burst takes rare paths, and so brings it work just when they need the
+ * whole core.
  */
 final class CompilerShare {
   /** The lowest that the sample systemd unit allows. */
   private static final int LEAST_NICENESS = -8;
+
+  /** As for merges. */
+  private static final int RESTING_NICENESS = 10;
 
   private static final int STEP = 2;
 
@@ -31,7 +35,8 @@ final class CompilerShare {
     ranNanos = totalRanNanos;
     waitedNanos = totalWaitedNanos;
     boolean starved = waited > LONG_WAIT_NANOS && waited > 2 * ran;
-    niceness = Math.clamp(niceness + (starved ? -STEP : STEP), LEAST_NICENESS, 0);
+    int raise = niceness > STEP ? 2 * STEP : STEP;
+    niceness = Math.clamp(niceness + (starved ? -raise : STEP), LEAST_NICENESS, RESTING_NICENESS);
     return niceness;
   }
 }

@@ -20,8 +20,8 @@ class CompilerShareTest {
   }
 
   @Test
-  void oneThatSharesTheCoreWithOneThreadIsNotRaised() {
-    assertThat(millisASecondBeside(1)).isEqualTo(500);
+  void soDoesOneThatSharesTheCoreWithOneThread() {
+    assertThat(millisASecondBeside(1)).isBetween(300.0, 400.0);
   }
 
   @Test
@@ -31,19 +31,28 @@ class CompilerShareTest {
 
     IntStream.range(0, 4).forEach(_ -> pass(20, 200));
 
-    assertThat(niceness).isZero();
+    assertThat(niceness).isNotNegative();
+  }
+
+  @Test
+  void onAWarmNodeItLeavesABurstOfTwoSecondsToTheSearches() {
+    IntStream.range(0, 5).forEach(_ -> pass(20, 20));
+
+    assertThat(secondBeside(1)).isLessThan(100);
+    assertThat(secondBeside(1)).isLessThan(250);
+    assertThat(secondBeside(1)).isGreaterThan(333);
+  }
+
+  private double millisASecondBeside(int busyThreads) {
+    return IntStream.range(0, 10).mapToLong(_ -> secondBeside(busyThreads)).sum() / 10.0;
   }
 
   /** Linux gives a thread a quarter more weight for each step of niceness. */
-  private double millisASecondBeside(int busyThreads) {
-    long total = 0;
-    for (int second = 0; second < 10; second++) {
-      double weight = Math.pow(1.25, -niceness);
-      long ran = Math.round(1000 * weight / (weight + busyThreads));
-      pass(ran, 1000 - ran);
-      total += ran;
-    }
-    return total / 10.0;
+  private long secondBeside(int busyThreads) {
+    double weight = Math.pow(1.25, -niceness);
+    long ran = Math.round(1000 * weight / (weight + busyThreads));
+    pass(ran, 1000 - ran);
+    return ran;
   }
 
   private void pass(long ranMillis, long waitedMillis) {

@@ -123,7 +123,7 @@ record NodeProcess(Path folder, ClusterFile.Entry entry) {
     long memory =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     boolean worthIt = bytes >= FULL_SIZE_HEAP_BYTES && bytes * nodes <= memory / 4;
-    return worthIt ? " -Xms" + heap + " -XX:+AlwaysPreTouch" : "";
+    return worthIt ? " -Xms" + heap : " -XX:-AlwaysPreTouch";
   }
 
   private static String launcherProperty(String name) {

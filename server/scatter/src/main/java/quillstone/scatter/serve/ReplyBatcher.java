@@ -131,6 +131,8 @@ final class ReplyBatcher {
   void cancel() {
     close();
     jobs.forEach(ShardJob::cancel);
+    // A slow search would otherwise keep them all for the collector to copy.
+    jobs.clear();
     discardPosted();
   }
 
