@@ -58,6 +58,35 @@ So writers face a floor for each shard, and readers face only dropped promises w
 `_update` is a `GET` and a conditional put, in the API. That costs a round trip more than merging in the coordinator, but keeps JSON off its loop, and takes the same validation as any put.
 It cuts sources at byte offsets, so numbers keep their spelling and no tree is built. Its race lasts an fsync where OpenSearch's lasts microseconds, so it tries again until its timeout, whatever `retry_on_conflict` says.
 
+A node runs its own single updates of one document in turn. With 48 clients on one document through three nodes, measured by turns after a round to warm up,
+that alone cut the updates that ran out of time from 256 of 1,152 to 3, and the time from 18.8 s to 14.3 s. With 8 clients it gained nothing that could be measured.
+
+## Evidence
+
+On real nodes, 0 of 200 redactions that raced an update were undone. Each mutant removes one rule:
+
+| mutant | `CONDITIONS` seeds until it failed |
+| --- | --- |
+| `condition-takes-a-new-stamp` | 4 |
+| `one-promise-is-enough` | 45 |
+| `ballot-needs-no-confirming` | 1,486 |
+| `old-view-ballot-is-confirmed` | 2,290 |
+| `get-ignores-rivals` | 6,744 |
+| `ballot-crosses-a-view` | None of 10,000. It has a script in `BallotRulesTest`. |
+
+A seventh let a condition's 409 rest on a version that was settled but not decided. It survived 10,000 seeds, and we found no history that tells the two apart. The rule stays, and that mutant was not kept.
+
+Seconds in the third round beside OpenSearch 3.9.0, by turns, each with three nodes on two cores of a busy machine:
+
+| calls | OpenSearch | Quillstone |
+| --- | --- | --- |
+| A bulk of 5,000 creations of 1 kB | 2.56 | 0.82 |
+| A bulk of 5,000 updates | 3.29 | 0.94 |
+| 200 single creations | 3.46 | 1.77 |
+| 200 single updates | 2.91 | 1.53 |
+| 5 updates of 1 MB | 2.16 | 0.87 |
+| 320 updates of one document by 8 clients, before they took turns | 1.95, with 6 conflicts | 3.26, with none |
+
 ## What is given up
 
 - A plain write that got a 500 can still replace a later conditional write. Shutting it out needs a stamp above it, which is the first broken design.

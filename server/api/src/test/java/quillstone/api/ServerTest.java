@@ -229,7 +229,7 @@ class ServerTest {
     try (var served = Served.ready()) {
       assertThat(served.client.call("GET /_snapshot").reason()).contains("[/_snapshot]");
       assertThat(served.client.call("DELETE /_search").status()).isEqualTo(405);
-      assertThat(served.client.call("GET /_search?routing=a").reason()).contains("[routing]");
+      assertThat(served.client.call("GET /_search?route=a").reason()).contains("[route]");
       assertThat(served.client.call("GET /archive/_doc/%FF").reason()).contains("UTF-8");
       assertThat(served.client.call("GET /other/_search").status()).isEqualTo(404);
       assertThat(served.client.call("HEAD /archive").status()).isEqualTo(200);

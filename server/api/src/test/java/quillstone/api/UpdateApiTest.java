@@ -86,6 +86,19 @@ class UpdateApiTest {
   }
 
   @Test
+  void aHitGivesTheNumbersOfItsWriteOnRequest() throws IOException {
+    Reply written = client.call("PUT /archive/_doc/1", "{}");
+    String seqNo = "/hits/hits/0/_seq_no";
+
+    assertThat(client.call("GET /archive/_search?routing=a").at("/hits/hits/0").has("_seq_no"))
+        .isFalse();
+    assertThat(client.call("GET /archive/_search?routing=a&seq_no_primary_term").at(seqNo))
+        .isEqualTo(written.at("/_seq_no"));
+    assertThat(client.call("POST /archive/_search", "{'seq_no_primary_term':true}").at(seqNo))
+        .isEqualTo(written.at("/_seq_no"));
+  }
+
+  @Test
   void anEqualExternalVersionIsTakenOnRequest() throws IOException {
     String put = "PUT /archive/_doc/1?version_type=external_gte&version=";
     assertThat(client.call(put + 7, "{}").status()).isEqualTo(201);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Segment;
+import quillstone.model.document.Condition;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceFilter;
 import quillstone.model.search.Fetch;
@@ -35,6 +36,7 @@ final class HitFetcher {
   private final Snapshot snapshot;
   private final SearchAccount account;
   private final boolean stamped;
+  private final boolean revisions;
   private final int firstHits;
   private final Set<String> alsoIds;
   private final SourceFilter filter;
@@ -66,6 +68,7 @@ final class HitFetcher {
     this.candidates = candidates;
     hits = new ArrayList<>(candidates.size());
     this.stamped = stamped;
+    revisions = fetch.revisions();
     firstHits = fetch.firstHits();
     alsoIds = fetch.alsoIds().isEmpty() ? Set.of() : Set.copyOf(fetch.alsoIds());
     filter = filterOf(fetch, account);
@@ -142,7 +145,8 @@ final class HitFetcher {
         candidate.sortValues(),
         source,
         snippets,
-        stamped || !withText ? stored.version().latestStamp() : null);
+        stamped || !withText ? stored.version().latestStamp() : null,
+        revisions && withText ? Condition.Unchanged.since(stored.version()) : null);
   }
 
   /** It stays charged. While it is unpacked, its packed form is held too. */

@@ -8,7 +8,9 @@ import static quillstone.simulation.Script.X;
 import static quillstone.simulation.Script.Y;
 import static quillstone.simulation.Script.any;
 import static quillstone.simulation.Script.carrying;
+import static quillstone.simulation.Script.sentBy;
 import static quillstone.simulation.Script.to;
+import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
 import java.util.function.Supplier;
@@ -89,6 +91,29 @@ class BallotRulesTest {
     assertThat(script.get().body()).isEqualTo(shown.body());
 
     script.healAndRecover();
+
+    assertThat(script.get().body()).isEqualTo(shown.body());
+  }
+
+  @Test
+  void aRivalWhosePromisesAreForgottenIsNotSentInTheNewView() {
+    Condition unchanged = putAndRead();
+    Write shown = script.put().onCondition(unchanged);
+    Write rival = script.put().onCondition(unchanged);
+    Fabric.Rule noCopies = script.strandOn(A, shown);
+    fabric.drop(any(Request.ReadVersions.class).and(sentBy(X)).and(to(A)));
+    Fabric.Rule lost = fabric.drop(carrying(rival));
+    var answer = script.client(X).write(List.of(rival), 60 * SECONDS);
+    script.await(() -> lost.count() > 0);
+    fabric.drop(any(Request.ReadVersions.class).and(sentBy(X)));
+    noCopies.lift();
+    script.restart(B);
+    script.restart(C);
+    script.world.runFor(20 * SECONDS);
+    assertThat(script.get().body()).isEqualTo(shown.body());
+
+    lost.lift();
+    script.world.await(answer);
 
     assertThat(script.get().body()).isEqualTo(shown.body());
   }

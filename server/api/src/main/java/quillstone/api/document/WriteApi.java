@@ -17,6 +17,7 @@ import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 
 /** The put, update, delete and takedown of one document. */
 public final class WriteApi {
@@ -27,6 +28,7 @@ public final class WriteApi {
       ApiException.overloaded("the cluster is past its capacity: try again shortly").toResponse();
 
   private final Indices indices;
+  private final UpdateTurns turns = new UpdateTurns();
 
   public WriteApi(Indices indices) {
     this.indices = indices;
@@ -93,14 +95,18 @@ public final class WriteApi {
     return indices.attempt(
         names -> {
           Index index = names.toWrite(name, request.caller(), /* takedown= */ false);
-          return new UpdateRounds(
-                  index,
-                  List.of(new Updating(name, index, update)),
-                  Timeouts.termsOfOne(request, /* takedown= */ false),
-                  request.clock()::nanos)
-              .run()
+          return turns
+              .take(
+                  index.spec().keyOf(update.id()),
+                  Timeouts.remainingNanos(request, 1) / 2,
+                  () -> run(request, new Updating(name, index, update)))
               .thenApply(results -> respond(index, update.id(), results.getFirst()));
         });
+  }
+
+  private static CompletableFuture<List<WriteResult>> run(Request request, Updating item) {
+    WriteTerms terms = Timeouts.termsOfOne(request, /* takedown= */ false);
+    return new UpdateRounds(item.index(), List.of(item), terms, request.clock()::nanos).run();
   }
 
   private CompletableFuture<Response> delete(Request request) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.document.WriteResult;
 import quillstone.http.Response;
 import quillstone.model.search.Hit;
 
@@ -60,6 +61,9 @@ record HitWriter(SearchPlan plan, Sorting sorting, @Nullable HitFields fields, S
     json.writeString(Integer.toString(hit.shard()));
     json.writeFieldName(VERSION);
     json.writeNumber(hit.version());
+    if (hit.revision() != null) {
+      WriteResult.writeSeqNo(json, hit.revision().seqNo(), hit.revision().primaryTerm());
+    }
     json.writeFieldName(SCORE);
     writeScore(json, hit.score());
     if (fields != null) {

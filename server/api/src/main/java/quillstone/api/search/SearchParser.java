@@ -28,15 +28,16 @@ import quillstone.model.search.Slice;
 record SearchParser(Mapping declared, String filter) {
   /** What {@link SearchPolicy} reads, and options that cannot change an answer. */
   static final String POLICY_PARAMETERS =
-      "timeout search_type allow_partial_search_results preference request_cache"
+      "timeout search_type allow_partial_search_results preference routing request_cache"
           + " max_concurrent_shard_requests pre_filter_shard_size batched_reduce_size"
           + " ccs_minimize_roundtrips ignore_unavailable allow_no_indices expand_wildcards "
           + UnmappedFields.OPTION;
 
   static final String PARAMETERS =
-      "from size sort track_total_hits typed_keys version scroll stored_fields "
+      "from size sort track_total_hits typed_keys version scroll stored_fields seq_no_primary_term "
           + SourceChoice.PARAMETERS;
 
+  private static final String SEQ_NO = "seq_no_primary_term";
   private static final List<String> QUERY_PARAMETERS = List.of(QueryParser.PARAMETERS.split(" "));
 
   private static final int DEFAULT_SIZE = 20;
@@ -106,7 +107,8 @@ record SearchParser(Mapping declared, String filter) {
                 sorting.after(),
                 Math.max(0, countUpTo),
                 aggregations.facets(),
-                fetch(mapping, parser, fields == null ? source : fields.fetched(), body))
+                fetch(mapping, parser, fields == null ? source : fields.fetched(), body)
+                    .withRevisions(url.flag(SEQ_NO, body.flag(SEQ_NO, false))))
             .shownFrom(from)
             .refinedBy(refinement(parser, body, grouping))
             .within(slice(body, isWalk));
@@ -228,10 +230,11 @@ record SearchParser(Mapping declared, String filter) {
 
   static Fetch fetch(Mapping mapping, QueryParser parser, SourceChoice source, Options body) {
     return new Fetch(
-        source.wanted(),
-        source.includes(),
-        source.excludes(),
-        new Highlights(mapping, parser).parse(body.object("highlight")));
+            source.wanted(),
+            source.includes(),
+            source.excludes(),
+            new Highlights(mapping, parser).parse(body.object("highlight")))
+        .withRevisions(body.flag(SEQ_NO, false));
   }
 
   private static Query query(QueryParser parser, Parameters url, Options body) {

@@ -46,6 +46,8 @@ record SearchPolicy(
     if (options.text("preference", "").startsWith("_shards")) {
       throw ApiException.badRequest("[preference] cannot choose shards");
     }
+    // An id alone decides its shard, so documents of any routing may be in every one.
+    var _ = options.text("routing");
     // Every index is open.
     String wildcards = options.text("expand_wildcards");
     if (wildcards != null && !wildcards.matches("(.*,)?(open|all)(,.*)?")) {

@@ -13,6 +13,7 @@ import quillstone.model.wire.Added;
  * @param firstHits at most so many hits of each list get the text, and the others their stamps
  *     instead. Unless it is below the search's limit, all get it.
  * @param alsoIds these hits get the text wherever they stand
+ * @param revisions whether the text comes with its {@code _seq_no} and {@code _primary_term}
  */
 public record Fetch(
     boolean source,
@@ -20,10 +21,11 @@ public record Fetch(
     List<String> excludes,
     List<Highlight> highlights,
     int firstHits,
-    List<String> alsoIds) {
+    List<String> alsoIds,
+    @Added(1) boolean revisions) {
   public static final Fetch NOTHING = new Fetch(false, List.of(), List.of(), List.of());
   private static final Fetch NO_TEXT_YET =
-      new Fetch(false, List.of(), List.of(), List.of(), 0, List.of());
+      new Fetch(false, List.of(), List.of(), List.of(), 0, List.of(), false);
   public static final Fetch SOURCE = new Fetch(true, List.of(), List.of(), List.of());
 
   /**
@@ -80,24 +82,28 @@ public record Fetch(
   /** The text of all hits. */
   public Fetch(
       boolean source, List<String> includes, List<String> excludes, List<Highlight> highlights) {
-    this(source, includes, excludes, highlights, Integer.MAX_VALUE, List.of());
+    this(source, includes, excludes, highlights, Integer.MAX_VALUE, List.of(), false);
   }
 
   public Fetch ofFirst(int hits) {
     return hits == 0 && alsoIds.isEmpty()
         ? NO_TEXT_YET
-        : new Fetch(source, includes, excludes, highlights, hits, alsoIds);
+        : new Fetch(source, includes, excludes, highlights, hits, alsoIds, revisions);
   }
 
   public Fetch alsoOf(List<String> ids) {
-    return new Fetch(source, includes, excludes, highlights, firstHits, ids);
+    return new Fetch(source, includes, excludes, highlights, firstHits, ids, revisions);
+  }
+
+  public Fetch withRevisions(boolean wanted) {
+    return new Fetch(source, includes, excludes, highlights, firstHits, alsoIds, wanted);
   }
 
   Fetch withQueries(UnaryOperator<Query> change) {
     var changed = new ArrayList<>(highlights);
     changed.replaceAll(
         each -> each.query == null ? each : each.of(each.field, change.apply(each.query)));
-    return new Fetch(source, includes, excludes, changed, firstHits, alsoIds);
+    return new Fetch(source, includes, excludes, changed, firstHits, alsoIds, revisions);
   }
 
   public static Fetch only(String... paths) {

@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.document.Condition;
 import quillstone.model.document.Stamp;
+import quillstone.model.wire.Added;
 
 /**
  * One document found.
@@ -13,6 +15,7 @@ import quillstone.model.document.Stamp;
  * @param score NaN when the sort does not need it
  * @param source the wanted part of the source as a JSON object, or empty if none was wanted
  * @param stamp that of its version, where a hit and its text are sent apart, and otherwise null
+ * @param revision comes with the text, if it was asked for
  */
 public record Hit(
     int shard,
@@ -22,7 +25,8 @@ public record Hit(
     List<Value> sortValues,
     byte[] source,
     Map<String, List<String>> highlights,
-    @Nullable Stamp stamp) {
+    @Nullable Stamp stamp,
+    @Added(1) Condition.@Nullable Unchanged revision) {
   public Hit(
       int shard,
       String id,
@@ -31,7 +35,7 @@ public record Hit(
       List<Value> sortValues,
       byte[] source,
       Map<String, List<String>> highlights) {
-    this(shard, id, version, score, sortValues, source, highlights, null);
+    this(shard, id, version, score, sortValues, source, highlights, null, null);
   }
 
   /** Only stamps can tell, since several writes may have one {@code version}. */
@@ -40,7 +44,7 @@ public record Hit(
   }
 
   Hit inShard(int other) {
-    return new Hit(other, id, version, score, sortValues, source, highlights, stamp);
+    return new Hit(other, id, version, score, sortValues, source, highlights, stamp, revision);
   }
 
   public boolean awaitsText() {
@@ -49,7 +53,16 @@ public record Hit(
 
   /** It then has no stamp. */
   public Hit withTextOf(Hit other) {
-    return new Hit(shard, id, version, score, sortValues, other.source, other.highlights);
+    return new Hit(
+        shard,
+        id,
+        version,
+        score,
+        sortValues,
+        other.source,
+        other.highlights,
+        null,
+        other.revision);
   }
 
   /** About the length of its source, snippets and sort values. */

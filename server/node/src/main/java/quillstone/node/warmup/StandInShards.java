@@ -119,6 +119,7 @@ final class StandInShards implements Prover, ShardSearcher {
         search.fetch().highlights().isEmpty()
             ? Map.of()
             : Map.of("body", List.of("a <em>sealed</em> record")),
-        shard < search.fetch().firstHits() ? null : STAMP);
+        shard < search.fetch().firstHits() ? null : STAMP,
+        null);
   }
 }

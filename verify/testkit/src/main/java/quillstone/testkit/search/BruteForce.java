@@ -18,6 +18,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
+import quillstone.model.document.Condition;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceFilter;
 import quillstone.model.schema.SourceParser;
@@ -224,7 +225,8 @@ public final class BruteForce {
             hit.sortValues(),
             new byte[0],
             Map.of(),
-            hit.stamp());
+            hit.stamp(),
+            null);
   }
 
   /** The hits are in the order of the keys. */
@@ -266,7 +268,8 @@ public final class BruteForce {
             ? new SourceFilter(fetch.includes(), fetch.excludes()).apply(change.body())
             : new byte[0],
         Map.of(),
-        change.version().stamp());
+        change.version().latestStamp(),
+        fetch.revisions() ? Condition.Unchanged.since(change.version()) : null);
   }
 
   private static Value sortValue(SortKey key, ParsedDocument document, float score) {
