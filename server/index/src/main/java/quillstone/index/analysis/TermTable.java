@@ -11,6 +11,9 @@ import quillstone.index.io.Prefetcher;
 public final class TermTable {
   private static final int BATCH_TOKENS = 128;
 
+  /** The numbers of some tokens' terms in one table, or negative ones for those that it lacked. */
+  record Found(Object table, int[] numbers) {}
+
   /**
    * Open addressing, two longs a slot: the head of a term's {@link TermKeys}, then the tail above
    * the term's number plus one. The second is 0 in a free slot.
@@ -19,21 +22,25 @@ public final class TermTable {
 
   private final TermList list;
 
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
-  private long touched;
+  /** It is the same for a table and all its snapshots. */
+  private final Object identity;
 
   public TermTable(int expectedTerms) {
-    this(new long[Integer.highestOneBit(expectedTerms + 1) * 8], new TermList(expectedTerms));
+    this(
+        new long[Integer.highestOneBit(expectedTerms + 1) * 8],
+        new TermList(expectedTerms),
+        new Object());
   }
 
-  private TermTable(long[] slots, TermList list) {
+  private TermTable(long[] slots, TermList list, Object identity) {
+    this.identity = identity;
     this.slots = slots;
     this.list = list;
   }
 
   /** The terms so far, for reading only. It shares the arrays, whose old entries never change. */
   public TermTable snapshot() {
-    return new TermTable(slots, list.snapshot());
+    return new TermTable(slots, list.snapshot(), identity);
   }
 
   public TermList list() {
@@ -53,8 +60,10 @@ public final class TermTable {
   }
 
   /** The term's number, which is the next one if the term is new. */
-  private int add(BytesRef text, int hash, long head, int tail) {
-    int found = probe(text, hash, head, tail);
+  private int add(BytesRef text) {
+    long head = TermKeys.head(text);
+    int tail = TermKeys.tail(text);
+    int found = probe(text, TermKeys.hash(head, tail), head, tail);
     if (found >= 0) {
       return found;
     }
@@ -68,19 +77,38 @@ public final class TermTable {
   }
 
   /**
-   * Adds every token, and returns their terms' numbers. The slots of a batch are first loaded in a
-   * loop so short that the processor overlaps the cache misses.
+   * Does most of the work of {@link #addAll} beforehand. Many threads can do so at once in
+   * snapshots, and leave the one that adds only the new terms.
    */
+  public void lookUpAll(TokenList tokens) {
+    tokens.found = new Found(identity, findAll(tokens));
+  }
+
+  /** Adds every token, and returns their terms' numbers. */
   public int[] addAll(TokenList tokens) {
-    int[] numbers = new int[tokens.length()];
-    long[] keys = new long[2 * Math.min(BATCH_TOKENS, numbers.length)];
-    for (int from = 0; from < numbers.length; from += BATCH_TOKENS) {
-      addBatch(tokens, from, Math.min(BATCH_TOKENS, numbers.length - from), keys, numbers);
+    Found found = tokens.found;
+    tokens.found = null;
+    int[] numbers = found != null && found.table.equals(identity) ? found.numbers : findAll(tokens);
+    var view = new BytesRef();
+    for (int token = 0; token < numbers.length; token++) {
+      if (numbers[token] < 0) {
+        numbers[token] = add(tokens.textOf(token, view));
+      }
     }
     return numbers;
   }
 
-  private void addBatch(TokenList tokens, int from, int count, long[] keys, int[] numbers) {
+  private int[] findAll(TokenList tokens) {
+    int[] numbers = new int[tokens.length()];
+    long[] keys = new long[2 * Math.min(BATCH_TOKENS, numbers.length)];
+    for (int from = 0; from < numbers.length; from += BATCH_TOKENS) {
+      findBatch(tokens, from, Math.min(BATCH_TOKENS, numbers.length - from), keys, numbers);
+    }
+    return numbers;
+  }
+
+  /** The slots are first loaded in a loop so short that the processor overlaps the cache misses. */
+  private void findBatch(TokenList tokens, int from, int count, long[] keys, int[] numbers) {
     var view = new BytesRef();
     for (int i = 0; i < count; i++) {
       tokens.textOf(from + i, view);
@@ -92,10 +120,10 @@ public final class TermTable {
     for (int i = 0; i < count; i++) {
       loaded += slots[home(numbers[from + i], slots)];
     }
-    touched = loaded;
+    Prefetcher.keep((int) loaded);
     for (int i = 0; i < count; i++) {
       tokens.textOf(from + i, view);
-      numbers[from + i] = add(view, numbers[from + i], keys[2 * i], (int) keys[2 * i + 1]);
+      numbers[from + i] = probe(view, numbers[from + i], keys[2 * i], (int) keys[2 * i + 1]);
     }
   }
 

@@ -3,6 +3,7 @@ package quillstone.index.analysis;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** The terms of one field of one document, in the order of the text. A keyword occurs once. */
 public final class TokenList implements AnalyzedDocument.Field {
@@ -19,6 +20,9 @@ public final class TokenList implements AnalyzedDocument.Field {
   private final IntArrayList gaps = new IntArrayList(0);
 
   private int pendingGap;
+
+  /** What {@link TermTable#lookUpAll} has found. */
+  TermTable.@Nullable Found found;
 
   TokenList() {}
 

@@ -19,6 +19,7 @@ final class FieldBuffer {
   private final IntArrayList lengths = new IntArrayList();
 
   private final TermTable terms = new TermTable(0);
+  private volatile TermTable shownTerms = terms.snapshot();
   private final @Nullable PrefixIndex prefixes;
   private final PostingsBuffer postings;
 
@@ -32,6 +33,13 @@ final class FieldBuffer {
     this.scale = scale;
     prefixes = forLoad ? null : new PrefixIndex();
     postings = forLoad ? new TermRows(scale) : new TermLists(scale);
+  }
+
+  /** Any thread may call it. */
+  void prepare(AnalyzedDocument.@Nullable Field field) {
+    if (field instanceof TokenList tokens) {
+      shownTerms.lookUpAll(tokens);
+    }
   }
 
   void add(int doc, AnalyzedDocument.@Nullable Field field) {
@@ -56,6 +64,7 @@ final class FieldBuffer {
 
   FieldIndex snapshot(int docs) {
     TermTable table = terms.snapshot();
+    shownTerms = table;
     var column =
         new BufferedColumn(
             docs,

@@ -72,6 +72,13 @@ public final class WriteBuffer {
     return new WriteBuffer(mapping, similar, true);
   }
 
+  /** Makes a later {@link #add} of the document quicker. Any thread that has it may call this. */
+  public void prepare(AnalyzedDocument document) {
+    for (int i = 0; i < fields.length; i++) {
+      fields[i].prepare(document.field(i));
+    }
+  }
+
   /** Returns the document's number. The caller marks an older version of its id as dead. */
   public int add(Key key, AnalyzedDocument document) {
     if (size == Segment.MAX_DOCUMENTS) {

@@ -51,7 +51,7 @@ public final class IndexState {
   private Consumer<Rewrite> onRewrite = _ -> {};
   private Catalog catalog;
   private FieldTotals totals;
-  private VersionBuffer open;
+  private volatile VersionBuffer open;
   private VersionSource openSource;
   private Epoch epoch = new Epoch();
   private long openedInEpoch;
@@ -113,6 +113,7 @@ public final class IndexState {
       applyTombstones(changes);
       return;
     }
+    open.prepare(changes);
     synchronized (indexing) {
       widenIfDue();
       while (true) {

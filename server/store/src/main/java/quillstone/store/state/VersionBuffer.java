@@ -88,6 +88,18 @@ final class VersionBuffer {
     return fresh;
   }
 
+  /** See {@link WriteBuffer#prepare}. */
+  void prepare(List<PreparedChange> changes) {
+    for (PreparedChange change : changes) {
+      AnalyzedDocument document = change.document();
+      try {
+        writer.prepare(document == null ? AnalyzedDocument.EMPTY : document);
+      } catch (RuntimeException _) {
+        // Indexing it fails too, and reports that.
+      }
+    }
+  }
+
   /** After an {@link IndexingFailure} it must be given no more. What it showed before stays. */
   Indexed index(List<PreparedChange> changes) {
     int[] docs = new int[changes.size()];
