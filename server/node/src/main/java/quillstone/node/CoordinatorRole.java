@@ -12,6 +12,7 @@ import quillstone.api.index.AutoCreation;
 import quillstone.api.index.IndexAdminApi;
 import quillstone.api.index.IndexEditApi;
 import quillstone.api.index.Indices;
+import quillstone.api.index.TemplateApi;
 import quillstone.api.search.SearchDefaults;
 import quillstone.api.search.SharedScrollTokens;
 import quillstone.api.status.IndexCatApi;
@@ -149,6 +150,7 @@ final class CoordinatorRole {
                     writes, network, () -> coordinatorsIn(controllers.state()))),
             new IndexAdminApi(indices, collections).routes(),
             new IndexEditApi(indices, collections).routes(),
+            new TemplateApi(indices, collections).routes(),
             new AliasApi(indices, copies).routes(),
             new ReindexApi(copies, jobs).routes(),
             new ByQueryApi(indices, jobs).routes(),

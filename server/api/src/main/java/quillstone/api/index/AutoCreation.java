@@ -41,13 +41,17 @@ public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
 
   /** It never fails: the write that follows finds out how the index stands. */
   CompletableFuture<Boolean> create(String name, CollectionAccess access) {
-    return completedFuture(name)
-        .thenCompose(
-            _ ->
-                admin.create(
-                    IndexJson.parse(Names.requireIndexName(name), new byte[0]).spec(),
-                    CollectionAdmin.Purpose.PLAIN,
-                    TERMS))
+    return access
+        .latest(TERMS.timeoutNanos())
+        .thenComposeAsync(
+            catalog ->
+                NewIndex.parse(
+                        Names.requireIndexName(name),
+                        IndexTemplate.applyTo(name, new byte[0], catalog),
+                        catalog)
+                    .create(admin, access, CollectionAdmin.Purpose.PLAIN, TERMS),
+            Indices.OFF_LOOP)
+        .thenApply(NewIndex.Created::opened)
         .exceptionallyCompose(
             _ -> {
               CollectionEntry rival = access.catalog().named(name);

@@ -2,10 +2,8 @@ package quillstone.api.index;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import quillstone.api.input.Names;
 import quillstone.api.input.Options;
@@ -49,36 +47,27 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
       requireFree(name, names);
     }
     request.caller().require(Access.ADMIN);
-    IndexJson.Definition definition = IndexJson.parse(name, request.body());
-    var aliases = new ArrayList<AliasJson>();
-    for (String alias : definition.aliases().otherKeys()) {
-      if (alias.equals(name) || names.catalog().named(alias) != null) {
-        throw ApiException.badRequest(
-            "[%s] is the name of an index, so it cannot be an alias".formatted(alias));
-      }
-      Options options = definition.aliases().object(alias);
-      aliases.add(AliasJson.parse(alias, options, List.of(definition.spec())));
-      options.finish();
-    }
     String predecessor = request.parameters().text("succeeds");
     var purpose =
         new CollectionAdmin.Purpose(
             request.parameters().flag("restoring", false),
             predecessor == null ? "" : Names.requireIndexName(predecessor));
-    return admin
-        .create(definition.spec(), purpose, IndexChanges.termsOf(request))
-        .thenCompose(
-            opened ->
-                addAliases(request, name, aliases)
-                    .thenApply(
-                        added ->
-                            Response.json(
-                                200,
-                                json -> {
-                                  json.writeBooleanField("acknowledged", added);
-                                  json.writeBooleanField("shards_acknowledged", opened);
-                                  json.writeStringField("index", name);
-                                })))
+    // A backup's mapping is to stay as it is.
+    byte[] definition =
+        purpose.restoring()
+            ? request.body()
+            : IndexTemplate.applyTo(name, request.body(), names.catalog());
+    return NewIndex.parse(name, definition, names.catalog())
+        .create(admin, indices.access(), purpose, IndexChanges.termsOf(request))
+        .thenApply(
+            created ->
+                Response.json(
+                    200,
+                    json -> {
+                      json.writeBooleanField("acknowledged", created.aliased());
+                      json.writeBooleanField("shards_acknowledged", created.opened());
+                      json.writeStringField("index", name);
+                    }))
         .exceptionally(
             failure -> {
               if (failure.getCause() instanceof IllegalArgumentException lost
@@ -86,27 +75,6 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
                 requireFree(name, indices.known());
               }
               return ControlFailures.explain(failure);
-            });
-  }
-
-  private CompletableFuture<Boolean> addAliases(
-      Request request, String name, List<AliasJson> aliases) {
-    CollectionEntry created = indices.known().catalog().named(name);
-    if (aliases.isEmpty() || created == null) {
-      return completedFuture(true);
-    }
-    return admin
-        .changeAliases(
-            aliases.stream().map(alias -> alias.addTo(created)).toList(),
-            false,
-            IndexChanges.termsOf(request))
-        .exceptionally(
-            failure -> {
-              throw failure.getCause() instanceof IllegalArgumentException refusal
-                  ? ApiException.badRequest(
-                      "[%s] was created without its aliases: %s"
-                          .formatted(name, refusal.getMessage()))
-                  : new CompletionException(failure.getCause());
             });
   }
 

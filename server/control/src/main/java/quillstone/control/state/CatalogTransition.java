@@ -19,6 +19,7 @@ import quillstone.control.state.CollectionCommand.Remap;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.CollectionCommand.Settle;
 import quillstone.control.state.CollectionCommand.Shut;
+import quillstone.control.state.CollectionCommand.Template;
 import quillstone.control.state.CollectionCommand.Track;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
@@ -59,6 +60,7 @@ final class CatalogTransition {
   private final TreeSet<Integer> unsettled;
   private final TreeMap<String, Integer> formerNames;
   private final TreeMap<String, List<Integer>> leftBehind;
+  private final TreeMap<String, String> templates;
   private final TreeMap<Integer, Restoration> restores;
   private ShardLedger shards;
   private ShardSet dropped;
@@ -73,6 +75,7 @@ final class CatalogTransition {
     unsettled = new TreeSet<>(catalog.unsettled());
     formerNames = new TreeMap<>(catalog.formerNames());
     leftBehind = new TreeMap<>(catalog.leftBehind());
+    templates = new TreeMap<>(catalog.templates());
     restores = new TreeMap<>(before.laterRestores());
     shards = before.shards();
     dropped = catalog.dropped();
@@ -93,11 +96,12 @@ final class CatalogTransition {
           case Settle settle -> settle(settle);
           case Remap remap -> remap(remap);
           case Track track -> track(track);
+          case Template template -> keep(template);
           case Shut(List<Integer> ids, boolean shut) ->
               renew(ids.stream().map(id -> entry(id).withShut(shut)).toList());
         };
     Ledger after =
-        changed.isEmpty()
+        changed.isEmpty() && !(command instanceof Template)
             ? before
             : before.with(shards, catalog(), Collections.unmodifiableMap(restores));
     requireEachShardSeatedOnce(after);
@@ -127,6 +131,7 @@ final class CatalogTransition {
       case Join join -> objectionTo(join.ids());
       case Shut shut -> objectionTo(shut.ids());
       case Settle _ -> null;
+      case Template template -> objectionTo(template);
       case Track track -> objectionTo(track);
       case Remap remap ->
           isOutdated(remap) || remap.mapping().continues(entry(remap.id()).spec().mapping())
@@ -137,6 +142,16 @@ final class CatalogTransition {
 
   private @Nullable String objectionTo(List<Integer> ids) {
     return entries.keySet().containsAll(ids) ? null : "an index has been deleted meanwhile";
+  }
+
+  private @Nullable String objectionTo(Template template) {
+    long others =
+        templates.values().stream().mapToLong(String::length).sum()
+            - templates.getOrDefault(template.name(), "").length();
+    return others + template.json().length() <= CollectionCatalog.MAX_TEMPLATE_CHARS
+        ? null
+        : "a cluster's templates may have at most %d characters together"
+            .formatted(CollectionCatalog.MAX_TEMPLATE_CHARS);
   }
 
   private @Nullable String objectionTo(Track track) {
@@ -299,6 +314,12 @@ final class CatalogTransition {
         : renew(List.of(entry(remap.id()).with(remap.mapping())));
   }
 
+  private ShardSet keep(Template template) {
+    templates.put(template.name(), template.json());
+    templates.remove(template.name(), "");
+    return ShardSet.EMPTY;
+  }
+
   private ShardSet join(List<Integer> ids) {
     var lineages = new TreeSet<Integer>();
     ids.forEach(id -> lineages.add(entry(id).lineage()));
@@ -420,6 +441,7 @@ final class CatalogTransition {
         Collections.unmodifiableMap(leftBehind),
         dropped,
         nextShard,
-        era);
+        era,
+        Collections.unmodifiableMap(templates));
   }
 }

@@ -86,4 +86,8 @@ public sealed interface CollectionCommand {
   /** Shuts collections to clients, or opens them again. */
   @Tag(7)
   record Shut(List<Integer> ids, boolean shut) implements CollectionCommand {}
+
+  /** Keeps an index template, or removes it if the JSON is empty. Only coordinators read it. */
+  @Tag(8)
+  record Template(String name, String json) implements CollectionCommand {}
 }

@@ -20,6 +20,7 @@ import quillstone.model.wire.Added;
  * @param dropped the shards of the collections that are gone
  * @param nextShard above every number that has been given out
  * @param era of the controllers when the last number was given out
+ * @param templates the JSON of each index template, in order of name
  */
 public record CollectionCatalog(
     List<CollectionEntry> entries,
@@ -28,12 +29,28 @@ public record CollectionCatalog(
     @Added(1) Map<String, List<Integer>> leftBehind,
     ShardSet dropped,
     int nextShard,
-    long era) {
+    long era,
+    @Added(2) Map<String, String> templates) {
   /** Every node is sent them all whenever one changes. */
   public static final int MAX_COLLECTIONS = 1000;
 
   /** Of all collections together. Health walks every replica. */
   public static final int MAX_LIVE_SHARDS = 4 * ShardSet.MAX_SHARDS;
+
+  /** Of all templates together, since every node is sent them with the collections. */
+  public static final int MAX_TEMPLATE_CHARS = 1 << 20;
+
+  /** One with no templates. */
+  public CollectionCatalog(
+      List<CollectionEntry> entries,
+      List<Integer> unsettled,
+      Map<String, Integer> formerNames,
+      Map<String, List<Integer>> leftBehind,
+      ShardSet dropped,
+      int nextShard,
+      long era) {
+    this(entries, unsettled, formerNames, leftBehind, dropped, nextShard, era, Map.of());
+  }
 
   /** That of a cluster which has only the collection that it was created with. */
   public static CollectionCatalog of(CollectionSpec founding) {

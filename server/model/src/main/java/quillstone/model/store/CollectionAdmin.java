@@ -41,6 +41,9 @@ public interface CollectionAdmin {
   /** See {@link quillstone.model.schema.CollectionEntry#shut}. */
   CompletableFuture<Boolean> shut(List<Integer> ids, boolean shut, Terms terms);
 
+  /** Keeps an index template, or removes it if the JSON is empty. */
+  CompletableFuture<Boolean> keepTemplate(String name, String json, Terms terms);
+
   /** Makes one lineage of those of these collections, for good. */
   CompletableFuture<Boolean> join(List<Integer> ids, Terms terms);
 

@@ -112,6 +112,14 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   }
 
   @Override
+  public CompletableFuture<Boolean> keepTemplate(String name, String json, Terms terms) {
+    return new Call(terms)
+        .orders
+        .give(new CollectionCommand.Template(name, json))
+        .thenApply(_ -> true);
+  }
+
+  @Override
   public Gate gate() {
     return means.gate;
   }

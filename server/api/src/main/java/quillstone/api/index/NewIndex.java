@@ -1,0 +1,67 @@
+package quillstone.api.index;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.input.Options;
+import quillstone.http.ApiException;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.store.CollectionAccess;
+import quillstone.model.store.CollectionAdmin;
+
+/** An index that is to be created, with its aliases. */
+record NewIndex(CollectionSpec spec, List<AliasJson> aliases) {
+  /** Each is false if that step has yet to reach every coordinator. */
+  record Created(boolean opened, boolean aliased) {}
+
+  static NewIndex parse(String name, byte[] body, CollectionCatalog catalog) {
+    IndexJson.Definition definition = IndexJson.parse(name, body);
+    var aliases = new ArrayList<AliasJson>();
+    for (String alias : definition.aliases().otherKeys()) {
+      if (alias.equals(name) || catalog.named(alias) != null) {
+        throw ApiException.badRequest(
+            "[%s] is the name of an index, so it cannot be an alias".formatted(alias));
+      }
+      Options options = definition.aliases().object(alias);
+      aliases.add(AliasJson.parse(alias, options, List.of(definition.spec())));
+      options.finish();
+    }
+    return new NewIndex(definition.spec(), aliases);
+  }
+
+  CompletableFuture<Created> create(
+      CollectionAdmin admin,
+      CollectionAccess access,
+      CollectionAdmin.Purpose purpose,
+      CollectionAdmin.Terms terms) {
+    return admin
+        .create(spec, purpose, terms)
+        .thenCompose(
+            opened ->
+                addAliases(admin, access.catalog().named(spec.name()), terms)
+                    .thenApply(aliased -> new Created(opened, aliased)));
+  }
+
+  private CompletableFuture<Boolean> addAliases(
+      CollectionAdmin admin, @Nullable CollectionEntry created, CollectionAdmin.Terms terms) {
+    if (aliases.isEmpty() || created == null) {
+      return completedFuture(true);
+    }
+    return admin
+        .changeAliases(aliases.stream().map(alias -> alias.addTo(created)).toList(), false, terms)
+        .exceptionally(
+            failure -> {
+              throw failure.getCause() instanceof IllegalArgumentException refusal
+                  ? ApiException.badRequest(
+                      "[%s] was created without its aliases: %s"
+                          .formatted(spec.name(), refusal.getMessage()))
+                  : new CompletionException(failure.getCause());
+            });
+  }
+}
