@@ -42,6 +42,11 @@ The catalog records a `CopyOrigin`, and the views do the rest:
 On three nodes, six clients sent bulks with ever new fields, and six appended to shared lists by `if_seq_no`. In 60 s there were 9 reindexes and 45 swaps, back and forth, and one node was paused
 for 2 s four times. Of 54,095 puts none was refused or lost. Of 5,325 acknowledged appends none was missing from any later read, and 56 others got a 500 for straddling a swap. The slowest request took 0.8 s.
 
+## The swap's walk
+
+Beside OpenSearch the swap was the worst gap, at 166 ms against 34. Its walk made a round trip, with a read of the marks, for each 1,024 ids. A replica now passes up to 32 pages with nothing new by itself.
+For 400,000 ids, by turns on two cores, the medians fell from 0.57 to 0.85 s, to 0.32 to 0.39 s. The rest still grows with the index. A segment that knew its highest view could be skipped whole.
+
 ## Creating indices by a write
 
 It stays off by default. A loader with a mistyped name would otherwise fill an index of a new lineage, which a search of all indices shows and no takedown reaches.

@@ -27,6 +27,9 @@ public final class PageReader {
   private static final int PAGE_IDS = KnownVersions.MAX_COUNT;
   private static final int PAGE_BYTES = 1 << 20;
 
+  /** Pages with nothing new cost no round trip each, up to so many in a row. */
+  private static final int MAX_SKIPPED_PAGES = 32;
+
   private static final long NOT_SERVING = -1;
 
   private final Loop loop;
@@ -67,6 +70,7 @@ public final class PageReader {
     private final Ask ask;
     private final int shard;
     private final long view;
+    private int skippedPages;
 
     Reading(NodeId from, Ask ask) {
       this.from = from;
@@ -81,7 +85,10 @@ public final class PageReader {
 
     @Override
     public void fresh(ShardSet shards) {
-      String afterId = ask.after().id();
+      scan(ask.after().id());
+    }
+
+    private void scan(String afterId) {
       await(
           switch (ask.selection()) {
             case EVERYTHING -> store.scan(shard, afterId, PAGE_IDS);
@@ -102,6 +109,13 @@ public final class PageReader {
               .filter(head -> head.version().latestStamp().view() >= ask.sinceView())
               .filter(isKnown.negate())
               .toList();
+      if (ask.sinceView() > 0
+          && wanted.isEmpty()
+          && heads.size() == PAGE_IDS
+          && ++skippedPages < MAX_SKIPPED_PAGES) {
+        scan(heads.getLast().key().id());
+        return;
+      }
       await(
           store.read(wanted.stream().map(Head::key).toList(), PAGE_BYTES),
           found -> {
