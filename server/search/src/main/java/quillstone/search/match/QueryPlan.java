@@ -1,6 +1,5 @@
 package quillstone.search.match;
 
-import java.lang.reflect.Type;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;

@@ -12,10 +12,10 @@ final class TablePayoff {
   static final long WINDOW_NANOS = MILLISECONDS.toNanos(250);
 
   /** With its share of the rebuilding, a write costs what so many searches save. */
-  private static final int SEARCHES_PER_WRITE = 4;
+  private static final int SEARCHES_PER_WRITE = 25;
 
   /** So many take a few hundredths of a core. They keep a table through a lull in the searches. */
-  private static final int FREE_WRITES_PER_SECOND = 200;
+  private static final int FREE_WRITES_PER_SECOND = 100;
 
   // A store must have so many searches, with no lull so long between them.
   private static final int MIN_SEARCHES = 100;
