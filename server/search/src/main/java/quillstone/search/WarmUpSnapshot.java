@@ -116,6 +116,11 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource, IndexFollower.Fe
   }
 
   @Override
+  public long removalCount() {
+    return 0;
+  }
+
+  @Override
   public BlockPool pool() {
     return BlockPool.ofProcess();
   }

@@ -18,6 +18,9 @@ public interface IndexFollower {
     /** How many changes have been kept since the node started. */
     long changeCount();
 
+    /** It rises whenever there is more to erase. */
+    long removalCount();
+
     /** The memory that the follower shares with the segments. */
     BlockPool pool();
 
@@ -46,7 +49,7 @@ public interface IndexFollower {
   /** Does whatever upkeep is due. */
   void review();
 
-  /** Returns once it holds nothing of any document that is dead now. */
+  /** Returns once it holds nothing of any document that has been taken down or dropped. */
   void forgetDead();
 
   /** Lets go of everything. */

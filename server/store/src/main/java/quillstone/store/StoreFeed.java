@@ -36,6 +36,11 @@ final class StoreFeed implements IndexFollower.Feed, AutoCloseable {
   }
 
   @Override
+  public long removalCount() {
+    return state.removalCount();
+  }
+
+  @Override
   public BlockPool pool() {
     return pool;
   }

@@ -63,17 +63,6 @@ final class TableFollower {
     }
   }
 
-  /** False if it has, or may have, anything of a document that is dead now. */
-  boolean holdsOnlyLive() {
-    writing.lock();
-    try (Snapshot now = feed.pin();
-        TableView view = open(now.views(), 0)) {
-      return view != null && view.liveCount() == table.size();
-    } finally {
-      writing.unlock();
-    }
-  }
-
   /** How many of a view's live documents the table lacks. */
   int countLacking(SegmentView view) {
     SegmentMap map = maps.of(WriteBuffer.identityOf(view.segment()));

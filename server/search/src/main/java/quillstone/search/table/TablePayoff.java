@@ -12,7 +12,7 @@ final class TablePayoff {
   static final long WINDOW_NANOS = MILLISECONDS.toNanos(250);
 
   /** With its share of the rebuilding, a write costs what so many searches save. */
-  private static final int SEARCHES_PER_WRITE = 25;
+  private static final int SEARCHES_PER_WRITE = 40;
 
   /** So many take a few hundredths of a core. They keep a table through a lull in the searches. */
   private static final int FREE_WRITES_PER_SECOND = 100;

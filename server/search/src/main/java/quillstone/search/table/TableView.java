@@ -28,7 +28,6 @@ public final class TableView implements AutoCloseable {
   private final @Nullable SegmentView[] covered;
 
   private int coveredCount;
-  private int liveCount;
 
   TableView(YoungTable table, int[] places, List<SegmentView> views) {
     this.table = table;
@@ -40,7 +39,6 @@ public final class TableView implements AutoCloseable {
   void cover(int index) {
     covered[index + 1] = views.get(index);
     coveredCount++;
-    liveCount += views.get(index).liveCount();
   }
 
   /** Views compare by content, which is slow for a write buffer's. */
@@ -60,7 +58,6 @@ public final class TableView implements AutoCloseable {
       if (covered[i + 1] != null && isAmong(views.get(i), some)) {
         covered[i + 1] = null;
         coveredCount--;
-        liveCount -= views.get(i).liveCount();
       }
     }
   }
@@ -77,11 +74,6 @@ public final class TableView implements AutoCloseable {
       }
     }
     return others;
-  }
-
-  /** How many of the table's documents {@link #isLive} holds for. */
-  public int liveCount() {
-    return liveCount;
   }
 
   /** How many live documents of some shards hold a word, or -1 if segments tell that sooner. */

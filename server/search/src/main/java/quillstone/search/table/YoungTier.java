@@ -1,5 +1,6 @@
 package quillstone.search.table;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
@@ -39,6 +40,9 @@ public final class YoungTier implements IndexFollower {
   private static final int NEGLIGIBLE_DOCS = 1 << 12;
   private static final long RETRY_NANOS = SECONDS.toNanos(10);
 
+  /** An erasure replaces a table so old in any case, and so superseded text leaves it too. */
+  private static final long DEAD_TEXT_NANOS = HOURS.toNanos(1);
+
   private final Feed feed;
   private final LongSupplier clock;
   private final LongAdder searches = new LongAdder();
@@ -53,6 +57,8 @@ public final class YoungTier implements IndexFollower {
   // Owned by the feed's thread.
   private final TablePayoff payoff = new TablePayoff();
   private long nextBuildNanos;
+  private long builtNanos;
+  private long builtAfterRemovals;
 
   /** How many documents the memory had room for at the last build. */
   private long affordableDocs;
@@ -126,7 +132,7 @@ public final class YoungTier implements IndexFollower {
         || pool.spare().isWantedBack()
         || pool.usedBytes() > pool.budgetBytes()) {
       replace(null);
-    } else if (payoff.isWorthBuilding() && !catchUp() && nowNanos - nextBuildNanos >= 0) {
+    } else if (payoff.isWorthBuilding() && !catchUp(current) && nowNanos - nextBuildNanos >= 0) {
       rebuild();
     }
   }
@@ -134,7 +140,10 @@ public final class YoungTier implements IndexFollower {
   @Override
   public void forgetDead() {
     TableFollower old = current;
-    if (old == null || old.holdsOnlyLive()) {
+    boolean isClean =
+        feed.removalCount() == builtAfterRemovals
+            && clock.getAsLong() - builtNanos < DEAD_TEXT_NANOS;
+    if (old == null || isClean) {
       return;
     }
     try {
@@ -152,10 +161,16 @@ public final class YoungTier implements IndexFollower {
   public void rebuild() {
     long startNanos = clock.getAsLong();
     long restNanos = RETRY_NANOS;
-    try (Snapshot snapshot = feed.pin()) {
-      var builder = new TableBuilder(mapping, affordable(snapshot.views()), this::poll);
-      building = builder.maps;
-      replace(builder.build(statistics, feed));
+    long removals = feed.removalCount();
+    try {
+      TableFollower next = build();
+      try {
+        var _ = catchUp(next);
+      } finally {
+        replace(next);
+      }
+      builtNanos = startNanos;
+      builtAfterRemovals = removals;
       restNanos = 0;
     } catch (TableFullException _) {
       // There may be room once the old one has gone.
@@ -176,9 +191,16 @@ public final class YoungTier implements IndexFollower {
     replace(null);
   }
 
+  private TableFollower build() {
+    try (Snapshot snapshot = feed.pin()) {
+      var builder = new TableBuilder(mapping, affordable(snapshot.views()), this::poll);
+      building = builder.maps;
+      return builder.build(statistics, feed);
+    }
+  }
+
   /** False if a new table is due. */
-  private boolean catchUp() {
-    TableFollower follower = current;
+  private boolean catchUp(@Nullable TableFollower follower) {
     try {
       return follower != null
           && follower.table.fieldCount() == mapping.fields().size()

@@ -44,6 +44,7 @@ final class TestFeed implements IndexFollower.Feed, AutoCloseable {
   final TestSegments segments;
   final YoungTier tier;
   long nanos;
+  long removals;
 
   /** Runs once, in the middle of the tier's next long work. */
   Runnable meanwhile = () -> {};
@@ -81,6 +82,11 @@ final class TestFeed implements IndexFollower.Feed, AutoCloseable {
   @Override
   public long changeCount() {
     return changes;
+  }
+
+  @Override
+  public long removalCount() {
+    return removals;
   }
 
   @Override

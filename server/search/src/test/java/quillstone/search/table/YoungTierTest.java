@@ -115,6 +115,9 @@ class YoungTierTest {
     feed.apply(List.of(change("secret", "")));
     feed.flush(0);
     feed.tier.forgetDead();
+    assertThat(memoryAsText()).as("a plain deletion costs no rebuilding").contains("zanzibar");
+    feed.removals++;
+    feed.tier.forgetDead();
     requireNonNull(feed.tier.open(older)).close();
 
     assertThat(uncovered()).isEmpty();

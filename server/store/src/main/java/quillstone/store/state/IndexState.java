@@ -57,6 +57,7 @@ public final class IndexState {
   private long openedInEpoch;
   private int fieldsOfOpen;
   private long changeCount;
+  private long removalCount;
   private boolean closed;
   private volatile @Nullable AssertionError broken;
   private volatile CollectionSpec collection;
@@ -201,11 +202,13 @@ public final class IndexState {
             .edited(openSource, _ -> requireNonNull(catalog.maskOf(openSource)))
             .with(added.held(), added.sources());
     totals = totals.with(added.held(), counted);
+    removalCount += dropped.size();
     publish(next, List.of());
   }
 
   /** Goes on without the damaged sources. The shards answer no read until they are made whole. */
   public synchronized void lose(Predicate<MaskedSource> damaged, ShardSet shards) {
+    removalCount++;
     publish(catalog.losing(damaged, shards), List.of());
   }
 
@@ -232,6 +235,11 @@ public final class IndexState {
   /** How many changes have been kept since the node started. */
   public synchronized long changeCount() {
     return changeCount;
+  }
+
+  /** It rises with each takedown, and each loss or drop of a shard. */
+  public synchronized long removalCount() {
+    return removalCount;
   }
 
   /** Fails the calls that wait for room, and all later ones. */
@@ -339,6 +347,7 @@ public final class IndexState {
     refreshOpenSource();
     totals = change.isDocument() ? remaining.plus(shard, index, change.doc(), 1) : remaining;
     changeCount++;
+    removalCount += change.version().takenDown() ? 1 : 0;
     return null;
   }
 
