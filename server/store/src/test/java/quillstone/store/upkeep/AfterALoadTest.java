@@ -38,6 +38,15 @@ class AfterALoadTest {
   }
 
   @Test
+  void anEarlierLargeSegmentDoesNotHoldThemUp() {
+    List<Integer> sizes =
+        IntStream.range(0, 17).mapToObj(i -> i == 0 ? 1_000_000 : 35_000).toList();
+
+    assertThat(MergeParts.of(sizes, size -> size, 4))
+        .isEqualTo(Collections.nCopies(4, Collections.nCopies(4, 35_000)));
+  }
+
+  @Test
   void theirResultsAreThenMergedIntoOne() {
     assertThat(MergeParts.of(Collections.nCopies(5, 400_000), size -> size, 4)).hasSize(1);
   }
