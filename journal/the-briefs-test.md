@@ -7,3 +7,26 @@ The target is 25,000 queries and 6,000 writes a second on 300 machines, with slo
 **The question.** With the table of young documents, a leaf on one core of a large machine completes 25,000 queries a second. One machine cannot show what the same leaf does on a machine of its own,
 where its core also carries the network, compiles and collects. How much of that core is left when two replicas are paused and it gets the whole rate, and which misses are not for want of it?
 Thirty leaves of 50,000 documents and 10 shards are the fewest among which two replicas are paused together often enough to count.
+
+**Layout.** 30 leaves with one copyset each, 10 coordinators of 3 cores with ticks of 15 ms, 3 controllers of 2 cores and 3 drivers of 4. 500,000 documents in 100 shards, *unique* queries,
+2.4 writes for each 100, slow shards and pauses. Each cell is the share that was good at the first driver, in one step of 25 to 40 s. Answers were checked, and not audited.
+
+| build | 10,000 a second | 12,000 | 15,000 | 20,000 |
+| --- | --- | --- | --- | --- |
+| The young table, with the former routing (`9617a143`) | 99.98% | | 85.8%, 84.7%, 92.4% | 76% |
+| The new routing (`e65b1c62`) | | | 92.5%, 93.6% | 77% |
+| The table answers surveys and negations too (`a3946167`) | | 99.78% | 97.7%, 95.5% | |
+
+This cluster is harder on a leaf than a wide one. Its floors are those of a tenth of the documents, so a leaf finds about ten hits for each query and not one, and it runs twice the pilots.
+
+**The leaves were 40% idle while 4% of queries missed.** Sampling each machine five times a second showed the misses to be episodes of under a second, in which one copyset's leaves were full.
+On a full leaf the search thread had only 10 to 45% of the core.
+
+| what took the core | how much | what we did |
+| --- | --- | --- |
+| Messages: the network's tunnel, the kernel and the loop, which all outrank searches | About 200 µs each, in or out, by dividing their time by their count. A survivor gets three times as many. | Fewer messages to a leaf that is behind |
+| The optimizing compiler, still at work after four minutes | 3 to 5% on average, but 20 to 50% in those episodes, since a burst takes rare paths | It rests at the priority of merges, and is raised only after two seconds of want. |
+| Collections | 20 to 50 ms every 5 s, for only 3 to 5 MB of survivors. Most of it was system time: the first touch of the pages that they were copied to. | A node takes its heap at the start, as `cluster up` already had it do. In `perf/scripts/leaf` at 8,300 a second, pauses fell from 19–35 ms to 6–13 (one run each). |
+
+**Wrong guesses.** We had blamed a quota on the host for stalls of a busy core. A loop that only spun for 5 s lost 2% at most, on all 30. Time is stolen from machines that sleep and wake often: up to 29% on leaves, and 40% on coordinators.
+And we had expected the objects that each job makes to be worth removing. Decoding, scheduling and replying come to 5.5 µs a query, of which no part is over 1.
