@@ -21,6 +21,8 @@ class CompilerShareTest {
 
   @Test
   void soDoesOneThatSharesTheCoreWithOneThread() {
+    millisASecondBeside(1);
+
     assertThat(millisASecondBeside(1)).isBetween(300.0, 400.0);
   }
 
