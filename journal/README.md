@@ -18,6 +18,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [What a client is told when a write's fate is unknown](unknown-outcomes.md)
 - [Keeping the reserve for takedowns](full-disks.md)
 - [What a single write costs](cost-of-a-write.md)
+- [Trying to halve what a write costs a replica](halving-a-write.md)
 - [Where a write's time went](write-latency.md)
 - [What writes cost on a wide cluster](wide-writes.md)
 - [Where a bulk load waits](bulk-loads.md)
@@ -101,6 +102,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Searching with less memory than the files take](memory-cap.md)
 - [What a stalled disk does to a mapped search](stalled-mapped-reads.md)
 - [Searching memory that the node owns](owned-memory.md)
+- [Staying alive and fast under a memory limit](index-larger-than-memory.md)
 - [Forty million tombstones in a shard](years-of-tombstones.md)
 - [Leads in the storage engine that were ruled out](storage-leads-ruled-out.md)
 

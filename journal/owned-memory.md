@@ -66,5 +66,5 @@ and the bits just before a block of positions. The first now tests the block's b
 
 ## Limits
 
-The pinned parts, about a tenth of a standard index, cannot be evicted, and nothing refuses puts when they outgrow the budget. Health turns yellow, and beyond the margin the node would be killed.
+[A later entry](index-larger-than-memory.md) replaces the clock, the merges' copies and the margin, and bounds the pinned parts.
 A search that needs more blocks than the whole pool has is declined by every replica. A bit that flips in memory can spoil answers until the scrubber's round reaches it.
