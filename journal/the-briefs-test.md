@@ -30,3 +30,9 @@ On a full leaf the search thread had only 10 to 45% of the core.
 
 **Wrong guesses.** We had blamed a quota on the host for stalls of a busy core. A loop that only spun for 5 s lost 2% at most, on all 30. Time is stolen from machines that sleep and wake often: up to 29% on leaves, and 40% on coordinators.
 And we had expected the objects that each job makes to be worth removing. Decoding, scheduling and replying come to 5.5 µs a query, of which no part is over 1.
+
+## Three hundred machines
+
+**The question.** Thirty machines say that 25,000 will not hold yet, but cannot say what does, or what fails first. Only a hundred copysets give a leaf its true floors and its true share of pilots,
+and only they load a coordinator's network with every copyset at every tick beside 6,000 writes a second. Is the limit then the survivor, the coordinators' network, or the many small stalls of 300 machines?
+The answer decides whether further work goes into the ranker, relays or hedging.
