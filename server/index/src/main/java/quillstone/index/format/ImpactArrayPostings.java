@@ -96,15 +96,15 @@ abstract class ImpactArrayPostings implements WrittenPostings {
    * @param shift a bit stands for 2 to the power of this many documents
    */
   final int sift(long bitmap, int shift, int[] docs, int count, int[] indexes) {
+    // Where this loop stores does not depend on what it loads, so its cache misses overlap.
+    for (int i = 0; i < count; i++) {
+      indexes[i] = section.getByte(bitmap + (docs[i] >> shift >> 3));
+    }
     int kept = 0;
-    for (int from = 0; from < count; from += Long.SIZE) {
-      long holders = 0;
-      for (int i = Math.min(count, from + Long.SIZE) - 1; i >= from; i--) {
-        int bit = docs[i] >> shift;
-        holders =
-            2 * holders + (section.getLong(bitmap + (long) (bit >> 6) * Long.BYTES) >>> bit & 1);
-      }
-      kept = DocWindow.appendDocs(holders, from / Long.SIZE, indexes, kept);
+    for (int i = 0; i < count; i++) {
+      int bit = indexes[i] >> (docs[i] >> shift & 7) & 1;
+      indexes[kept] = i;
+      kept += bit;
     }
     return kept;
   }
