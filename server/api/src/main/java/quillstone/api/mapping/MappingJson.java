@@ -88,7 +88,7 @@ public final class MappingJson {
         renewed.apply(base.unindexed()),
         after.analysisSettings(),
         base.added(),
-        after.fieldRules());
+        after.fieldRules(), after.sort());
   }
 
   /** The settings by their dotted names, which may or may not start with {@code index}. */
@@ -161,6 +161,11 @@ public final class MappingJson {
           .put("type", "BM25")
           .put("k1", Float.toString(mapping.k1()))
           .put("b", Float.toString(mapping.b()));
+    }
+    for (Mapping.Sort key : mapping.sort()) {
+      ObjectNode sort = root.withObject("/index/sort");
+      sort.withArrayProperty("field").add(key.field());
+      sort.withArrayProperty("order").add(key.descending() ? "desc" : "asc");
     }
     if (!mapping.analysisSettings().isEmpty()) {
       root.withObject("/index").set("analysis", FieldJson.objectOf(mapping.analysisSettings()));

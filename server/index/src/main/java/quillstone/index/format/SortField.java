@@ -27,8 +27,13 @@ record SortField(int number, boolean isKeyword, boolean descending) {
   /** Each value of the first field cuts a range of dates into one more range of documents. */
   private static final int MAX_KINDS = 8;
 
-  /** The first keyword that has a few values in these segments, and then the first date. */
+  /**
+   * Those that the mapping names. Otherwise the first keyword that has a few values in these segments, and then the first date.
+   */
   static List<SortField> choose(Mapping mapping, List<Segment> segments) {
+    if (!mapping.sort().isEmpty()) {
+      return mapping.sort().stream().flatMap(key -> named(mapping, key)).toList();
+    }
     Stream<SortField> kind =
         numbersOf(mapping, type -> type == Mapping.Type.KEYWORD)
             .filter(field -> mostValues(field, segments) > 1)
@@ -39,6 +44,13 @@ record SortField(int number, boolean isKeyword, boolean descending) {
             .filter(field -> mostValues(field, segments) > 0)
             .mapToObj(field -> new SortField(field, false, true));
     return Stream.concat(kind.limit(1), date.limit(1)).toList();
+  }
+
+  private static Stream<SortField> named(Mapping mapping, Mapping.Sort key) {
+    int number = mapping.numberOf(key.field());
+    return number < 0
+        ? Stream.empty()
+        : Stream.of(new SortField(number, mapping.fields().get(number).type().isTextual(), key.descending()));
   }
 
   /** For each document, the place of its foremost value. Those that have none come last. */

@@ -32,6 +32,7 @@ import quillstone.model.wire.Tag;
  * @param added the names of the fields, indexed or not, that came after the collection's creation,
  *     in order
  * @param fieldRules null for {@link FieldRules#NONE}
+ * @param sort what orders the documents within each shard, or empty to leave that to the node
  */
 public record Mapping(
     List<Field> fields,
@@ -42,7 +43,7 @@ public record Mapping(
     @Added(3) List<Field> unindexed,
     @Added(4) String analysisSettings,
     @Added(5) List<String> added,
-    @Added(6) @Nullable FieldRules fieldRules) {
+    @Added(6) @Nullable FieldRules fieldRules, @Added(20) List<Sort> sort) {
   /** Archives write 19200105 for a day. No whole second has that form in epoch milliseconds. */
   private static final String PUBLISHED_FORMAT =
       "strict_date_optional_time||yyyyMMdd||yyyyMMddHHmmss||epoch_millis";
@@ -90,7 +91,10 @@ public record Mapping(
     }
   }
 
-  /** How text is cut into terms. */
+  /** One field of {@code index.sort}. It changes no answer. */
+ public record Sort(String field, boolean descending) {}
+
+ /** How text is cut into terms. */
   public enum Analysis {
     @Tag(0)
     STANDARD,
@@ -252,6 +256,7 @@ public record Mapping(
     unindexed = List.copyOf(unindexed);
     disabled = List.copyOf(disabled);
     added = List.copyOf(added);
+ sort = List.copyOf(sort);
     fieldRules = FieldRules.NONE.equals(fieldRules) ? null : fieldRules;
   }
 
@@ -264,7 +269,7 @@ public record Mapping(
       boolean allowsUnmapped,
       List<Field> unindexed,
       String analysisSettings) {
-    this(fields, k1, b, disabled, allowsUnmapped, unindexed, analysisSettings, List.of(), null);
+    this(fields, k1, b, disabled, allowsUnmapped, unindexed, analysisSettings, List.of(), null, List.of());
   }
 
   public Mapping(List<Field> fields, float k1, float b) {
@@ -273,7 +278,7 @@ public record Mapping(
 
   public Mapping allowingUnmapped() {
     return new Mapping(
-        fields, k1, b, disabled, true, unindexed, analysisSettings, added, fieldRules);
+        fields, k1, b, disabled, true, unindexed, analysisSettings, added, fieldRules, sort);
   }
 
   public FieldRules rules() {
@@ -301,7 +306,7 @@ public record Mapping(
         unindexed.stream().filter(earlier).toList(),
         analysisSettings,
         added.subList(0, addedCount),
-        fieldRules);
+        fieldRules, sort);
   }
 
   /** The same fields, for puts that count up to so many added ones. */
@@ -311,7 +316,7 @@ public record Mapping(
             .limit(Math.max(addedCount, added.size()))
             .toList();
     return new Mapping(
-        fields, k1, b, disabled, allowsUnmapped, unindexed, analysisSettings, names, fieldRules);
+        fields, k1, b, disabled, allowsUnmapped, unindexed, analysisSettings, names, fieldRules, sort);
   }
 
   /** Whether it indexes all that was written under the other one just as that did. */
