@@ -31,6 +31,9 @@ final class HitSearch implements SteppedTask {
   /** A search that is split starts again. Past this share of its documents, it goes on instead. */
   private static final double MAX_SHARE_THROWN_AWAY = 0.25;
 
+  /** Counting apart from ranking pays if it will end within this share of the documents. */
+  private static final double MAX_SHARE_COUNTED_APART = Double.parseDouble(System.getProperty("APART", "0.5"));
+
   private final SearchContext context;
   private final Task.Rank task;
   private final Mapping mapping;
@@ -69,6 +72,14 @@ final class HitSearch implements SteppedTask {
   private long searchedDocs;
   private long total;
   private boolean countedAll = true;
+
+  /** It counts until it has more matches than this. Negative once it need not count at all. */
+  private long countLimit;
+
+  /** Whether it is only counting, and will then start again to rank. */
+  private boolean ranksLater;
+
+  private boolean countedAllApart;
   private @Nullable HitFetcher fetcher;
 
   HitSearch(
@@ -87,7 +98,8 @@ final class HitSearch implements SteppedTask {
     mapping = context.collection().mapping();
     search = task.search();
     share = (double) shards.size() / context.collection().shardCount();
-    hasFloor = task.floor().score() > 0 || task.floor().lastId() != null;
+    countLimit = search.countUpTo() == 0 ? -1 : search.countUpTo();
+hasFloor = task.floor().score() > 0 || task.floor().lastId() != null;
     account.charge(search.limit() * Finding.ITEM_BYTES);
     views = snapshot.views();
     var filters = new WindowFilter.Factory(context.collection(), views, shards, account);
@@ -110,7 +122,9 @@ final class HitSearch implements SteppedTask {
 
   @Override
   public @Nullable Finding step() {
-    if (open != null) {
+    if (ranksLater && (!isCounting() || (open == null && nextView == views.size()))) {
+      turnToRanking();
+    } else if (open != null) {
       open = searchNextWindow(open) ? open : null;
     } else if (passes != null || nextView < views.size()) {
       advance();
@@ -133,6 +147,14 @@ final class HitSearch implements SteppedTask {
             (double) searchedDocs,
             wantedDocs(open == null && passes == null ? nextView : doneViews));
     return fetcher == null && searched < MAX_SHARE_THROWN_AWAY * wantedDocs(views.size());
+  }
+
+  private void turnToRanking() {
+    countedAllApart = isCounting();
+    countLimit = -1;
+    ranksLater = false;
+    open = null;
+    nextView = 0;
   }
 
   private QueryPlan plan() {
@@ -209,7 +231,7 @@ final class HitSearch implements SteppedTask {
       boolean startsShort = collector instanceof SortCollector || plan().hasPhrases();
       windows = new WindowSizer(wantedDocs(views.size()), startsShort);
     }
-    if (!segment.nextWindow(windows.start())) {
+    if (!segment.nextWindow(windows.start(counting ? docsToCount(segment) : Double.MAX_VALUE))) {
       return false;
     }
     searchedDocs += (long) segment.window().words() * Long.SIZE;
@@ -223,7 +245,13 @@ final class HitSearch implements SteppedTask {
   }
 
   private boolean isCounting() {
-    return facets != null || (search.countUpTo() > 0 && total <= search.countUpTo());
+    return facets != null || total <= countLimit;
+  }
+
+  /** About how many more documents it takes to count enough matches. */
+  private double docsToCount(SegmentSearch segment) {
+    double density = searchedDocs == 0 ? segment.density() : (total + 1.0) / searchedDocs;
+    return facets != null ? Double.MAX_VALUE : ((double) countLimit - total) / density;
   }
 
   private void countAndCollect(SegmentSearch segment) {
@@ -234,7 +262,12 @@ final class HitSearch implements SteppedTask {
     int count = matches.count();
     if (count > 0) {
       total += count;
-      if (!hasItsHits) {
+      ranksLater |=
+          total == count
+              && collector.topForPasses() != null
+              && !collector.startsEachSegment()
+              && docsToCount(segment) < MAX_SHARE_COUNTED_APART * wantedDocs(views.size());
+      if (!hasItsHits && !ranksLater) {
         collector.collectMatches(segment);
       }
     }
@@ -268,7 +301,7 @@ final class HitSearch implements SteppedTask {
     return new Finding.Ranked(
         hits,
         Math.max(total, hits.size()),
-        countedAll || hitsAreAll,
+        countedAll || countedAllApart || hitsAreAll,
         facets == null ? List.of() : facets.finish());
   }
 }

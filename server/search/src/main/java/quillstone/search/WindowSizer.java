@@ -16,7 +16,8 @@ final class WindowSizer {
   /** After a first window of this share, a search is still worth splitting. */
   private static final int FIRST_ONE_IN = 8;
 
-  private static final int FACTOR = 4;
+  private static final double SPARE = 1.2;
+private static final int FACTOR = 4;
   private static final long SHORT_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
   private static final long LONG_NANOS = 2 * FACTOR * SHORT_NANOS;
 
@@ -33,10 +34,10 @@ final class WindowSizer {
     docs = startsShort ? FIRST_DOCS : Math.clamp(share, FIRST_DOCS, DocWindow.MAX_DOCS);
   }
 
-  /** Returns the most documents that the window may have. */
-  int start() {
+  /** Returns the most documents that the window may have, if about so many are needed. */
+ int start(double needed) {
     startNanos = System.nanoTime();
-    return docs;
+    return (int) Math.min(docs, MIN_DOCS + SPARE * needed) & -Long.SIZE;
   }
 
   void end() {

@@ -136,6 +136,11 @@ public final class SegmentSearch {
     range = nextDoc == ranges[last + 1] ? last + 2 : last;
   }
 
+  /** The share of the segment's documents that match, or more. */
+  public double density() {
+    return matcher == null ? 1 : Math.clamp(matcher.estimate, 1, segment.size()) / (double) segment.size();
+  }
+
   /** The window. The caller may remove documents from it, and so narrow the other calls. */
   public DocWindow window() {
     return window;
