@@ -32,7 +32,7 @@ final class FlatPostings extends ImpactArrayPostings {
 
   /** A group seldom has more postings than this has lanes. */
   private static final VectorSpecies<Short> GROUP_LOWS =
-      SHORTS.length() < 16 ? ShortVector.SPECIES_128 : ShortVector.SPECIES_256;
+      Boolean.getBoolean("WIDE") ? SHORTS : SHORTS.length() < 16 ? ShortVector.SPECIES_128 : ShortVector.SPECIES_256;
 
   private final int documents;
   private final int shift;
@@ -77,31 +77,35 @@ final class FlatPostings extends ImpactArrayPostings {
     for (int i = 0; i < likely; i++) {
       ranks[i] = start(docs[indexes[i]] >> shift >> 6);
     }
+    int loaded = 0;
+    for (int i = 0; i < likely; i++) {
+      loaded += low(ranks[i]) + low(ranks[i] + GROUP_LOWS.length() - 1);
+    }
+    Prefetcher.keep(loaded);
     return confirm(docs, likely, indexes, ranks);
   }
 
   private int confirm(int[] docs, int count, int[] indexes, int[] ranks) {
-    int found = 0;
     int anyDoubt = 0;
     for (int i = 0; i < count; i++) {
-      int index = indexes[i];
+      int doc = docs[indexes[i]];
       int first = ranks[i];
-      int members = start((docs[index] >> shift >> 6) + 1) - first;
+      int members = start((doc >> shift >> 6) + 1) - first;
       long offset = lows + (long) first * Character.BYTES;
-      long equal =
-          ShortVector.fromMemorySegment(
-                  GROUP_LOWS,
-                  section.memoryAt(offset, GROUP_LOWS.vectorByteSize()),
-                  offset,
-                  LITTLE_ENDIAN)
-              .eq((short) docs[index])
-              .toLong();
+      MemorySegment memory = section.memoryAt(offset, GROUP_LOWS.vectorByteSize());
+      long equal = ShortVector.fromMemorySegment(GROUP_LOWS, memory, offset, LITTLE_ENDIAN).eq((short) doc).toLong();
       int lane = Long.numberOfTrailingZeros(equal | 1L << GROUP_LOWS.length());
-      int doubt = (lane - members) & ((int) equal - 1) & Integer.MIN_VALUE;
-      indexes[found] = index;
-      ranks[found] = (first + lane) | doubt;
+      int mayHold = (lane - members) >> 31;
+      int doubt = mayHold & (GROUP_LOWS.length() - 1 - lane) & Integer.MIN_VALUE;
+      ranks[i] = (2 * (first + lane) - mayHold) | doubt;
       anyDoubt |= doubt;
-      found += (lane - members) >>> 31;
+    }
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      int verdict = ranks[i];
+      indexes[found] = indexes[i];
+      ranks[found] = verdict >> 1;
+      found += verdict & 1;
     }
     return anyDoubt == 0 ? found : settle(docs, found, indexes, ranks);
   }

@@ -12,8 +12,8 @@ import quillstone.index.segment.Segment;
  * or all lower ranks, so of n documents it reads the ids of only about 2 ln n.
  */
 final class IdLimit {
-  /** With fewer documents, that is fewer ids than a binary search would read. */
-  private static final int FEW_DOCS = 512;
+  /** With fewer documents in all, their ranks and those ids cost less than a binary search. */
+ private static final int FEW_DOCS = 64;
 
   private static final byte[] NO_ID = new byte[0];
 
@@ -24,6 +24,9 @@ final class IdLimit {
   // Ranks below the first are admitted, and those from the second on are not.
   private int low;
   private int high;
+
+ /** How many documents its windows have had. */
+ private int asked;
 
   private IdLimit(Segment segment, byte[] id, int low, int high) {
     this.segment = segment;
@@ -54,7 +57,8 @@ final class IdLimit {
   }
 
   void retain(DocWindow window) {
-    if (order == null || (low < high && window.count() < FEW_DOCS)) {
+    asked += low < high ? window.count() : 0;
+ if (order == null || (low < high && asked < FEW_DOCS)) {
       window.retainIf(this::admits);
     } else {
       order.retain(window, 0, count());

@@ -1,5 +1,6 @@
 package quillstone.search.match;
 
+import quillstone.index.io.Prefetcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -92,7 +93,8 @@ public final class TopScores {
   void retainWanted(Segment segment, DocBatch batch) {
     enter(segment);
     batch.retainFrom(barScore);
-    int kept = 0;
+ touchRanks(segment.idOrder(), batch);
+ int kept = 0;
     for (int i = 0; i < batch.size; i++) {
       if (batch.scores[i] > barScore || winsTie(segment, batch.docs[i])) {
         batch.docs[kept] = batch.docs[i];
@@ -169,6 +171,15 @@ public final class TopScores {
       }
     }
     batch.size = kept;
+  }
+
+  /** Ties need their ranks. In a loop of its own, the cache misses overlap. */
+  private void touchRanks(@Nullable IdOrder order, DocBatch batch) {
+    int loaded = 0;
+    for (int i = 0; order != null && i < batch.size; i++) {
+      loaded += order.rank(batch.scores[i] > barScore ? 0 : batch.docs[i]);
+    }
+    Prefetcher.keep(loaded);
   }
 
   /** The ranks are read in a loop of their own, so that their cache misses overlap. */
