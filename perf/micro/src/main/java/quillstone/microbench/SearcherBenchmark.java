@@ -49,7 +49,7 @@ import quillstone.store.StoreSettings;
 public final class SearcherBenchmark implements Callable<Integer> {
   private static final int FEW_SHARDS = 5;
   private static final int BATCH = 1000;
- private static final int DEFAULT_TOTAL = 10_000;
+  private static final int DEFAULT_TOTAL = 10_000;
 
   @Option(names = "--dir", required = true, description = "Keeps the index between runs.")
   private Path folder = Path.of("");
@@ -145,7 +145,9 @@ public final class SearcherBenchmark implements Callable<Integer> {
     Statistics statistics = ((Finding.Measured) time("survey", searcher, survey, all)).statistics();
     var top = new Task.Rank(titles, statistics, 0);
     List<Hit> hits = ((Finding.Ranked) time("titles", searcher, top, all)).hits();
-    var counted = new Search(query, ResultPages.HITS, List.of(), null, DEFAULT_TOTAL, List.of(), ResultPages.TITLES);
+    var counted =
+        new Search(
+            query, ResultPages.HITS, List.of(), null, DEFAULT_TOTAL, List.of(), ResultPages.TITLES);
     time("titles and the total", searcher, new Task.Rank(counted, statistics, 0), all);
     var page = new Task.Rank(ResultPages.firstRound(query, List.of()), statistics, 0);
     time("page", searcher, page, all);

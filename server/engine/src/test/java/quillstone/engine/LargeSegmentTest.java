@@ -90,6 +90,13 @@ class LargeSegmentTest {
     var page = new Search(query, 20, sort, null, Long.MAX_VALUE, FACETS, Fetch.NOTHING);
     var first = (Finding.Ranked) agree(index, new Task.Rank(page, statistics, 0), shards, searched);
     var plain = new Search(query, 20, sort, null, 100, List.of(), Fetch.NOTHING);
+    if (sort.isEmpty()) {
+      // The first windows may promise more matches than there are, or fewer.
+      for (long most = first.total() / 8 + 1; most < 2 * first.total(); most += most) {
+        var counted = new Search(query, 20, sort, null, most, List.of(), Fetch.NOTHING);
+        agree(index, new Task.Rank(counted, statistics, 0), shards, searched);
+      }
+    }
     Search next = sort.isEmpty() ? plain : RandomQueries.after(plain, first.hits().getLast());
     agree(index, new Task.Rank(next, statistics, 0), shards, searched);
     var decay = new ScoreCurve.Decay("published", ScoreCurve.Shape.EXP, 0, 0, 1e11, 0.5);

@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +97,30 @@ class ExactAnswersTest {
       cluster.write(cluster.corpus.churn(10));
       cluster.world.runFor(MILLIS);
     }
+  }
+
+  @ParameterizedTest(name = "matches in {0} of 60 shards")
+  @CsvSource({"60, 0", "1, 1"})
+  void shardsShareACountAndItIsRepeatedOnlyIfTheyAreUneven(int holders, int repeats) {
+    var cluster = new SearchCluster(1, 12, 60);
+    cluster.searchers.values().forEach(searcher -> searcher.countLeast(60));
+    var version = new Version(false, 0, new Stamp(1, 1, 0));
+    cluster.write(
+        IntStream.range(0, 100_000)
+            .mapToObj(n -> Key.of("d" + n, 60))
+            .filter(key -> key.shard() < holders)
+            .limit(900)
+            .map(key -> new Change(key, version, "{}".getBytes(UTF_8)))
+            .toList());
+    var search =
+        new Search(new Query.MatchAll(), 5, List.of(), null, 400, List.of(), Fetch.NOTHING);
+
+    Answer.Found found = cluster.search(search);
+
+    assertThat(found.coverage().partial()).isFalse();
+    assertThat(found.ranked().totalExact()).isFalse();
+    assertThat(found.ranked().total()).isBetween(401L, 899L);
+    assertThat(cluster.count("repeats")).isEqualTo(repeats);
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -32,7 +32,7 @@ final class HitSearch implements SteppedTask {
   private static final double MAX_SHARE_THROWN_AWAY = 0.25;
 
   /** Counting apart from ranking pays if it will end within this share of the documents. */
-  private static final double MAX_SHARE_COUNTED_APART = Double.parseDouble(System.getProperty("APART", "0.5"));
+  private static final double MAX_SHARE_COUNTED_APART = 0.5;
 
   private final SearchContext context;
   private final Task.Rank task;
@@ -98,8 +98,8 @@ final class HitSearch implements SteppedTask {
     mapping = context.collection().mapping();
     search = task.search();
     share = (double) shards.size() / context.collection().shardCount();
-    countLimit = search.countUpTo() == 0 ? -1 : search.countUpTo();
-hasFloor = task.floor().score() > 0 || task.floor().lastId() != null;
+    countLimit = search.countUpTo() == 0 ? -1 : search.countLimitIn(share);
+    hasFloor = task.floor().score() > 0 || task.floor().lastId() != null;
     account.charge(search.limit() * Finding.ITEM_BYTES);
     views = snapshot.views();
     var filters = new WindowFilter.Factory(context.collection(), views, shards, account);

@@ -60,7 +60,7 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource, IndexFollower.Fe
   private SegmentView written(int count, Supplier<byte[]> sources) throws IOException {
     var bytes = new ByteArrayOutputStream();
     var order = new DocOrder(List.of(buffer(count, sources)), _ -> true);
-    SegmentWriter.write(collection.mapping(), order, bytes);
+    SegmentWriter.write(collection.mapping(), order.sortedFor(collection.mapping()), bytes);
     var section = Section.of(MemorySegment.ofArray(bytes.toByteArray()));
     var written =
         new SegmentView(new WrittenSegment(collection.mapping(), section), Deletions.NONE);

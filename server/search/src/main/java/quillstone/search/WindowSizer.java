@@ -17,7 +17,7 @@ final class WindowSizer {
   private static final int FIRST_ONE_IN = 8;
 
   private static final double SPARE = 1.2;
-private static final int FACTOR = 4;
+  private static final int FACTOR = 4;
   private static final long SHORT_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
   private static final long LONG_NANOS = 2 * FACTOR * SHORT_NANOS;
 
@@ -35,7 +35,7 @@ private static final int FACTOR = 4;
   }
 
   /** Returns the most documents that the window may have, if about so many are needed. */
- int start(double needed) {
+  int start(double needed) {
     startNanos = System.nanoTime();
     return (int) Math.min(docs, MIN_DOCS + SPARE * needed) & -Long.SIZE;
   }

@@ -88,7 +88,8 @@ public final class MappingJson {
         renewed.apply(base.unindexed()),
         after.analysisSettings(),
         base.added(),
-        after.fieldRules(), after.sort());
+        after.fieldRules(),
+        after.sort());
   }
 
   /** The settings by their dotted names, which may or may not start with {@code index}. */

@@ -58,7 +58,7 @@ final class MappingReader {
   private final List<Field> unindexed = new ArrayList<>();
   private final Set<String> disabled = new LinkedHashSet<>();
   private final List<String> added = new ArrayList<>();
- private final List<Mapping.Sort> sort = new ArrayList<>();
+  private final List<Mapping.Sort> sort = new ArrayList<>();
   private final Map<String, Dynamic> objects = new HashMap<>();
   private final ObjectNode options = JsonNodeFactory.instance.objectNode();
 
@@ -92,7 +92,7 @@ final class MappingReader {
     unindexed.addAll(base.unindexed());
     disabled.addAll(base.disabled());
     added.addAll(base.added());
- sort.addAll(base.sort());
+    sort.addAll(base.sort());
     objects.putAll(base.rules().objects());
     options.setAll(FieldJson.objectOf(base.rules().options()));
     base.declared().forEach(field -> earlier.put(field.name(), field));
@@ -129,7 +129,7 @@ final class MappingReader {
     SHARD_SETTINGS.forEach(settings::node);
     readMappings(mappings);
     sort.addAll(faults.orElse(List.of(), () -> SortSettings.read(settings, fields, unindexed)));
-restoreOrder(faults.orElse(List.of(), () -> settings.texts("mapping." + ADDED)));
+    restoreOrder(faults.orElse(List.of(), () -> settings.texts("mapping." + ADDED)));
     if (!described) {
       faults.finish(settings);
       faults.finish(root);
@@ -158,7 +158,9 @@ restoreOrder(faults.orElse(List.of(), () -> settings.texts("mapping." + ADDED)))
         allowsUnmapped,
         unindexed,
         analysis.json(),
-        added, rules, sort);
+        added,
+        rules,
+        sort);
   }
 
   /** Only these fields count as added. A name may be left over from another index's settings. */

@@ -1,14 +1,14 @@
 package quillstone.api.mapping;
 
-import java.util.List;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,10 +137,19 @@ class MappingJsonTest {
         "{'settings':{'index.sort':%s},'mappings':{'properties':{'text':{'type':'text'},'court':{'type':'keyword'},'filed':{'type':'date'}}}}";
     Mapping mapping = parse(json.formatted("{'field':['court','filed'],'order':['asc','desc']}"));
 
-    assertThat(mapping.sort()).containsExactly(new Mapping.Sort("court", false), new Mapping.Sort("filed", true));
-    assertThat(MappingJson.withSettings(mapping, JsonNodeFactory.instance.objectNode()).sort()).isEqualTo(mapping.sort());
-    for (String wrong : List.of("{'field':'text'}", "{'field':'absent'}", "{'field':'court','order':'up'}", "{'order':'asc'}")) {
-      assertThatIllegalArgumentException().isThrownBy(() -> parse(json.formatted(wrong))).withMessageContaining("index.sort");
+    assertThat(mapping.sort())
+        .containsExactly(new Mapping.Sort("court", false), new Mapping.Sort("filed", true));
+    assertThat(MappingJson.withSettings(mapping, JsonNodeFactory.instance.objectNode()).sort())
+        .isEqualTo(mapping.sort());
+    for (String wrong :
+        List.of(
+            "{'field':'text'}",
+            "{'field':'absent'}",
+            "{'field':'court','order':'up'}",
+            "{'order':'asc'}")) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> parse(json.formatted(wrong)))
+          .withMessageContaining("index.sort");
     }
   }
 

@@ -8,7 +8,6 @@ import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 import quillstone.index.io.BitPacker;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
@@ -30,9 +29,8 @@ final class FlatPostings extends ImpactArrayPostings {
   private static final int MAX_SHIFT = BLOCK_BITS - 6;
   private static final int MIN_PRESENCE_BITS = 4;
 
-  /** A group seldom has more postings than this has lanes. */
-  private static final VectorSpecies<Short> GROUP_LOWS =
-      Boolean.getBoolean("WIDE") ? SHORTS : SHORTS.length() < 16 ? ShortVector.SPECIES_128 : ShortVector.SPECIES_256;
+  /** So many lows are compared at once. A group seldom has more. */
+  private static final int GROUP_LOWS = 32;
 
   private final int documents;
   private final int shift;
@@ -79,7 +77,7 @@ final class FlatPostings extends ImpactArrayPostings {
     }
     int loaded = 0;
     for (int i = 0; i < likely; i++) {
-      loaded += low(ranks[i]) + low(ranks[i] + GROUP_LOWS.length() - 1);
+      loaded += low(ranks[i]);
     }
     Prefetcher.keep(loaded);
     return confirm(docs, likely, indexes, ranks);
@@ -91,12 +89,16 @@ final class FlatPostings extends ImpactArrayPostings {
       int doc = docs[indexes[i]];
       int first = ranks[i];
       int members = start((doc >> shift >> 6) + 1) - first;
-      long offset = lows + (long) first * Character.BYTES;
-      MemorySegment memory = section.memoryAt(offset, GROUP_LOWS.vectorByteSize());
-      long equal = ShortVector.fromMemorySegment(GROUP_LOWS, memory, offset, LITTLE_ENDIAN).eq((short) doc).toLong();
-      int lane = Long.numberOfTrailingZeros(equal | 1L << GROUP_LOWS.length());
+      long equal = 1L << GROUP_LOWS;
+      for (int done = 0; done < GROUP_LOWS; done += SHORTS.length()) {
+        long offset = lows + (long) (first + done) * Character.BYTES;
+        MemorySegment memory = section.memoryAt(offset, SHORTS.vectorByteSize());
+        var some = ShortVector.fromMemorySegment(SHORTS, memory, offset, LITTLE_ENDIAN);
+        equal |= some.eq((short) doc).toLong() << done;
+      }
+      int lane = Long.numberOfTrailingZeros(equal);
       int mayHold = (lane - members) >> 31;
-      int doubt = mayHold & (GROUP_LOWS.length() - 1 - lane) & Integer.MIN_VALUE;
+      int doubt = mayHold & (GROUP_LOWS - 1 - lane) & Integer.MIN_VALUE;
       ranks[i] = (2 * (first + lane) - mayHold) | doubt;
       anyDoubt |= doubt;
     }

@@ -28,7 +28,8 @@ record SortField(int number, boolean isKeyword, boolean descending) {
   private static final int MAX_KINDS = 8;
 
   /**
-   * Those that the mapping names. Otherwise the first keyword that has a few values in these segments, and then the first date.
+   * Those that the mapping names. Otherwise the first keyword that has a few values in these
+   * segments, and then the first date.
    */
   static List<SortField> choose(Mapping mapping, List<Segment> segments) {
     if (!mapping.sort().isEmpty()) {
@@ -50,7 +51,9 @@ record SortField(int number, boolean isKeyword, boolean descending) {
     int number = mapping.numberOf(key.field());
     return number < 0
         ? Stream.empty()
-        : Stream.of(new SortField(number, mapping.fields().get(number).type().isTextual(), key.descending()));
+        : Stream.of(
+            new SortField(
+                number, mapping.fields().get(number).type().isTextual(), key.descending()));
   }
 
   /** For each document, the place of its foremost value. Those that have none come last. */

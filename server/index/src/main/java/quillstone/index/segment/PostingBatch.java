@@ -11,7 +11,7 @@ public class PostingBatch {
   public final int[] impacts = new int[LENGTH];
   public int size;
 
-  protected PostingBatch(int[] docs) {
+  public PostingBatch(int[] docs) {
     this.docs = docs;
   }
 

@@ -1,14 +1,18 @@
 package quillstone.index.segment;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static quillstone.index.segment.Vectors.BYTES;
+import static quillstone.index.segment.Vectors.INTS;
 import static quillstone.index.segment.Vectors.SHORTS;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
-import quillstone.index.io.Section;
 
 /**
  * For each document of a window's stretch, a sum of bounds on its clauses' scores, in whole
@@ -26,6 +30,12 @@ public final class ScoreSums {
   /** With fewer documents in a word, they are sooner found one by one. */
   private static final double FEW_PER_WORD = 0.25;
 
+  /** Adding this rounds a float to a whole number, which is then in its low bits. */
+  private static final float WHOLE = 0x1p23f;
+
+  /** A half, and more than the error of a float as high as {@link #MAX}. */
+  private static final float ROUNDING_UP = 0.55f;
+
   private static final ThreadLocal<ScoreSums> SUMS = ThreadLocal.withInitial(ScoreSums::new);
 
   private final short[] sums = new short[DocWindow.MAX_DOCS];
@@ -36,6 +46,7 @@ public final class ScoreSums {
 
   // The term whose postings are being added.
   private int weight;
+  private float densityFactor;
   private int[] curve = new int[0];
 
   private ScoreSums() {}
@@ -82,8 +93,14 @@ public final class ScoreSums {
     }
   }
 
-  /** Sets the term whose postings are added next. None of them adds more units than its weight. */
-  public void weigh(int termWeight, int[] termCurve) {
+  /**
+   * Sets the term whose postings are added next. None of them adds over one unit more than its
+   * weight.
+   *
+   * @param factor what a density is multiplied by in the curve
+   */
+  public void weigh(int termWeight, int[] termCurve, float factor) {
+    densityFactor = factor;
     weight = termWeight;
     curve = termCurve;
   }
@@ -110,10 +127,40 @@ public final class ScoreSums {
    * @param base what their documents have beside their lows
    */
   public void addList(MemorySegment memory, int base, long lows, long impacts, int count) {
-    for (int i = 0; i < count; i++) {
-      add(
-          base + memory.get(Section.CHAR, lows + (long) i * Character.BYTES),
-          memory.get(ValueLayout.JAVA_BYTE, impacts + i) & ImpactScale.MAX);
+    for (int done = 0; done < count; done += PostingBatch.CAPACITY) {
+      int size = Math.min(count - done, PostingBatch.CAPACITY);
+      pack(memory, base - from, lows + (long) done * Character.BYTES, impacts + done, size);
+      int[] packed = batch.docs;
+      short[] own = sums;
+      for (int i = 0; i < size; i++) {
+        // The mask spares each step a check of its bounds.
+        own[(packed[i] >>> Short.SIZE) & (own.length - 1)] += (short) packed[i];
+      }
+    }
+  }
+
+  /** Gives the batch, for each posting, its place among the sums above its units. */
+  private void pack(MemorySegment memory, int offset, long lows, long impacts, int count) {
+    for (int i = 0; i < count; i += INTS.length()) {
+      var places =
+          (IntVector)
+              ShortVector.fromMemorySegment(
+                      SHORTS, memory, lows + (long) i * Character.BYTES, LITTLE_ENDIAN)
+                  .convertShape(VectorOperators.S2I, INTS, 0);
+      var own =
+          (IntVector)
+              ByteVector.fromMemorySegment(BYTES, memory, impacts + i, LITTLE_ENDIAN)
+                  .convertShape(VectorOperators.B2I, INTS, 0);
+      FloatVector densities = ImpactScale.maxDensities(own.and(ImpactScale.MAX));
+      FloatVector weights = densities.broadcast(weight);
+      FloatVector units =
+          weights.add(ROUNDING_UP).sub(weights.div(densities.mul(densityFactor).add(1)));
+      units
+          .add(WHOLE)
+          .reinterpretAsInts()
+          .and(MAX)
+          .or(places.add(offset).lanewise(VectorOperators.LSHL, Short.SIZE))
+          .intoArray(batch.docs, i);
     }
   }
 

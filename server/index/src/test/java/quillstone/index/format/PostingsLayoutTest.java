@@ -68,7 +68,7 @@ class PostingsLayoutTest {
 
   private static void checkRead(Postings list, int[] entries, int from, int to, int minImpact) {
     var read = IntStream.builder();
-    var batch = new PostingBatch(new int[PostingBatch.LENGTH]) {};
+    var batch = new PostingBatch(new int[PostingBatch.LENGTH]);
     for (int next = from; next < to; batch.size = 0) {
       next = list.read(next, to, minImpact, batch);
       for (int i = 0; i < batch.size; i++) {

@@ -43,7 +43,8 @@ public record Mapping(
     @Added(3) List<Field> unindexed,
     @Added(4) String analysisSettings,
     @Added(5) List<String> added,
-    @Added(6) @Nullable FieldRules fieldRules, @Added(20) List<Sort> sort) {
+    @Added(6) @Nullable FieldRules fieldRules,
+    @Added(20) List<Sort> sort) {
   /** Archives write 19200105 for a day. No whole second has that form in epoch milliseconds. */
   private static final String PUBLISHED_FORMAT =
       "strict_date_optional_time||yyyyMMdd||yyyyMMddHHmmss||epoch_millis";
@@ -92,9 +93,9 @@ public record Mapping(
   }
 
   /** One field of {@code index.sort}. It changes no answer. */
- public record Sort(String field, boolean descending) {}
+  public record Sort(String field, boolean descending) {}
 
- /** How text is cut into terms. */
+  /** How text is cut into terms. */
   public enum Analysis {
     @Tag(0)
     STANDARD,
@@ -256,7 +257,7 @@ public record Mapping(
     unindexed = List.copyOf(unindexed);
     disabled = List.copyOf(disabled);
     added = List.copyOf(added);
- sort = List.copyOf(sort);
+    sort = List.copyOf(sort);
     fieldRules = FieldRules.NONE.equals(fieldRules) ? null : fieldRules;
   }
 
@@ -269,7 +270,17 @@ public record Mapping(
       boolean allowsUnmapped,
       List<Field> unindexed,
       String analysisSettings) {
-    this(fields, k1, b, disabled, allowsUnmapped, unindexed, analysisSettings, List.of(), null, List.of());
+    this(
+        fields,
+        k1,
+        b,
+        disabled,
+        allowsUnmapped,
+        unindexed,
+        analysisSettings,
+        List.of(),
+        null,
+        List.of());
   }
 
   public Mapping(List<Field> fields, float k1, float b) {
@@ -306,7 +317,8 @@ public record Mapping(
         unindexed.stream().filter(earlier).toList(),
         analysisSettings,
         added.subList(0, addedCount),
-        fieldRules, sort);
+        fieldRules,
+        sort);
   }
 
   /** The same fields, for puts that count up to so many added ones. */
@@ -316,7 +328,16 @@ public record Mapping(
             .limit(Math.max(addedCount, added.size()))
             .toList();
     return new Mapping(
-        fields, k1, b, disabled, allowsUnmapped, unindexed, analysisSettings, names, fieldRules, sort);
+        fields,
+        k1,
+        b,
+        disabled,
+        allowsUnmapped,
+        unindexed,
+        analysisSettings,
+        names,
+        fieldRules,
+        sort);
   }
 
   /** Whether it indexes all that was written under the other one just as that did. */

@@ -17,6 +17,7 @@ import quillstone.model.wire.Added;
  * @param from so many of the best hits will not be shown, and may come without their text
  * @param slice the only shards to search; the others count as covered. Null for all.
  * @param refinement null if the hits are simply the best matches
+ * @param sharesCount whether some shards may stop counting at {@link #countLimitIn their share}
  */
 public record Search(
     Query query,
@@ -29,7 +30,13 @@ public record Search(
     @Added(1) @Nullable Statistics statistics,
     @Added(2) int from,
     @Added(3) @Nullable Slice slice,
-    @Added(4) @Nullable Refinement refinement) {
+    @Added(4) @Nullable Refinement refinement,
+    @Added(20) boolean sharesCount) {
+  /** A part counts so many standard deviations past its share, and then some more. */
+  private static final int COUNT_DEVIATIONS = 5;
+
+  private static final int SPARE_COUNT = 16;
+
   /** A search on the collection's own statistics. */
   public Search(
       Query query,
@@ -39,44 +46,137 @@ public record Search(
       long countUpTo,
       List<Facet> facets,
       Fetch fetch) {
-    this(query, limit, sort, after, countUpTo, facets, fetch, null, 0, null, null);
+    this(query, limit, sort, after, countUpTo, facets, fetch, null, 0, null, null, false);
   }
 
   public Search scoredOn(Statistics given) {
     return new Search(
-        query, limit, sort, after, countUpTo, facets, fetch, given, from, slice, refinement);
+        query,
+        limit,
+        sort,
+        after,
+        countUpTo,
+        facets,
+        fetch,
+        given,
+        from,
+        slice,
+        refinement,
+        sharesCount);
   }
 
   public Search shownFrom(int first) {
     return new Search(
-        query, limit, sort, after, countUpTo, facets, fetch, statistics, first, slice, refinement);
+        query,
+        limit,
+        sort,
+        after,
+        countUpTo,
+        facets,
+        fetch,
+        statistics,
+        first,
+        slice,
+        refinement,
+        sharesCount);
   }
 
   public Search matching(Query other) {
     return new Search(
-        other, limit, sort, after, countUpTo, facets, fetch, statistics, from, slice, refinement);
+        other,
+        limit,
+        sort,
+        after,
+        countUpTo,
+        facets,
+        fetch,
+        statistics,
+        from,
+        slice,
+        refinement,
+        sharesCount);
   }
 
   public Search within(@Nullable Slice part) {
     return new Search(
-        query, limit, sort, after, countUpTo, facets, fetch, statistics, from, part, refinement);
+        query,
+        limit,
+        sort,
+        after,
+        countUpTo,
+        facets,
+        fetch,
+        statistics,
+        from,
+        part,
+        refinement,
+        sharesCount);
   }
 
   public Search refinedBy(@Nullable Refinement other) {
     return new Search(
-        query, limit, sort, after, countUpTo, facets, fetch, statistics, from, slice, other);
+        query,
+        limit,
+        sort,
+        after,
+        countUpTo,
+        facets,
+        fetch,
+        statistics,
+        from,
+        slice,
+        other,
+        sharesCount);
+  }
+
+  public Search sharingCount(boolean shared) {
+    return new Search(
+        query,
+        limit,
+        sort,
+        after,
+        countUpTo,
+        facets,
+        fetch,
+        statistics,
+        from,
+        slice,
+        refinement,
+        shared);
+  }
+
+  /**
+   * This share of the shards may stop counting once it has more matches. Ids are hashed to shards,
+   * so if any part stops, all parts together nearly surely pass {@link #countUpTo}.
+   */
+  public long countLimitIn(double share) {
+    double own = countUpTo * share;
+    return sharesCount
+        ? Math.min(countUpTo, (long) (own + COUNT_DEVIATIONS * Math.sqrt(own) + SPARE_COUNT))
+        : countUpTo;
   }
 
   /** As much of it as a shard needs, with this query and this text. */
   public Search forShards(Query other, Fetch text) {
     return new Search(
-        other, limit, sort, after, countUpTo, facets, text, null, 0, null, refinement);
+        other, limit, sort, after, countUpTo, facets, text, null, 0, null, refinement, sharesCount);
   }
 
   /** A search for only so many of its hits, with no counts and no text. */
   public Search trial(int hits) {
     return new Search(
-        query, hits, sort, after, 0, List.of(), Fetch.NOTHING, null, 0, null, refinement);
+        query,
+        hits,
+        sort,
+        after,
+        0,
+        List.of(),
+        Fetch.NOTHING,
+        null,
+        0,
+        null,
+        refinement,
+        sharesCount);
   }
 
   /** What its hits and its total must match too, but not its facets. */

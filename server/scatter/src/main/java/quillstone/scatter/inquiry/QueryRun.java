@@ -82,6 +82,7 @@ final class QueryRun {
   // The shards of the latest backups. A round that is late and then fails asks for the same twice.
   private @Nullable ShardSet rankedAgain;
   private @Nullable ShardSet rankedPlainly;
+  private @Nullable ShardSet countedAgain;
 
   /** Hits that changed between two rounds. They get their text with the next ranking. */
   private List<String> edited = List.of();
@@ -143,6 +144,9 @@ final class QueryRun {
     this.statistics = statistics;
     this.shards = searchable(measured);
     this.evidence = evidence;
+    if (search.countUpTo() > 0 && shards.equals(collection)) {
+      search = search.sharingCount(true);
+    }
     List<QueryDraft> drafts = DraftResolver.draftsOf(search);
     if (drafts.isEmpty()) {
       rankWithBestGuess();
@@ -329,12 +333,38 @@ final class QueryRun {
   }
 
   private void offer(Part part) {
-    boolean last = part.finding() instanceof Finding.Rejected || part.shards().equals(shards);
-    if (last || USEFULNESS.compare(part, best) > 0) {
+    if (fallsShortOfCount(part)) {
+      countAgain(part.shards());
+    }
+    boolean last =
+        part.finding() instanceof Finding.Rejected
+            || (part.shards().equals(shards) && !fallsShortOfCount(part));
+    int order = USEFULNESS.compare(part, best);
+    if (last || order > 0 || (order == 0 && fallsShortOfCount(best))) {
       best = part;
     }
     if (last) {
       finish();
+    }
+  }
+
+  /**
+   * Some shards stopped at their share of the count, and the others lacked theirs or are missing.
+   */
+  private boolean fallsShortOfCount(Part part) {
+    return part.finding() instanceof Finding.Ranked ranked
+        && !ranked.totalExact()
+        && ranked.total() > 0
+        && ranked.total() < search.countUpTo();
+  }
+
+  private void countAgain(ShardSet over) {
+    if (!Objects.equals(over, countedAgain)) {
+      countedAgain = over;
+      context.outcomes.repeated();
+      search = search.sharingCount(false);
+      rankedPlainly = null;
+      rankWith(context.floors.none(collection, search), over);
     }
   }
 

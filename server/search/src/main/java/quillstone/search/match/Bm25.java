@@ -49,7 +49,7 @@ final class Bm25 {
   private final float averageLength;
 
   /** The score is at most {@code weight * x / (1 + x)}, where x is the density times this. */
-  private final float densityFactor;
+  final float densityFactor;
 
   Bm25(Weight given, FieldIndex field) {
     this(given, field, 1);

@@ -13,7 +13,7 @@ import quillstone.index.segment.Segment;
  */
 final class IdLimit {
   /** With fewer documents in all, their ranks and those ids cost less than a binary search. */
- private static final int FEW_DOCS = 64;
+  private static final int FEW_DOCS = 64;
 
   private static final byte[] NO_ID = new byte[0];
 
@@ -25,8 +25,8 @@ final class IdLimit {
   private int low;
   private int high;
 
- /** How many documents its windows have had. */
- private int asked;
+  /** How many documents its windows have had. */
+  private int asked;
 
   private IdLimit(Segment segment, byte[] id, int low, int high) {
     this.segment = segment;
@@ -58,7 +58,7 @@ final class IdLimit {
 
   void retain(DocWindow window) {
     asked += low < high ? window.count() : 0;
- if (order == null || (low < high && asked < FEW_DOCS)) {
+    if (order == null || (low < high && asked < FEW_DOCS)) {
       window.retainIf(this::admits);
     } else {
       order.retain(window, 0, count());

@@ -138,7 +138,9 @@ public final class SegmentSearch {
 
   /** The share of the segment's documents that match, or more. */
   public double density() {
-    return matcher == null ? 1 : Math.clamp(matcher.estimate, 1, segment.size()) / (double) segment.size();
+    return matcher == null
+        ? 1
+        : Math.clamp(matcher.estimate, 1, segment.size()) / (double) segment.size();
   }
 
   /** The window. The caller may remove documents from it, and so narrow the other calls. */

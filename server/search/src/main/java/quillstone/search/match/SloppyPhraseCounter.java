@@ -1,5 +1,6 @@
 package quillstone.search.match;
 
+import java.util.Arrays;
 import quillstone.search.account.SearchAccount;
 
 /**
@@ -9,6 +10,9 @@ import quillstone.search.account.SearchAccount;
  */
 final class SloppyPhraseCounter extends PhraseCounter {
   private static final int NO_WORD = -1;
+
+  /** Where screening has not paid, it is still tried on about one document in so many. */
+  private static final int RETRIED_ONE_IN = 8;
 
   private final SearchAccount account;
   private final PhraseWord[] words;
@@ -22,11 +26,21 @@ final class SloppyPhraseCounter extends PhraseCounter {
 
   private int furthestStart;
 
+  private final PhraseWord[] rarest;
+
+  // The documents that screening has left, and their places among those given.
+  private final int[] nearDocs = new int[PhraseWord.MAX_DOCS];
+  private final int[] places = new int[PhraseWord.MAX_DOCS];
+  private long screened;
+  private long passed;
+
   SloppyPhraseCounter(SearchAccount account, PhraseTerms phrase, PhraseWord[] words) {
     this.account = account;
     originals = phrase.originals();
     this.words = words;
     slop = phrase.slop();
+    rarest =
+        Arrays.copyOf(FewItems.sort(words.clone(), words.length, PhraseWord::documentCount), 2);
     counts = new int[words.length];
     indexes = new int[words.length];
     starts = new int[words.length];
@@ -34,13 +48,49 @@ final class SloppyPhraseCounter extends PhraseCounter {
 
   @Override
   void count(int[] docs, int count, boolean firstOnly, float[] frequencies) {
-    for (PhraseWord word : words) {
-      word.locate(docs, count);
+    Arrays.fill(frequencies, 0, count, 0);
+    int near = retainNear(docs, count);
+    for (int word = 0; word < words.length && near > 0; word++) {
+      words[word].locate(nearDocs, near);
     }
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < near; i++) {
       turnTo(i);
-      frequencies[i] = frequency(firstOnly);
+      frequencies[places[i]] = areNear() ? frequency(firstOnly) : 0;
     }
+  }
+
+  /**
+   * Lists the documents in which the two rarest words are within the slop, if that rules many out.
+   */
+  private int retainNear(int[] docs, int count) {
+    boolean screens = words.length > 2 && 2 * passed <= screened;
+    for (int word = 0; word < rarest.length && screens; word++) {
+      rarest[word].locate(docs, count);
+    }
+    int near = 0;
+    for (int i = 0; i < count; i++) {
+      nearDocs[near] = docs[i];
+      places[near] = i;
+      if (screens) {
+        PhraseWord.turnAll(rarest, originals, i);
+      }
+      near += !screens || areNear() ? 1 : 0;
+    }
+    screened += screens ? count : count / RETRIED_ONE_IN + 1;
+    passed += screens ? near : 0;
+    return near;
+  }
+
+  /** Unlike counting, it has no branch on the positions. */
+  private boolean areNear() {
+    int least = Integer.MAX_VALUE;
+    for (int i = 0, k = 0; i < rarest[0].frequency() && k < rarest[1].frequency(); ) {
+      int ahead = rarest[0].start(i) - rarest[1].start(k);
+      least = Math.min(least, Math.abs(ahead));
+      i += ahead >>> 31;
+      k += ~ahead >>> 31;
+    }
+    return least <= slop;
   }
 
   private void turnTo(int located) {

@@ -42,7 +42,7 @@ final class TermMatcher extends PostingsMatcher {
 
   @Override
   void accumulate(DocWindow among, ScoreSums sums, double scale, double density) {
-    sums.weigh((int) Math.ceil(bm25.weight * scale), bm25.curve());
+    sums.weigh((int) Math.ceil(bm25.weight * scale), bm25.curve(), bm25.densityFactor);
     if (isSaturated(density)) {
       sums.addByReading(postings);
     } else {

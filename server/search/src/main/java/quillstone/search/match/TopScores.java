@@ -1,6 +1,5 @@
 package quillstone.search.match;
 
-import quillstone.index.io.Prefetcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import java.util.List;
 import org.apache.lucene.util.NumericUtils;
 import org.apache.lucene.util.TernaryLongHeap;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.Bisection;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.IdOrder;
@@ -93,8 +93,8 @@ public final class TopScores {
   void retainWanted(Segment segment, DocBatch batch) {
     enter(segment);
     batch.retainFrom(barScore);
- touchRanks(segment.idOrder(), batch);
- int kept = 0;
+    touchRanks(segment.idOrder(), batch);
+    int kept = 0;
     for (int i = 0; i < batch.size; i++) {
       if (batch.scores[i] > barScore || winsTie(segment, batch.docs[i])) {
         batch.docs[kept] = batch.docs[i];

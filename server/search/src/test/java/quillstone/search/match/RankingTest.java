@@ -158,8 +158,22 @@ class RankingTest {
     shardCount = shards;
     shardSpacing = 2;
     List<Mapping.Sort> sort =
-        shards == 1 ? List.of() : List.of(new Mapping.Sort("kind", true), new Mapping.Sort("published", false));
-    start(shards, new Mapping(Mapping.DEFAULT.fields(), 1.2f, 0.75f, List.of(), false, List.of(), "", List.of(), null, sort));
+        shards == 1
+            ? List.of()
+            : List.of(new Mapping.Sort("kind", true), new Mapping.Sort("published", false));
+    start(
+        shards,
+        new Mapping(
+            Mapping.DEFAULT.fields(),
+            1.2f,
+            0.75f,
+            List.of(),
+            false,
+            List.of(),
+            "",
+            List.of(),
+            null,
+            sort));
     addSegments(2, 2600 * shards);
     segments.flush(2);
     segments.apply(corpus.churn(200));

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.runtime.Loop;
+import quillstone.model.search.Finding;
 import quillstone.model.search.Task;
 import quillstone.model.store.ShardSearcher;
 import quillstone.testkit.world.Boot;
@@ -25,6 +26,7 @@ public final class MemorySearcher implements ShardSearcher {
 
   private long rankingNanos;
   private double computingShare;
+  private int allShards;
 
   /** The shards of a job that finish at the same moment. */
   private record Piece(BitSet shards, List<Change> documents) {}
@@ -44,6 +46,11 @@ public final class MemorySearcher implements ShardSearcher {
   public void setRanking(long nanos, double computingShare) {
     this.rankingNanos = nanos;
     this.computingShare = computingShare;
+  }
+
+  /** Makes it count no further than it must, as a part of a collection of so many shards. */
+  public void countLeast(int shardCount) {
+    allShards = shardCount;
   }
 
   @Override
@@ -78,7 +85,21 @@ public final class MemorySearcher implements ShardSearcher {
     if (job.abandoned()) {
       job.decline(shards);
     } else {
-      job.answer(shards, bruteForce.run(job.task(), piece.documents()));
+      job.answer(
+          shards, cutCount(job.task(), shards, bruteForce.run(job.task(), piece.documents())));
     }
+  }
+
+  private Finding cutCount(Task task, ShardSet shards, Finding finding) {
+    if (allShards == 0
+        || !(task instanceof Task.Rank rank)
+        || !(finding instanceof Finding.Ranked ranked)) {
+      return finding;
+    }
+    long limit = rank.search().countLimitIn(shards.size() / (double) allShards);
+    return ranked.total() <= limit
+        ? ranked
+        : new Finding.Ranked(
+            ranked.hits(), Math.max(limit + 1, ranked.hits().size()), false, ranked.facets());
   }
 }
