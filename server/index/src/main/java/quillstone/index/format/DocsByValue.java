@@ -65,7 +65,7 @@ final class DocsByValue {
     return true;
   }
 
-  /** Blocks are alike, since shards are by hash. Each step of a bisection would miss the cache. */
+  /** Blocks of small shards are alike. Each step of a bisection would miss the cache. */
   private int find(int ordinal, int start, int end, double shareBelow) {
     int guess = start + (int) (shareBelow * (end - start));
     int low = guess;

@@ -261,6 +261,30 @@ public record Mapping(
     fieldRules = FieldRules.NONE.equals(fieldRules) ? null : fieldRules;
   }
 
+  /** One that leaves the order of documents to the node. */
+  public Mapping(
+      List<Field> fields,
+      float k1,
+      float b,
+      List<String> disabled,
+      boolean allowsUnmapped,
+      List<Field> unindexed,
+      String analysisSettings,
+      List<String> added,
+      @Nullable FieldRules fieldRules) {
+    this(
+        fields,
+        k1,
+        b,
+        disabled,
+        allowsUnmapped,
+        unindexed,
+        analysisSettings,
+        added,
+        fieldRules,
+        List.of());
+  }
+
   /** One that has not grown, and only stores unknown fields. */
   public Mapping(
       List<Field> fields,
@@ -270,17 +294,7 @@ public record Mapping(
       boolean allowsUnmapped,
       List<Field> unindexed,
       String analysisSettings) {
-    this(
-        fields,
-        k1,
-        b,
-        disabled,
-        allowsUnmapped,
-        unindexed,
-        analysisSettings,
-        List.of(),
-        null,
-        List.of());
+    this(fields, k1, b, disabled, allowsUnmapped, unindexed, analysisSettings, List.of(), null);
   }
 
   public Mapping(List<Field> fields, float k1, float b) {

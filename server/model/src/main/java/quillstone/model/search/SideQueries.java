@@ -40,7 +40,8 @@ final class SideQueries {
         search.statistics(),
         search.from(),
         search.slice(),
-        refinement == null ? null : refinement.withQueries(change));
+        refinement == null ? null : refinement.withQueries(change),
+        search.sharesCount());
   }
 
   private static Facet changed(Facet facet, UnaryOperator<Query> change) {
