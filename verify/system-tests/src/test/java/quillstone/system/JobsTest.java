@@ -173,6 +173,75 @@ class JobsTest {
   }
 
   @Test
+  void noReindexUndoesWhatIsWrittenAfterTheSwap() {
+    fill("blue", 1, 30);
+    one.ok("PUT /blue/_alias/colour", "");
+    one.ok("PUT /green", "");
+    String reindex = "{'source':{'index':'blue','size':20},'dest':{'index':'green'}}";
+    String task =
+        one.ok("POST /_reindex?wait_for_completion=false&requests_per_second=5", reindex)
+            .get("task")
+            .asText();
+    await()
+        .atMost(RunningCluster.PATIENCE)
+        .until(() -> two.ok("GET /_tasks/" + task, "").at("/task/status/created").asInt() >= 20);
+    two.ok("POST /_reindex", reindex);
+    two.ok("POST /_aliases", swap("colour", "blue", "green"));
+    two.ok("PUT /colour/_doc/9", "{'text':'redacted'}");
+    two.ok("DELETE /colour/_doc/8", "");
+
+    two.ok("GET /_tasks/" + task + "?wait_for_completion=true", "");
+    assertThat(one.send("POST /_reindex", reindex).text()).contains("is in service");
+
+    assertThat(one.ids("colour", "{'size':99,'query':{'match':{'text':'order'}}}"))
+        .hasSize(28)
+        .doesNotContain("8", "9");
+  }
+
+  @Test
+  void anAliasLeapsToNoCopyThatCannotCatchUp() {
+    fill("root", 1, 3);
+    one.ok("PUT /root/_alias/tree", "");
+    copy("root", "left");
+    copy("root", "right");
+    copy("left", "twig");
+    one.ok("PUT /left/_alias/edition", "");
+    one.ok("POST /_aliases", swap("edition", "left", "right"));
+
+    assertLeap("root", "twig");
+    one.ok("POST /_aliases?catch_up=false", swap("tree", "root", "left"));
+    assertLeap("left", "root");
+    one.ok("POST /_aliases?catch_up=false", swap("tree", "left", "root"));
+    one.ok("POST /_aliases", swap("tree", "root", "left"));
+    assertLeap("left", "right");
+    one.ok("DELETE /root", "");
+    assertLeap("left", "right");
+    one.ok("POST /_aliases", swap("tree", "left", "twig"));
+  }
+
+  @Test
+  void anIndexIsNotCopiedWhileItIsBeingRestored() {
+    one.ok("PUT /half?restoring=true", "");
+    one.ok("PUT /early", "");
+
+    assertThat(
+            one.send("POST /_reindex", "{'source':{'index':'half'},'dest':{'index':'early'}}")
+                .text())
+        .contains("[half] is being restored");
+    one.ok("DELETE /half", "");
+  }
+
+  private void assertLeap(String from, String to) {
+    assertThat(one.send("POST /_aliases", swap("tree", from, to)).text())
+        .contains("[%s] is no direct copy of [%s]".formatted(to, from));
+  }
+
+  private void copy(String from, String to) {
+    one.ok("PUT /" + to, "");
+    one.ok("POST /_reindex", "{'source':{'index':'%s'},'dest':{'index':'%s'}}".formatted(from, to));
+  }
+
+  @Test
   void aReindexJoinsNoLineagesThatMerelyShareIds() {
     fill("opinions", 1, 20);
     fill("dockets", 1, 20);

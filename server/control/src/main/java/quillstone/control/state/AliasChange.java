@@ -30,6 +30,9 @@ public final class AliasChange {
    */
   public record Move(String alias, List<Integer> from, List<Integer> to, boolean plain) {}
 
+  /** A name's move between two collections of which one is a copy of the other, at some remove. */
+  public record Leap(CollectionEntry from, CollectionEntry to) {}
+
   private final CollectionCatalog before;
   private final Map<Integer, CollectionEntry> after = new TreeMap<>();
   private final Set<String> names = new TreeSet<>();
@@ -64,15 +67,55 @@ public final class AliasChange {
 
   /** The copies to which a name, or the writes through it, would pass from their sources. */
   public List<CollectionEntry> copiesTakingOver() {
-    return after.values().stream()
-        .filter(copy -> names.stream().anyMatch(name -> takesOver(copy, name)))
+    return after.values().stream().filter(this::takesOverFromItsSource).toList();
+  }
+
+  /** Those that no catch-up covers, since the name does not pass from a source to its own copy. */
+  public List<Leap> leaps() {
+    List<CollectionEntry> affected = affected();
+    return affected.stream()
+        .filter(to -> !takesOverFromItsSource(to))
+        .flatMap(
+            to ->
+                affected.stream()
+                    .filter(from -> from.id() != to.id() && areKin(from, to) && takesOver(to, from))
+                    .map(from -> new Leap(from, to)))
         .toList();
   }
 
-  private boolean takesOver(CollectionEntry copy, String name) {
+  /** Copies of one source are not, unless the first has taken its place: they may be editions. */
+  private boolean areKin(CollectionEntry from, CollectionEntry to) {
+    CopyOrigin origin = from.origin();
+    Set<Integer> sources = sourcesOf(to);
+    return sources.contains(from.id())
+        || sourcesOf(from).contains(to.id())
+        || (origin != null
+            && origin.stage() == CopyOrigin.Stage.SWAPPED
+            && sources.contains(origin.source()));
+  }
+
+  /** Its source, that one's, and so on. */
+  private Set<Integer> sourcesOf(CollectionEntry copy) {
+    var sources = new TreeSet<Integer>();
+    for (CopyOrigin origin = copy.origin(); origin != null && sources.add(origin.source()); ) {
+      CollectionEntry source = after.get(origin.source());
+      origin = source == null ? null : source.origin();
+    }
+    return sources;
+  }
+
+  private boolean takesOverFromItsSource(CollectionEntry copy) {
     CopyOrigin origin = copy.origin();
     CollectionEntry source = origin == null ? null : after.get(origin.source());
-    if (source == null || !copy.aliases().containsKey(name)) {
+    return source != null && takesOver(copy, source);
+  }
+
+  private boolean takesOver(CollectionEntry copy, CollectionEntry source) {
+    return names.stream().anyMatch(name -> takesOver(copy, source, name));
+  }
+
+  private boolean takesOver(CollectionEntry copy, CollectionEntry source, String name) {
+    if (!copy.aliases().containsKey(name)) {
       return false;
     }
     if (source.aliases().containsKey(name)) {
@@ -82,8 +125,8 @@ public final class AliasChange {
     CollectionEntry sourceBefore = requireNonNull(before.ownerOf(source.id()));
     if (sourceBefore.aliases().containsKey(name)) {
       // One that has only searched both since before the reindex is not moving.
-      return isWriteIndex(sourceBefore, name)
-          || aliasOf(copy, name).since() > requireNonNull(origin).since();
+      CopyOrigin origin = requireNonNull(copy.origin() == null ? source.origin() : copy.origin());
+      return isWriteIndex(sourceBefore, name) || aliasOf(copy, name).since() > origin.since();
     }
     return source.name().equals(name)
         || Objects.equals(before.formerNames().get(name), source.lineage());

@@ -165,6 +165,11 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
         .thenCompose(_ -> call.rename(rename));
   }
 
+  /** As this node last heard. */
+  public boolean isRestoring(int id) {
+    return means.controllers.state().restorationOf(id).running();
+  }
+
   /** Completes once this node's catalog has the change. */
   public CompletableFuture<ShardSet> track(CollectionCommand.Track track) {
     return new CollectionOrders(means.controllers, Requester.INSIDE).give(track);

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Index;
@@ -19,6 +20,7 @@ import quillstone.model.document.Condition;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CopyOrigin;
 import quillstone.model.store.CollectionAccess;
 import quillstone.records.jobs.JobProgress;
 import quillstone.records.jobs.Retries;
@@ -60,6 +62,25 @@ record DocumentCopier(
     boolean raises = external > held.version().external();
     return new Write(original.action(), original.key().id(), raises ? external : 0, original.body())
         .onCondition(raises ? null : new Condition.Follows(held.version().writeId()));
+  }
+
+  /**
+   * One that stops with a 409 once the target's origin fails the test. A write is refused unless
+   * the entry that was tested is still current, so none replaces what a client writes after a swap.
+   */
+  DocumentCopier onlyWhile(Predicate<CopyOrigin> wanted) {
+    Function<CollectionEntry, Rule> guarded =
+        now -> {
+          if (!wanted.test(requireNonNull(now.origin()))) {
+            throw new ApiException(
+                409,
+                "index_changed_exception",
+                "another reindex or alias change of [%s] has overtaken this one"
+                    .formatted(now.name()));
+          }
+          return rules.apply(now);
+        };
+    return new DocumentCopier(sources, source, targets, target, guarded, listener, retries);
   }
 
   /** For what has been read already. An id that is absent now was absent before that read, too. */

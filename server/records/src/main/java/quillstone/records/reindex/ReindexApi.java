@@ -56,6 +56,7 @@ public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
   }
 
   private void run(ReindexRequest asked, boolean joins, JobProgress job) {
+    asked.sources().forEach(source -> requireRestored(source.index()));
     asked.sources().forEach(source -> job.expect(source.count()));
     if (joins) {
       joinLineages(asked);
@@ -75,10 +76,18 @@ public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
             asked.target().entry(),
             asked.batchSize(),
             job,
-            listed -> copierOf(asked, source, job).copyListed(listed));
+            () -> copierOf(asked, source, job));
       } else {
         source.walk(asked.batchSize(), job, ids -> copierOf(asked, source, job).copy(ids));
       }
+    }
+  }
+
+  /** A restore's writes have no view, so no swap would find those that the walk has missed. */
+  private void requireRestored(Index source) {
+    if (copies.collections().isRestoring(source.entry().id())) {
+      throw ApiException.badRequest(
+          "[%s] is being restored: reindex it once that has ended".formatted(source.name()));
     }
   }
 

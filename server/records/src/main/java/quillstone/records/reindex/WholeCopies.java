@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.AliasApi;
 import quillstone.api.index.Index;
@@ -47,12 +48,11 @@ public record WholeCopies(CollectionService collections, Indices indices, Listin
       CollectionEntry target,
       int batchSize,
       JobProgress job,
-      Consumer<List<Change>> copier) {
-    CopyOrigin origin = indices.known().latestOf(target).entry().origin();
-    if (origin == null || origin.source() != source.entry().id()) {
-      origin = track(target, source.entry().id(), Stage.COPYING, origin);
-    }
+      Supplier<DocumentCopier> copiers) {
+    CopyOrigin origin = begin(source.entry(), indices.known().latestOf(target).entry());
     fence(target, origin);
+    Consumer<List<Change>> copier =
+        listed -> copiers.get().onlyWhile(now -> now.since() == origin.since()).copyListed(listed);
     walk(
         source.spec(),
         0,
@@ -76,13 +76,34 @@ public record WholeCopies(CollectionService collections, Indices indices, Listin
     }
   }
 
+  private CopyOrigin begin(CollectionEntry source, CollectionEntry target) {
+    CopyOrigin origin = target.origin();
+    if (origin == null || origin.source() != source.id()) {
+      return track(target, source.id(), Stage.COPYING, origin);
+    }
+    CopyOrigin back = indices.known().latestOf(source).entry().origin();
+    boolean swapped = back != null && back.since() == origin.since();
+    if (swapped && !target.aliases().isEmpty()) {
+      throw ApiException.badRequest(
+          "[%s] has been swapped with [%s] and is in service, so this would undo what has been written to it since. To bring some documents back, choose them by [source.query]"
+              .formatted(target.name(), source.name()));
+    }
+    return origin;
+  }
+
   @Override
   public CompletableFuture<Boolean> change(
       List<Alias.Action> actions, boolean separate, boolean catchUp, CollectionAdmin.Terms terms) {
     return CompletableFuture.supplyAsync(
         () -> {
-          List<CollectionEntry> copies =
-              new AliasChange(collections.catalog(), actions, Long.MAX_VALUE).copiesTakingOver();
+          var change = new AliasChange(collections.catalog(), actions, Long.MAX_VALUE);
+          List<CollectionEntry> copies = change.copiesTakingOver();
+          if (catchUp) {
+            requireNoLeap(change);
+          } else {
+            // An earlier try of this swap may still be copying.
+            copies.forEach(this::stopFollowing);
+          }
           var following = new TreeMap<Integer, Long>();
           try {
             for (CollectionEntry copy : catchUp ? copies : List.<CollectionEntry>of()) {
@@ -96,6 +117,15 @@ public record WholeCopies(CollectionService collections, Indices indices, Listin
           }
         },
         Indices.OFF_LOOP);
+  }
+
+  private static void requireNoLeap(AliasChange change) {
+    List<AliasChange.Leap> leaps = change.leaps();
+    if (!leaps.isEmpty()) {
+      throw refusal(
+          "[%s] is no direct copy of [%s], and may lack its latest writes: reindex that into a new index"
+              .formatted(leaps.getFirst().to().name(), leaps.getFirst().from().name()));
+    }
   }
 
   /** Gives the revision since which the copy has been following. */
@@ -138,6 +168,7 @@ public record WholeCopies(CollectionService collections, Indices indices, Listin
                     _ -> DocumentCopier::replacing,
                     listener,
                     new Retries())
+                .onlyWhile(origin::equals)
                 .copy(changes.stream().map(change -> change.key().id()).toList()));
     return origin.revision();
   }
