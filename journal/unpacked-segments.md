@@ -62,7 +62,7 @@ Offered 25,000 a second, it completed 15 to 41%.
 
 ## What to build instead
 
-The prototype's own design, whole: one appendable table, its flat scorer and sweeps, and a program from the coordinator. None of this is built or measured.
+The prototype's own design, whole: one appendable table, its flat scorer and sweeps, and a program from the coordinator. [The young table](young-table.md) is what came of it.
 
 - Keep it out of the write path. It follows snapshots, as a cache: the first search that sees a fresh document appends it, which at 60 writes a second is 1% of a core.
   A node with few searches for each write, or with more documents than the table holds, leaves those segments to passes.

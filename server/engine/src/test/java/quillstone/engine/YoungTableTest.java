@@ -11,7 +11,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.index.io.BlockPool;
-import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.CollectionSpec;
@@ -62,13 +61,6 @@ class YoungTableTest {
                       .as("%s", query)
                       .isEqualTo(describe(bruteForce.rank(task, documents))));
         }
-        ShardSet some = ShardSet.range(random.nextInt(2), collection.shardCount());
-        Task.Measure survey = index.measureOf(queries.plain());
-        assertThat(index.run(survey, some))
-            .isEqualTo(
-                bruteForce.run(
-                    survey,
-                    documents.stream().filter(each -> some.contains(each.key().shard())).toList()));
         index.apply(corpus.churn(random.nextInt(1, 6)));
         switch (random.nextInt(20)) {
           case 0, 1 -> index.checkpoint();

@@ -94,7 +94,8 @@ public final class SearchWarmUp implements AutoCloseable {
         };
     Search search = workload.search();
     SearchContext chosen = random.nextBoolean() ? context : withoutTable;
-    var survey = new TermSurvey(chosen, List.copyOf(ScoredTerms.of(search)), snapshot, shards);
+    var survey =
+        new TermSurvey(COLLECTION.mapping(), List.copyOf(ScoredTerms.of(search)), snapshot, shards);
     float floor = random.nextInt(3) == 0 ? random.nextFloat(8) : 0;
     var task = new Task.Rank(search, ((Finding.Measured) finish(survey)).statistics(), floor);
     var budget = new CpuBudget();

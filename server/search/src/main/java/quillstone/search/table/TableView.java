@@ -3,22 +3,17 @@ package quillstone.search.table;
 import static java.util.Objects.requireNonNull;
 import static quillstone.search.table.TableLayout.LOCAL_BITS;
 
-import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
-import quillstone.model.cluster.ShardSet;
 
 /**
  * A table as one snapshot sees it. It keeps the table's memory, so it must be closed within the
  * same step of a search. Owned by one thread.
  */
 public final class TableView implements AutoCloseable {
-  private static final int MAX_RARE = 1 << 10;
 
   public final YoungTable table;
   private final int[] places;
@@ -74,23 +69,6 @@ public final class TableView implements AutoCloseable {
       }
     }
     return others;
-  }
-
-  /** How many live documents of some shards hold a word, or -1 if segments tell that sooner. */
-  public int countRare(int field, BytesRef word, ShardSet shards) {
-    byte[] text =
-        Arrays.copyOfRange(word.bytes, word.offset, word.offset + word.length + 2 * Long.BYTES);
-    long head = table.lists.head(table.texts.find(field, TextKeys.WORD, text, 0, word.length));
-    VarHandle.acquireFence();
-    if (field >= table.fieldCount() || KeyLists.countOf(head) > MAX_RARE) {
-      return -1;
-    }
-    int holders = 0;
-    for (int i = 0; i < KeyLists.countOf(head); i++) {
-      int doc = table.memory.get(KeyLists.addressOf(head) + i) >>> KeyLists.IMPACT_BITS;
-      holders += isLive(doc) && shards.contains(table.shard(doc)) ? 1 : 0;
-    }
-    return holders;
   }
 
   /** Whether it is a live document of a covered view. */
