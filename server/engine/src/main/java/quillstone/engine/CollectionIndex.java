@@ -1,6 +1,7 @@
 package quillstone.engine;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -10,6 +11,7 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Task;
+import quillstone.model.store.ShardExport;
 import quillstone.model.store.ShardSearcher.Job;
 import quillstone.search.SnapshotSearcher;
 import quillstone.store.SegmentStore;
@@ -42,6 +44,26 @@ record CollectionIndex(
 
   int inward(int shard) {
     return shard - spec.firstShard();
+  }
+
+  ShardExport outward(ShardExport own) {
+    return new ShardExport() {
+      @Override
+      public Contents contents() {
+        Contents inner = own.contents();
+        return new Contents(outward(inner.shards()), inner.bytes(), inner.erasureBytes());
+      }
+
+      @Override
+      public CompletableFuture<Piece> next() {
+        return own.next();
+      }
+
+      @Override
+      public void close() {
+        own.close();
+      }
+    };
   }
 
   ShardSet outward(ShardSet own) {

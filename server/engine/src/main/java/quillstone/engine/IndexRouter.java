@@ -249,14 +249,23 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
   }
 
   @Override
-  public CompletableFuture<ShardExport> export(int shard) {
-    return on(shard, index -> index.store().export(index.inward(shard)));
+  public CompletableFuture<ShardExport> export(ShardSet shards, ShardExport.Limits limits) {
+    return on(
+        shards.next(0),
+        index -> index.store().export(index.inward(shards), limits).thenApply(index::outward));
   }
 
   @Override
-  public ShardImport receive(int shard) {
-    CollectionIndex index = open.find(shard);
-    return index == null ? new RefusedImport(shard) : index.store().receive(index.inward(shard));
+  public ShardImport receive(ShardSet shards) {
+    CollectionIndex index = open.find(shards.next(0));
+    return index == null
+        ? new RefusedImport(shards.next(0))
+        : index.store().receive(index.inward(shards));
+  }
+
+  @Override
+  public long rewriteHeapBytes() {
+    return open.all().stream().mapToLong(index -> index.store().rewriteHeapBytes()).min().orElse(0);
   }
 
   /**
@@ -432,7 +441,7 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
   /** Of a shard whose collection has gone since its move began. */
   private record RefusedImport(int shard) implements ShardImport {
     @Override
-    public CompletableFuture<Void> write(String name, byte[] bytes) {
+    public CompletableFuture<Void> write(byte[] piece) {
       return finish();
     }
 

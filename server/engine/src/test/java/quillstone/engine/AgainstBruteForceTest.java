@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
-import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.analysis.AnalyzerSpec;
@@ -33,7 +32,6 @@ import quillstone.model.search.Task;
 import quillstone.model.search.Vocabulary;
 import quillstone.model.search.WordList;
 import quillstone.model.store.ShardExport;
-import quillstone.model.store.ShardImport;
 import quillstone.testkit.search.BruteForce;
 import quillstone.testkit.search.Findings;
 import quillstone.testkit.search.OddDocuments;
@@ -162,13 +160,9 @@ class AgainstBruteForceTest {
 
   /** The shard's old versions stay in the segments that it shared, and must not be seen. */
   private static void moveAwayAndBack(TestIndex index, int shard) {
-    try (ShardExport export = await(index.store().export(shard))) {
+    try (ShardExport export = Copies.export(index, shard)) {
       await(index.store().drop(ShardSet.of(shard)));
-      ShardImport incoming = index.store().receive(shard);
-      for (FileInfo file : export.files()) {
-        await(incoming.write(file.name(), await(export.read(file.name(), 0, (int) file.bytes()))));
-      }
-      await(incoming.finish());
+      await(Copies.deliver(export, index).finish());
     }
   }
 

@@ -30,7 +30,6 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
-import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
@@ -176,12 +175,9 @@ class ConcurrentShardsTest {
     }
 
     private void copyOntoItself() {
-      ShardImport incoming = index.store().receive(shard);
-      try (ShardExport export = await(index.store().export(shard))) {
-        for (FileInfo file : export.files()) {
-          await(
-              incoming.write(file.name(), await(export.read(file.name(), 0, (int) file.bytes()))));
-        }
+      ShardImport incoming;
+      try (ShardExport export = Copies.export(index, shard)) {
+        incoming = Copies.deliver(export, index);
       }
       if (random.nextBoolean()) {
         await(incoming.finish());

@@ -8,12 +8,13 @@ import static quillstone.engine.TestIndex.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,17 +22,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
 import quillstone.model.document.Head;
-import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.search.Query;
 import quillstone.model.search.Task;
 import quillstone.model.store.ShardExport;
 import quillstone.model.store.ShardImport;
+import quillstone.store.disk.DecodedFiles;
 
 class CopyTest {
   private static final Query.Term SEALED = new Query.Term("body", "sealed");
-  private static final int CHUNK = 100;
+  private static final ShardExport.Limits SMALL_PIECES =
+      new ShardExport.Limits(100, Long.MAX_VALUE);
 
   @TempDir Path folder;
   private final Changes changes = new Changes(1);
@@ -61,11 +64,11 @@ class CopyTest {
     List<Head> heads = from.scan(0, 100);
     var measure = new Task.Measure(List.of(SEALED));
     var statistics = from.run(measure, from.all);
-    try (ShardExport export = await(from.store().export(0))) {
+    try (ShardExport export = await(from.store().export(from.all, SMALL_PIECES))) {
       from.apply(changes.puts(5, "later"));
       from.checkpoint();
       await(from.node.tidy());
-      await(copy(export, UnaryOperator.identity()).finish());
+      await(Copies.deliver(export, to).finish());
     }
 
     assertThat(to.ids(SEALED)).containsExactly("d0", "d3", "d4");
@@ -77,19 +80,18 @@ class CopyTest {
 
   @Test
   void aDamagedCopyIsRefusedAndLeavesNothingBehind() throws IOException {
-    try (ShardExport export = await(from.store().export(0))) {
-      ShardImport damaged =
-          copy(
-              export,
-              chunk -> {
-                chunk[0] ^= (byte) (chunk.length == CHUNK ? 1 : 0);
-                return chunk;
-              });
-      assertThatThrownBy(() -> await(damaged.finish())).hasMessageContaining("damaged");
+    try (ShardExport export = await(from.store().export(from.all, SMALL_PIECES))) {
+      List<byte[]> pieces = Copies.pieces(export);
+      for (byte[] piece : List.of(pieces.getFirst(), pieces.get(3), pieces.getLast())) {
+        piece[0] ^= 1;
+        ShardImport damaged = Copies.deliver(to.all, pieces, to);
+        assertThatThrownBy(() -> await(damaged.finish())).hasMessageContaining("damaged");
+        piece[0] ^= 1;
+      }
     }
 
     assertThat(to.ids(SEALED)).containsExactly("folded", "recent");
-    assertThat(to.segmentFiles()).hasSize(1);
+    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> to.segmentFiles().size() == 1);
   }
 
   @Test
@@ -97,8 +99,8 @@ class CopyTest {
     var lost = new CompletableFuture<ShardSet>();
     to.store().onLoss(lost::complete);
     Files.createDirectories(folder.resolve("to/manifest.new/in-the-way"));
-    try (ShardExport export = await(from.store().export(0))) {
-      ShardImport incoming = copy(export, UnaryOperator.identity());
+    try (ShardExport export = await(from.store().export(from.all, SMALL_PIECES))) {
+      ShardImport incoming = Copies.deliver(export, to);
       assertThatThrownBy(() -> await(incoming.finish())).hasCauseInstanceOf(IOException.class);
     }
 
@@ -107,14 +109,17 @@ class CopyTest {
   }
 
   @Test
-  void anAbortedImportWritesNothingWhateverItsFilesAreCalled() throws IOException {
-    ShardImport incoming = to.store().receive(0);
-    await(incoming.write("../outside", new byte[] {1}));
-    incoming.abort();
+  void anAbortedImportLeavesNothingBehind() throws IOException {
+    try (ShardExport export = await(from.store().export(from.all, SMALL_PIECES))) {
+      List<byte[]> pieces = Copies.pieces(export);
+      for (int count : List.of(pieces.size() / 2, pieces.size())) {
+        ShardImport incoming = Copies.deliver(to.all, pieces.subList(0, count), to);
+        incoming.abort();
+        assertThatThrownBy(() -> await(incoming.finish())).hasMessageContaining("is over");
+      }
+    }
 
-    assertThatThrownBy(() -> await(incoming.finish())).hasMessageContaining("is over");
-    assertThat(folder.resolve("outside")).doesNotExist();
-    assertThat(to.segmentFiles()).hasSize(1);
+    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> to.segmentFiles().size() == 1);
   }
 
   @ParameterizedTest
@@ -125,14 +130,11 @@ class CopyTest {
       String noise = random.longs(25_000).mapToObj(Long::toHexString).collect(Collectors.joining());
       from.apply(List.of(changes.putJson("long" + i, "{\"unmapped\":\"" + noise + "\"}")));
     }
-    try (ShardExport export = await(from.store().export(0))) {
-      var files = new ArrayList<>(export.files());
-      assertThat(files).hasSizeGreaterThan(2);
-      files.remove(missing.equals("first") ? 0 : missing.equals("last") ? files.size() - 1 : 1);
-      ShardImport incoming = to.store().receive(0);
-      for (FileInfo file : files) {
-        await(incoming.write(file.name(), await(export.read(file.name(), 0, Integer.MAX_VALUE))));
-      }
+    try (ShardExport export = await(from.store().export(from.all, SMALL_PIECES))) {
+      List<byte[]> pieces = Copies.pieces(export);
+      assertThat(pieces).hasSizeGreaterThan(2);
+      pieces.remove(missing.equals("first") ? 0 : pieces.size() - (missing.equals("last") ? 1 : 3));
+      ShardImport incoming = Copies.deliver(to.all, pieces, to);
       assertThatThrownBy(() -> await(incoming.finish())).hasCauseInstanceOf(IOException.class);
     }
     assertThat(to.ids(SEALED)).containsExactly("folded", "recent");
@@ -141,20 +143,65 @@ class CopyTest {
   @Test
   void aShardCanBeCopiedOffAFullDisk() {
     from.space = new Space(0, 1L << 30);
-    try (ShardExport export = await(from.store().export(0))) {
-      await(copy(export, UnaryOperator.identity()).finish());
+    try (ShardExport export = await(from.store().export(from.all, SMALL_PIECES))) {
+      await(Copies.deliver(export, to).finish());
     }
     assertThat(to.scan(0, 100)).isEqualTo(from.scan(0, 100));
   }
 
-  private ShardImport copy(ShardExport export, UnaryOperator<byte[]> network) {
-    ShardImport incoming = to.store().receive(0);
-    for (FileInfo file : export.files()) {
-      for (long offset = 0; offset < file.bytes(); offset += CHUNK) {
-        byte[] chunk = await(export.read(file.name(), offset, CHUNK));
-        await(incoming.write(file.name(), network.apply(chunk)));
+  @Test
+  void aCopyHasNothingOfOtherShardsNorAnyMaskedText() throws IOException {
+    var sharded = new Changes(4);
+    List<Change> puts =
+        IntStream.range(0, 400)
+            .mapToObj(i -> sharded.put("d" + i, "sealed word" + i + "x"))
+            .toList();
+    ShardSet moved = ShardSet.of(1, 3);
+    try (var sender = new TestIndex(folder.resolve("sender"), sharded.collection, ROOMY);
+        var receiver = new TestIndex(folder.resolve("receiver"), sharded.collection, ROOMY)) {
+      sender.apply(puts);
+      sender.checkpoint();
+      sender.apply(IntStream.range(0, 40).mapToObj(i -> sharded.takedown("d" + i)).toList());
+      sender.apply(IntStream.range(40, 80).mapToObj(i -> sharded.put("d" + i, "later")).toList());
+
+      try (ShardExport export = Copies.export(sender, 1, 3)) {
+        assertThat(export.contents().shards()).isEqualTo(moved);
+        assertThat(export.contents().erasureBytes()).as("a segment is cut").isPositive();
+        await(Copies.deliver(export, receiver).finish());
+      }
+
+      String text = DecodedFiles.text(folder.resolve("receiver"));
+      for (int i = 0; i < puts.size(); i++) {
+        assertThat(text.contains("word" + i + "x"))
+            .as("the text of d%d", i)
+            .isEqualTo(i >= 80 && moved.contains(puts.get(i).key().shard()));
+      }
+      for (int shard : moved) {
+        assertThat(receiver.scan(shard, 1000)).isEqualTo(sender.scan(shard, 1000));
       }
     }
-    return incoming;
+  }
+
+  @Test
+  void aSegmentThatTheReceiverHasNoHeapToEraseGoesAsDocuments() {
+    try (ShardExport export =
+        await(from.store().export(from.all, new ShardExport.Limits(100, 8)))) {
+      assertThat(export.contents().erasureBytes()).isZero();
+      await(Copies.deliver(export, to).finish());
+    }
+
+    assertThat(to.ids(SEALED)).containsExactly("d0", "d3", "d4");
+  }
+
+  @Test
+  void anExportThatIsLeftHalfwayLetsGoOfItsFiles() throws IOException {
+    try (ShardExport export = await(from.store().export(from.all, SMALL_PIECES))) {
+      assertThat(await(export.next()).last()).isFalse();
+    }
+    from.apply(IntStream.range(0, 5).mapToObj(i -> changes.takedown("d" + i)).toList());
+
+    await(from.store().erase(from.all, 0));
+
+    assertThat(DecodedFiles.text(folder.resolve("from"))).doesNotContain("sealed");
   }
 }

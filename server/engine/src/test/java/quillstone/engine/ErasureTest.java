@@ -8,13 +8,17 @@ import static quillstone.engine.TestIndex.ROOMY;
 import static quillstone.engine.TestIndex.await;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
@@ -23,12 +27,14 @@ import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Version;
+import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.store.ShardExport;
+import quillstone.store.StoreSettings;
 import quillstone.store.disk.DecodedFiles;
 
 class ErasureTest {
@@ -50,6 +56,43 @@ class ErasureTest {
 
       assertThat(DecodedFiles.text(folder)).contains("public").doesNotContain("secret");
       assertThat(index.ids(new Query.Term("body", "public"))).hasSize(600);
+    }
+  }
+
+  @Test
+  void aPassThatWouldBeLateRewritesSegmentsSideBySide() throws IOException {
+    var both = new CountDownLatch(2);
+    Set<Thread> rewriters = ConcurrentHashMap.newKeySet();
+    DiskGate gate =
+        () -> {
+          Thread self = Thread.currentThread();
+          if (self.getName().startsWith("index-merge-erase") && rewriters.add(self)) {
+            both.countDown();
+            Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> both.getCount() == 0);
+          }
+        };
+    var store = new StoreSettings(2, 2, 2, 0.8, ROOMY, ROOMY, Duration.ofDays(1));
+    try (var index =
+        new TestIndex(folder, changes.collection, new IndexSettings(2, 1, store), gate)) {
+      // On so small a disk no two of the segments may be merged.
+      index.space = new Disk.Space(6 << 20, 6 << 20);
+      var random = new Random(1);
+      for (int segment = 0; segment < 4; segment++) {
+        String noise = new BigInteger(600_000, random).toString(Character.MAX_RADIX);
+        index.apply(
+            List.of(
+                secret("sealed" + segment, "only"),
+                changes.put("kept" + segment, "public"),
+                changes.putJson("long" + segment, "{\"unmapped\":\"" + noise + "\"}")));
+        index.checkpoint();
+      }
+      index.apply(IntStream.range(0, 4).mapToObj(i -> changes.takedown("sealed" + i)).toList());
+
+      assertThat(await(index.store().erase(index.all, 0))).isEmpty();
+
+      assertThat(rewriters).hasSize(2);
+      assertThat(DecodedFiles.text(folder)).doesNotContain("secret");
+      assertThat(index.ids(new Query.Term("body", "public"))).hasSize(4);
     }
   }
 
@@ -93,7 +136,7 @@ class ErasureTest {
       index.apply(List.of(secret));
       index.checkpoint();
       CompletableFuture<?> erased;
-      try (ShardExport _ = await(index.store().export(secret.key().shard()))) {
+      try (ShardExport _ = Copies.export(index, secret.key().shard())) {
         index.apply(List.of(changes.takedown("sealed")));
         erased = index.store().erase(index.all, 0);
         index.checkpoint();

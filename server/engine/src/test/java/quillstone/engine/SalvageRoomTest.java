@@ -18,7 +18,6 @@ import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.store.SegmentStore;
 import quillstone.store.StoreSettings;
-import quillstone.testkit.KnownBug;
 
 /** The room that a repair or a move takes. A repair's content is tested by SalvageTest. */
 class SalvageRoomTest {
@@ -49,7 +48,6 @@ class SalvageRoomTest {
   }
 
   @Test
-  @KnownBug("salvage-needs-several-times-the-disk-and-never-ends")
   void aCopyTakesAboutTheRoomOfItsOriginal(@TempDir Path empty) throws IOException {
     List<Change> puts = packedFilings();
     long packedBytes = folderBytes();

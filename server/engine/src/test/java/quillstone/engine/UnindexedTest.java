@@ -18,10 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
-import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.search.Query;
 import quillstone.model.store.ShardExport;
-import quillstone.model.store.ShardImport;
 import quillstone.model.wire.Codec;
 
 /** An acknowledged put that this node cannot analyze, as if its JDK lacked a time zone. */
@@ -117,12 +115,8 @@ class UnindexedTest {
     FirstReleaseFolder.write(folder.resolve("from"), changes.collection, List.of(odd, other));
     try (var from = new TestIndex(folder.resolve("from"), changes.collection, ROOMY);
         var to = new TestIndex(folder.resolve("to"), changes.collection, ROOMY);
-        ShardExport export = await(from.store().export(0))) {
-      ShardImport incoming = to.store().receive(0);
-      for (FileInfo file : export.files()) {
-        await(incoming.write(file.name(), await(export.read(file.name(), 0, (int) file.bytes()))));
-      }
-      await(incoming.finish());
+        ShardExport export = Copies.export(from, 0)) {
+      await(Copies.deliver(export, to).finish());
 
       assertKeptAndNamed(from);
       assertKeptAndNamed(to);

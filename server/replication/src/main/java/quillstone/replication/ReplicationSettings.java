@@ -69,7 +69,7 @@ public record ReplicationSettings(
           /* checkpointNanos= */ SECONDS.toNanos(60),
           /* followNanos= */ MILLISECONDS.toNanos(100),
           /* reportNanos= */ SECONDS.toNanos(2),
-          /* moveBytesPerSecond= */ 40L * MIB);
+          /* moveBytesPerSecond= */ 128L * MIB);
 
   /** With no time to wait for the controllers, every proof is by a peer. */
   public ReplicationSettings withEvidenceNanos(long nanos) {

@@ -10,7 +10,6 @@ import static quillstone.replication.Trio.takedown;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import org.junit.jupiter.api.Test;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** How a recovery judges whether what it lacks will fit. */
@@ -18,7 +17,6 @@ class RoomForCopiesTest {
   private final Trio trio = new Trio(Trio.SMALL);
 
   @Test
-  @KnownBug("a-rebuilt-replicas-first-shard-takes-its-room-for-erasure")
   void filesAreNotCopiedIfTheyFitButTheirErasureWouldNot() {
     trio.mustWrite(puts("d", 5_000));
     trio.machine(C).crash();

@@ -77,8 +77,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   /** A page of a listing must not hold up the lookups that writes wait for. */
   private final Workers lister = new Workers("index-list", 1);
 
-  private final Workers importer = new Workers("index-import", 1);
-  private final Workers importAnalysts;
+  private final ShardImporter.Threads imports;
 
   /** Why the last checkpoint failed, if it did. The log asks again until one succeeds. */
   private volatile @Nullable String checkpointFailure;
@@ -140,7 +139,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
                 checkpoint().thenRun(() -> janitor.start(() -> folder.delete(UnindexedFile.NAME)));
           }
         });
-    importAnalysts = new Workers("index-apply-import", settings.applyThreads());
+    imports = ShardImporter.Threads.start(settings.applyThreads());
   }
 
   @Override
@@ -293,27 +292,30 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   }
 
   @Override
-  public CompletableFuture<ShardExport> export(int shard) {
+  public CompletableFuture<ShardExport> export(ShardSet shards, ShardExport.Limits limits) {
     return reading(
-        upkeep.exporter(),
-        () -> ShardSet.of(shard),
-        catalog -> new ShardExporter(catalog, shard, upkeep.exporter()));
+        lister,
+        () -> shards,
+        catalog -> new ShardExporter(catalog, shards, unindexed.shards(), limits, files, upkeep));
   }
 
   @Override
-  public ShardImport receive(int shard) {
-    // Several peers may send a shard each at once.
+  public long rewriteHeapBytes() {
+    return settings.mergeBytes();
+  }
+
+  @Override
+  public ShardImport receive(ShardSet shards) {
+    // Several peers may send shards at once.
     var builder = new SegmentBuilder(files, settings.bufferBytes() / 8);
-    return new ShardImporter(
-        shard, preparer, builder, upkeep.committer(), importer, importAnalysts);
+    return new ShardImporter(shards, preparer, files, builder, upkeep.committer(), imports);
   }
 
   @Override
   public CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos) {
-    // An aborted import's files are let go on the importing thread.
     return watched(
-        importer
-            .run(() -> {})
+        imports
+            .settled()
             .thenCompose(_ -> upkeep.eraser().erase(shards, spareNanos))
             .thenCombine(feed.forgetDead(), (left, _) -> left),
         () -> shards);
@@ -397,8 +399,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     applier.close();
     readers.close();
     lister.close();
-    importer.close();
-    importAnalysts.close();
+    imports.close();
     upkeep.close();
     janitor.close();
     files.close();

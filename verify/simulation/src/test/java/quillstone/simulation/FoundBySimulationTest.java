@@ -249,7 +249,7 @@ class FoundBySimulationTest {
   @Test
   void filesThatArriveForAShardFoundCorruptMeanwhileAreDroppedWithItsSeat() {
     script.fillMoreThanAPage();
-    Fabric.Rule copy = fabric.hold(any(Request.ReadFile.class));
+    Fabric.Rule copy = fabric.hold(any(Request.ReadPiece.class));
     script.restartEmpty(A);
     script.await(() -> copy.count() > 0);
     script.drive(A).setLatency(Delay.fixed(SECONDS));

@@ -1,18 +1,37 @@
 package quillstone.model.store;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import quillstone.model.runtime.Disk.FileInfo;
+import quillstone.model.cluster.ShardSet;
 
 /**
- * One shard at one moment, as files for a {@link ShardImport}. Until it is closed the files stay on
- * the disk, and erasure waits. Any thread may call it, and no call blocks.
+ * Some shards at one moment, as a stream of pieces for a {@link ShardImport}. Until it has ended or
+ * is closed, the files that it has yet to read stay on the disk, and erasure waits. Any thread may
+ * call it, and no call blocks.
  */
 public interface ShardExport extends AutoCloseable {
-  List<FileInfo> files();
+  /**
+   * What the receiver can take.
+   *
+   * @param pieceBytes about the size of a piece, unless one document is larger
+   * @param rewriteHeapBytes see {@link ShardStore#rewriteHeapBytes}
+   */
+  record Limits(int pieceBytes, long rewriteHeapBytes) {}
 
-  /** Reads up to {@code length} bytes, and fewer only at the end of the file. */
-  CompletableFuture<byte[]> read(String name, long offset, int length);
+  /**
+   * What the stream holds.
+   *
+   * @param bytes about the disk that it will take
+   * @param erasureBytes what the receiver's {@link ShardStore#erasureBytes} will then be at least
+   */
+  record Contents(ShardSet shards, long bytes, long erasureBytes) {}
+
+  /** Some bytes of the stream. */
+  record Piece(byte[] bytes, boolean last) {}
+
+  Contents contents();
+
+  /** The next piece, which may take minutes. Ask for one at a time. */
+  CompletableFuture<Piece> next();
 
   @Override
   void close();

@@ -3,17 +3,17 @@ package quillstone.model.store;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Takes the files of a {@link ShardExport}. Any thread may call it, no call blocks, and calls take
+ * Takes the pieces of a {@link ShardExport}. Any thread may call it, no call blocks, and calls take
  * effect in the order in which they were made.
  */
 public interface ShardImport {
-  /** Appends to the file. */
-  CompletableFuture<Void> write(String name, byte[] bytes);
+  /** Takes the next piece. It fails once the import is known to be of no use. */
+  CompletableFuture<Void> write(byte[] piece);
 
   /**
-   * Verifies the files and durably holds the shard as they have it, in place of whatever was held
-   * of it. A crash leaves the old shard or the new. If a file is damaged or incomplete, the call
-   * fails and the old shard stays. If the disk fails, the shard may be lost instead: see {@link
+   * Durably holds the shards as the pieces have them, in place of whatever was held of them. A
+   * crash leaves the old shards or the new. If a piece is damaged or missing, the call fails and
+   * the old shards stay. If the disk fails, they may be lost instead: see {@link
    * ShardStore#onLoss}.
    */
   CompletableFuture<Void> finish();

@@ -106,11 +106,19 @@ public interface ShardStore {
   /** Makes durable everything whose {@link #apply} had completed. It may take many seconds. */
   CompletableFuture<Void> checkpoint();
 
-  /** The shard, with everything whose {@link #apply} had completed. */
-  CompletableFuture<ShardExport> export(int shard);
+  /**
+   * The first of the shards and any number of the next, with everything whose {@link #apply} had
+   * completed.
+   */
+  CompletableFuture<ShardExport> export(ShardSet shards, ShardExport.Limits limits);
 
-  /** Starts to take a copy of the shard, whether or not it is held. */
-  ShardImport receive(int shard);
+  /** Starts to take a copy of an export's shards, whether or not they are held. */
+  ShardImport receive(ShardSet shards);
+
+  /** The heap that it has for rewriting a file. It could never erase one that needs far more. */
+  default long rewriteHeapBytes() {
+    return Long.MAX_VALUE;
+  }
 
   /**
    * Completes once no file of these shards has the text or terms of any version of an id whose

@@ -52,7 +52,7 @@ public final class Protocols {
       case Request.Read _ -> DOCUMENTS;
       case Request.Hello _, Request.Follow _ -> HEADS;
       case Request.Scan _, Request.Export _ -> SCANS;
-      case Request.Fetch _, Request.ReadFile _ -> COPIES;
+      case Request.Fetch _, Request.ReadPiece _ -> COPIES;
     };
   }
 
@@ -67,8 +67,8 @@ public final class Protocols {
       case Request.Scan(String afterId) when !afterId.equals(LAST_ID) -> new Request.Scan(LAST_ID);
       case Request.Fetch(List<Key> keys) when !keys.isEmpty() -> new Request.Fetch(List.of());
       // This also keeps the export from lapsing.
-      case Request.ReadFile(long export, String name, long offset) when offset < Long.MAX_VALUE ->
-          new Request.ReadFile(export, name, Long.MAX_VALUE);
+      case Request.ReadPiece(long export, long number) when number < Long.MAX_VALUE ->
+          new Request.ReadPiece(export, Long.MAX_VALUE);
       default -> null;
     };
   }

@@ -7,7 +7,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Stamp;
 import quillstone.model.freshness.LogPosition;
-import quillstone.model.runtime.Disk.FileInfo;
+import quillstone.model.store.ShardExport;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 import quillstone.replication.log.Cursors;
@@ -94,13 +94,13 @@ public sealed interface Reply {
   @Tag(7)
   record Scanned(List<Head> heads, ShardSet finished, Moment moment) implements Reply {}
 
-  /** A shard's files. */
+  /** Shards that are set aside to be copied. */
   @Tag(8)
-  record Exported(long export, List<FileInfo> files, Moment moment) implements Reply {}
+  record Exported(long export, ShardExport.Contents contents, Moment moment) implements Reply {}
 
-  /** Part of an exported file. It is empty if the export has lapsed or cannot be read. */
+  /** Part of an export. */
   @Tag(9)
-  record FileBytes(byte[] bytes) implements Reply {}
+  record Piece(ShardExport.Piece piece) implements Reply {}
 
   /**
    * Nothing that counts was done.

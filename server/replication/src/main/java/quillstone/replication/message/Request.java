@@ -8,6 +8,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.freshness.LogPosition;
+import quillstone.model.store.ShardExport;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
@@ -89,11 +90,14 @@ public sealed interface Request {
   @Tag(8)
   record Fetch(List<Key> keys) implements FromPeer {}
 
-  /** Asks the peer to set aside the files of the scope's one shard. */
+  /** Asks the peer to set aside the first of the scope's shards, and any number of the next. */
   @Tag(9)
-  record Export() implements FromPeer {}
+  record Export(ShardExport.Limits limits) implements FromPeer {}
 
-  /** Asks for the next bytes of an exported file. */
+  /**
+   * Asks for the next piece of an export, or for the last one again. {@link Reply.Done} says that
+   * it is not made yet, and {@link Reply.Gap} that it never will be.
+   */
   @Tag(10)
-  record ReadFile(long export, String name, long offset) implements FromPeer {}
+  record ReadPiece(long export, long number) implements FromPeer {}
 }

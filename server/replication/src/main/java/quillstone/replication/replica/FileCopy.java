@@ -1,123 +1,183 @@
 package quillstone.replication.replica;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.runtime.Disk.FileInfo;
-import quillstone.model.store.ShardImport;
+import quillstone.model.runtime.Loop;
+import quillstone.model.store.ShardExport;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
-import quillstone.replication.replica.PullSteps.Purpose;
 
 /**
- * Copies one shard's files from a peer. They replace what is here, so this is only for a shard that
- * is empty and takes no writes: replacing it is then the same as adding to it.
+ * Copies shards as files, from a pull's peer and from the other serving members at once. The files
+ * replace what is here, so this is only for shards that are empty and take no writes: replacing
+ * them is then the same as adding to them.
+ *
+ * <p>What comes from another member counts as a pull from that member would. It brings that one's
+ * cursors, and so the pull goes on from there in its own peer's log.
  */
 final class FileCopy {
   private final PullSteps talk;
+  private final ReplicaContext local;
   private final PullRoom room;
-  private final int shard;
-  private final Reply.Exported export;
-  private final ShardImport files;
-  private final Consumer<Reply.Moment> onCopied;
-  private final Runnable otherwise;
-  private long bytesLeft;
+  private final Consumer<Reply.@Nullable Exported> onEnd;
+  private final List<OtherSender> others = new ArrayList<>();
 
-  private FileCopy(
-      PullSteps talk,
-      PullRoom room,
-      int shard,
-      Reply.Exported export,
-      Consumer<Reply.Moment> onCopied,
-      Runnable otherwise) {
+  /** Set once the pull's own peer is done. */
+  private @Nullable Runnable afterOthers;
+
+  private FileCopy(PullSteps talk, PullRoom room, Consumer<Reply.@Nullable Exported> onEnd) {
     this.talk = talk;
+    this.local = talk.local;
     this.room = room;
-    this.shard = shard;
-    this.export = export;
-    this.bytesLeft = export.files().stream().mapToLong(FileInfo::bytes).sum();
-    this.files = talk.local.store.receive(shard);
-    this.onCopied = onCopied;
-    this.otherwise = otherwise;
-    talk.onClose(files::abort);
+    this.onEnd = onEnd;
+    talk.onClose(() -> others.forEach(OtherSender::stop));
   }
 
   /**
-   * Copies the files if that is safe, and they fit and prove sound.
+   * Copies the first of the shards and some more, if that is safe, and they fit and prove sound.
    *
-   * @param onCopied takes the moment that the files are of
+   * @param onEnd takes what came from the pull's own peer, or null if the first shard did not
    */
   static void attempt(
-      PullSteps talk,
-      PullRoom room,
-      int shard,
-      Consumer<Reply.Moment> onCopied,
-      Runnable otherwise) {
+      PullSteps talk, PullRoom room, ShardSet shards, Consumer<Reply.@Nullable Exported> onEnd) {
     ReplicaContext local = talk.local;
-    boolean relied = talk.purpose() != Purpose.MOVE && !local.seating().blank().contains(shard);
-    // A kept file of the log may give the shard changes at any time.
-    if (relied || !local.keptLogs.gone().isDone()) {
-      otherwise.run();
-      return;
+    ShardSet unrelied =
+        talk.purpose() == PullSteps.Purpose.MOVE
+            ? shards
+            : shards.intersect(local.seating().blank());
+    // A kept file of the log may give a shard changes at any time.
+    if (unrelied.contains(shards.next(0)) && local.keptLogs.gone().isDone()) {
+      talk.awaitTicket(
+          local.intake.ticketOfAllTaken(),
+          () -> new FileCopy(talk, room, onEnd).findEmpty(unrelied));
+    } else {
+      onEnd.accept(null);
     }
-    Consumer<Reply> start =
-        reply ->
-            new FileCopy(talk, room, shard, (Reply.Exported) reply, onCopied, otherwise).copy(0, 0);
-    talk.awaitTicket(
-        local.intake.ticketOfAllTaken(),
-        () ->
-            talk.await(
-                local.store.scan(shard, "", 1),
-                own -> {
-                  if (own.isEmpty()) {
-                    talk.ask(ShardSet.of(shard), new Request.Export(), start);
-                  } else {
-                    otherwise.run();
-                  }
-                }));
   }
 
-  private void copy(int index, long offset) {
-    if (index == export.files().size()) {
-      finish();
-      return;
+  private void findEmpty(ShardSet shards) {
+    var empty = new TreeMap<Integer, CompletableFuture<Boolean>>();
+    for (int shard : shards) {
+      empty.put(
+          shard,
+          local
+              .store
+              .scan(shard, "", 1)
+              .handle((own, failure) -> failure == null && own.isEmpty()));
     }
-    if (!room.admitsFiles(bytesLeft)) {
-      // Unfinished files could not wait for room: no takedown reaches them.
-      giveUp();
-      return;
-    }
-    FileInfo file = export.files().get(index);
-    talk.ask(
-        ShardSet.of(shard),
-        new Request.ReadFile(export.export(), file.name(), offset),
-        reply -> {
-          byte[] bytes = ((Reply.FileBytes) reply).bytes();
-          long end = offset + bytes.length;
-          if (bytes.length == 0 && end < file.bytes()) {
-            giveUp();
-            return;
+    talk.await(
+        CompletableFuture.allOf(empty.values().toArray(CompletableFuture<?>[]::new)),
+        _ -> {
+          if (empty.firstEntry().getValue().join()) {
+            start(shards.filter(shard -> requireNonNull(empty.get(shard)).join()));
+          } else {
+            onEnd.accept(null);
           }
-          bytesLeft -= bytes.length;
-          Runnable next = end < file.bytes() ? () -> copy(index, end) : () -> copy(index + 1, 0);
-          talk.await(files.write(file.name(), bytes), _ -> talk.pace(bytes.length, next));
         });
   }
 
-  private void giveUp() {
-    files.abort();
-    otherwise.run();
+  private void start(ShardSet shards) {
+    List<NodeId> senders = otherSenders(shards);
+    List<ShardSet> shares = shards.cut(Math.min(shards.size(), 1 + senders.size()));
+    for (int i = 1; i < shares.size(); i++) {
+      others.add(new OtherSender(senders.get(i - 1), shares.get(i)));
+    }
+    talk.ask(
+        shares.getFirst(),
+        request(),
+        reply -> ExportReader.read(talk, room, (Reply.Exported) reply, this::ownEnded));
   }
 
-  private void finish() {
-    talk.onClose(() -> {});
-    talk.local.imports.replace(shard, files, sound -> talk.ifOpen(() -> finished(sound)));
+  private List<NodeId> otherSenders(ShardSet shards) {
+    return local.seating().groups().stream()
+        .filter(group -> group.shards().containsAll(shards))
+        .flatMap(group -> MovingIn.servingAndStaying(group).stream())
+        .filter(node -> !node.equals(local.self) && !node.equals(talk.peer))
+        .toList();
   }
 
-  private void finished(boolean sound) {
-    if (sound) {
-      talk.local.imported.increment();
-      onCopied.accept(export.moment());
-    } else {
-      otherwise.run();
+  private Request request() {
+    return new Request.Export(
+        new ShardExport.Limits(local.settings.batchBytes(), local.store.rewriteHeapBytes()));
+  }
+
+  private void ownEnded(Reply.@Nullable Exported copied) {
+    afterOthers = () -> onEnd.accept(copied);
+    if (others.isEmpty()) {
+      afterOthers.run();
+    }
+    List.copyOf(others).forEach(OtherSender::hurry);
+  }
+
+  /** The copy from one other member. The pull does not depend on it, so it is soon given up. */
+  private final class OtherSender {
+    /** It may take so many times as long as the pull's own peer took, and its patience. */
+    private static final int SLOWEST = 3;
+
+    private final PullSteps steps;
+    private final long startNanos = local.loop.nanos();
+    private long allowedNanos = Long.MAX_VALUE;
+    private Loop.Timer timer;
+    private boolean answered;
+
+    OtherSender(NodeId node, ShardSet shards) {
+      steps = new PullSteps(local, node, talk.scope(shards).view(), talk.purpose(), this::leave);
+      timer = local.loop.schedule(SourcePatience.FIRST_NANOS, this::watch);
+      steps.ask(shards, request(), reply -> read((Reply.Exported) reply));
+    }
+
+    void hurry() {
+      allowedNanos = SLOWEST * (local.loop.nanos() - startNanos) + SourcePatience.FIRST_NANOS;
+      if (!answered) {
+        leave();
+      }
+    }
+
+    void stop() {
+      timer.cancel();
+      steps.close();
+    }
+
+    private void read(Reply.Exported export) {
+      answered = true;
+      steps.onClose(() -> room.forgetFiles(export.export()));
+      ExportReader.read(steps, room, export, this::ended);
+    }
+
+    private void watch() {
+      boolean late =
+          steps.unansweredNanos() >= SourcePatience.FIRST_NANOS
+              || local.loop.nanos() - startNanos > allowedNanos;
+      // The pull must not go on while files are being put in place.
+      if (late && local.imports.replacing().isEmpty()) {
+        leave();
+      } else {
+        timer = local.loop.schedule(SourcePatience.FIRST_NANOS / 4, this::watch);
+      }
+    }
+
+    private void ended(Reply.@Nullable Exported copied) {
+      if (copied != null) {
+        ShardSet shards = copied.contents().shards();
+        local.holdings.advancePlace(steps.peer, shards, copied.moment().logEnd());
+        local.holdings.learn(copied.moment().vouched().about(shards));
+      }
+      leave();
+    }
+
+    private void leave() {
+      stop();
+      if (others.remove(this) && others.isEmpty() && afterOthers != null) {
+        afterOthers.run();
+      }
     }
   }
 }

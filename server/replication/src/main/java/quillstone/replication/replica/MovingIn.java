@@ -53,15 +53,18 @@ final class MovingIn implements Duty {
     return source == null ? "moving here, once a member serves" : "moving here from " + source;
   }
 
-  /** Copies from a member that stays, as the one that goes is often dead. */
-  private void copy() {
+  /** The members to copy from. One that a move replaces is often dead. */
+  static List<NodeId> servingAndStaying(Group group) {
     Group.Move move = group.move();
-    List<NodeId> sources =
-        group.seats().stream()
-            .filter(Seat::serving)
-            .map(Seat::node)
-            .filter(node -> move == null || !node.equals(move.from()))
-            .toList();
+    return group.seats().stream()
+        .filter(Seat::serving)
+        .map(Seat::node)
+        .filter(node -> move == null || !node.equals(move.from()))
+        .toList();
+  }
+
+  private void copy() {
+    List<NodeId> sources = servingAndStaying(group);
     if (sources.isEmpty()) {
       copyLater();
       return;

@@ -69,6 +69,11 @@ final class Pull {
 
   /** Does not compare the given shards again, so that a series of pulls gets to them all. */
   void start(ShardSet caughtUpBefore) {
+    if (talk.local.imports.replacing().intersects(shards)) {
+      // An earlier pull was left while another member's files were being put in place.
+      talk.pause(talk.local.settings.followNanos(), () -> start(caughtUpBefore));
+      return;
+    }
     ShardSet unplaced = shards.minus(placed()).minus(caughtUpBefore);
     if (unplaced.isEmpty()) {
       follow(placed(), null);
@@ -85,8 +90,17 @@ final class Pull {
     Runnable compare = () -> compare(unplaced, page, page.moment());
     if (page.finished().isEmpty()) {
       // More than a page: copying the files beats indexing it all again, where that is safe.
-      int shard = unplaced.next(0);
-      FileCopy.attempt(talk, room, shard, moment -> copied(ShardSet.of(shard), moment), compare);
+      FileCopy.attempt(
+          talk,
+          room,
+          unplaced,
+          export -> {
+            if (export == null) {
+              compare.run();
+            } else {
+              copied(export.contents().shards(), export.moment());
+            }
+          });
     } else {
       compare.run();
     }

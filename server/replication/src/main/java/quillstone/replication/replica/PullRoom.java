@@ -1,6 +1,8 @@
 package quillstone.replication.replica;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -23,6 +25,9 @@ final class PullRoom {
 
   /** Null unless the pull is part of a recovery. */
   private final @Nullable ErasureRoomClaim roomClaim;
+
+  /** By export. */
+  private final Map<Long, Long> awaitedBytes = new HashMap<>();
 
   private int searchesInVain;
 
@@ -50,10 +55,19 @@ final class PullRoom {
     return searchesInVain;
   }
 
-  /** Whether a shard's files of this size fit. If not, it may yet fit document by document. */
-  boolean admitsFiles(long bytes) {
+  /**
+   * Whether the rest of an export fits beside that of the others, and could then be erased. If not,
+   * its shards may yet fit document by document.
+   */
+  boolean admitsFiles(long export, long bytesLeft, long erasureBytes) {
     watermark.measure();
-    return bytes <= watermark.roomBytes(allowance());
+    awaitedBytes.put(export, bytesLeft);
+    long bytes = awaitedBytes.values().stream().mapToLong(Long::longValue).sum();
+    return bytes <= watermark.roomBytes(allowance(), erasureBytes);
+  }
+
+  void forgetFiles(long export) {
+    awaitedBytes.remove(export);
   }
 
   /** Waits a little, after so many earlier waits, and then it is worth asking again. */

@@ -2,6 +2,7 @@ package quillstone.replication.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -40,7 +41,7 @@ final class PullSteps {
   private long askedNanos;
   private Loop.@Nullable Timer timer;
   private @Nullable Runnable afterPause;
-  private Runnable onClose = () -> {};
+  private final List<Runnable> onClose = new ArrayList<>();
   private boolean closed;
 
   PullSteps(ReplicaContext local, NodeId peer, long view, Purpose purpose, Runnable onFailure) {
@@ -126,14 +127,15 @@ final class PullSteps {
     ifOpen(() -> pause(local.settings.followNanos(), onFailure));
   }
 
-  /** Names what must be undone if the conversation ends here. */
+  /** Adds to what must be undone when the conversation ends. */
   void onClose(Runnable cleanUp) {
-    onClose = cleanUp;
+    onClose.add(cleanUp);
   }
 
   void close() {
     closed = true;
-    onClose.run();
+    onClose.forEach(Runnable::run);
+    onClose.clear();
     if (exchange != null) {
       exchange.close();
     }

@@ -96,8 +96,9 @@ final class Responder {
         case Request.Store store -> screen(store);
         case Request.Read(List<Key> keys) -> readBodies(keys);
         case Request.Fetch(List<Key> keys) -> readBodies(keys);
-        case Request.Export() -> await(exports.open(call.id(), shards.next(0), now()), this::reply);
-        case Request.ReadFile read -> await(exports.read(read), this::reply);
+        case Request.Export export ->
+            await(exports.open(from, call.id(), shards, export, now()), this::reply);
+        case Request.ReadPiece read -> await(exports.read(read), this::reply);
         case Request.Hello() -> reply(new Reply.Done());
         case Request.Follow(LogPosition after, boolean toRecover) ->
             // A version that all three replicas showed counts as settled, so a recovery must not

@@ -9,8 +9,8 @@ import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.store.ShardImport;
 
 /**
- * Puts a peer's files in place of an empty shard. That cannot be called off, and would undo any
- * change applied meanwhile, so nothing else may begin on the shard until it is over.
+ * Puts a peer's files in place of empty shards. That cannot be called off, and would undo any
+ * change applied meanwhile, so nothing else may begin on them until it is over.
  */
 public final class Imports {
   private static final Logger LOG = LoggerFactory.getLogger(Imports.class);
@@ -35,16 +35,15 @@ public final class Imports {
   }
 
   /** Finishes the import, and says whether the files were sound. */
-  public void replace(int shard, ShardImport files, Consumer<Boolean> then) {
-    ShardSet shards = ShardSet.of(shard);
+  public void replace(ShardSet shards, ShardImport files, Consumer<Boolean> then) {
     replacing = replacing.union(shards);
     loop.when(
         files.finish(),
         _ -> record(shards, () -> then.accept(true)),
         failure -> {
           LOG.warn(
-              "the files copied for shard {} are of no use: {}",
-              shard,
+              "the files copied for shards {} are of no use: {}",
+              shards,
               RedactedFailure.describe(failure));
           files.abort();
           record(shards, () -> then.accept(false));

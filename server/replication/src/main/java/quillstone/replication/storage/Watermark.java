@@ -125,9 +125,21 @@ public final class Watermark {
 
   /** How much the index may yet grow by what peers have. It may be negative. */
   public long roomBytes(Allowance allowance) {
-    return measured == null
-        ? Long.MAX_VALUE
-        : roomAfter(0, measured) - leftBytes(allowance, measured);
+    return roomBytes(allowance, 0);
+  }
+
+  /** Likewise, if erasure will then need at least so much. */
+  public long roomBytes(Allowance allowance, long erasureBytes) {
+    if (measured == null) {
+      return Long.MAX_VALUE;
+    }
+    var then =
+        new Measured(
+            measured.space,
+            measured.logBytes,
+            Math.max(measured.erasureBytes, erasureBytes),
+            measured.memoryFill);
+    return roomAfter(0, then) - leftBytes(allowance, then);
   }
 
   private long leftBytes(Allowance allowance, Measured last) {

@@ -1,117 +1,196 @@
 package quillstone.store.copy;
 
-import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
+import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import quillstone.model.runtime.Disk.FileInfo;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.format.DocOrder;
+import quillstone.index.io.OwnedSections;
+import quillstone.index.segment.SegmentView;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.DiskGate;
 import quillstone.model.store.ShardExport;
 import quillstone.store.disk.Listing;
 import quillstone.store.disk.SegmentFile;
+import quillstone.store.disk.SegmentFileWriter;
+import quillstone.store.disk.SegmentFiles;
 import quillstone.store.disk.StoredVersion;
 import quillstone.store.disk.VersionCursor;
 import quillstone.store.disk.VersionKey;
+import quillstone.store.disk.VersionSource;
 import quillstone.store.state.Catalog;
-import quillstone.store.upkeep.Workers;
+import quillstone.store.state.MaskedSource;
+import quillstone.store.upkeep.Pace;
+import quillstone.store.upkeep.Upkeep;
 
-/** A shard as one snapshot has it, cut into pieces as they are read. One thread owns its state. */
+/** Shards as one snapshot has them. From the first read on, one thread makes all their pieces. */
 public final class ShardExporter implements ShardExport {
   /** The receiver holds a piece's documents analyzed, in some ten times as much heap. */
-  private static final int PIECE_BYTES = 512 << 10;
+  private static final int MAX_LOOSE_BYTES = 512 << 10;
 
-  private record Span(VersionKey from, int count) {}
-
-  private final int shard;
-  private final Workers thread;
-  private final Catalog onDisk;
+  private final SegmentFiles files;
+  private final Upkeep upkeep;
+  private final int pieceBytes;
+  private final Contents contents;
+  private final List<List<MaskedSource>> cuts;
+  private final Catalog looseFiles;
 
   /** Copied out, or an export would keep whole write buffers in the heap. */
-  private final NavigableMap<VersionKey, StoredVersion> buffered = new TreeMap<>();
+  private final Map<Integer, List<StoredVersion>> buffered = new HashMap<>();
 
-  private final List<Span> spans = new ArrayList<>();
-  private final List<FileInfo> files = new ArrayList<>();
-  private int cachedNumber = -1;
-  private byte[] cached = new byte[0];
-  private boolean closed;
+  private final Set<SegmentFile> retained = new HashSet<>();
+  private final PieceQueue queue;
+  private final AtomicBoolean begun = new AtomicBoolean();
+  private int pieces;
 
-  /** The caller must have the catalog pinned. It reads each of the shard's rows, but no body. */
-  public ShardExporter(Catalog catalog, int shard, Workers thread) {
-    this.shard = shard;
-    this.thread = thread;
-    var first = new VersionKey(shard, new byte[0]);
-    onDisk = catalog.keeping(masked -> masked.isFile() && masked.shards().contains(shard));
-    catalog
-        .keeping(masked -> !masked.isFile())
-        .cursor(Listing.ALL, first)
-        .take(Integer.MAX_VALUE)
-        .forEach(version -> buffered.put(version.key(), version));
-    cut(first);
-    onDisk.files().forEach(SegmentFile::retain);
+  /** The caller must have the catalog pinned. */
+  public ShardExporter(
+      Catalog catalog,
+      ShardSet wanted,
+      ShardSet unindexed,
+      Limits limits,
+      SegmentFiles files,
+      Upkeep upkeep) {
+    this.files = files;
+    this.upkeep = upkeep;
+    pieceBytes = limits.pieceBytes();
+    queue = new PieceQueue(upkeep.exporter()::isClosed);
+    var plan =
+        ExportPlan.of(
+            catalog, wanted, unindexed, upkeep.merger().cutLimit(limits.rewriteHeapBytes()));
+    contents = plan.contents();
+    cuts = plan.cuts();
+    looseFiles = plan.loose().keeping(MaskedSource::isFile);
+    Catalog buffers = plan.loose().keeping(masked -> !masked.isFile());
+    for (int shard : contents.shards()) {
+      buffered.put(shard, cursor(buffers, shard).take(Integer.MAX_VALUE));
+    }
+    retained.addAll(looseFiles.files());
+    cuts.forEach(cut -> cut.forEach(masked -> retained.add(masked.file())));
+    retained.forEach(SegmentFile::retain);
   }
 
   @Override
-  public List<FileInfo> files() {
-    return Collections.unmodifiableList(files);
+  public Contents contents() {
+    return contents;
   }
 
   @Override
-  public CompletableFuture<byte[]> read(String name, long offset, int length) {
-    return thread.call(
-        () -> {
-          byte[] piece = piece(name);
-          int from = Math.clamp(offset, 0, piece.length);
-          return Arrays.copyOfRange(piece, from, from + Math.min(length, piece.length - from));
-        });
+  public CompletableFuture<Piece> next() {
+    if (!begun.getAndSet(true)) {
+      var _ = upkeep.exporter().run(this::sendAll).whenComplete((_, failure) -> ended(failure));
+    }
+    return queue.take();
   }
 
   @Override
   public void close() {
-    thread.execute(
-        () -> {
-          if (!closed) {
-            closed = true;
-            onDisk.files().forEach(SegmentFile::release);
-          }
-        });
+    queue.fail(new IOException("the export is closed"));
+    if (!begun.getAndSet(true)) {
+      ended(null);
+    }
   }
 
-  private void cut(VersionKey first) {
-    VersionCursor versions = cursor(first);
-    StoredVersion next = versions.next();
-    do {
-      VersionKey from = next == null ? first : next.key();
-      int count = 0;
-      long bytes = ShardPiece.FRAME_BYTES;
-      for (; next != null && bytes < PIECE_BYTES; next = versions.next(), count++) {
-        bytes += ShardPiece.bytesOf(next);
+  private void ended(@Nullable Throwable failure) {
+    retained.forEach(SegmentFile::release);
+    buffered.clear();
+    if (failure != null && !queue.hasFailed()) {
+      upkeep.scrubber().suspect(contents.shards());
+    }
+    if (failure != null) {
+      queue.fail(failure);
+    }
+  }
+
+  private void sendAll() throws IOException {
+    sendLoose();
+    release(looseFiles.sources());
+    for (List<MaskedSource> sources : cuts) {
+      upkeep.merger().runBesideMerges(sources, queue::hasFailed, () -> sendCut(sources));
+      release(sources);
+    }
+    send(ShardPiece.Kind.END_OF_EXPORT, new byte[0], 0);
+  }
+
+  private void release(List<MaskedSource> sent) {
+    sent.stream().map(MaskedSource::file).filter(retained::remove).forEach(SegmentFile::release);
+  }
+
+  private void sendLoose() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var out = new DataOutputStream(bytes);
+    for (int shard : contents.shards()) {
+      var ofBuffers = VersionCursor.of(requireNonNull(buffered.remove(shard)).iterator());
+      var versions = VersionCursor.greatest(List.of(cursor(looseFiles, shard), ofBuffers));
+      for (StoredVersion version; (version = versions.next()) != null; ) {
+        ShardPiece.append(version, out);
+        if (bytes.size() >= Math.min(pieceBytes, MAX_LOOSE_BYTES)) {
+          send(ShardPiece.Kind.LOOSE_VERSIONS, bytes.toByteArray(), bytes.size());
+          bytes.reset();
+        }
       }
-      files.add(new FileInfo(Integer.toString(spans.size()), bytes));
-      spans.add(new Span(from, count));
-    } while (next != null);
+    }
+    send(ShardPiece.Kind.LOOSE_VERSIONS, bytes.toByteArray(), bytes.size());
   }
 
-  private byte[] piece(String name) throws NoSuchFileException {
-    int number = name.matches("[0-9]{1,9}") ? Integer.parseInt(name) : spans.size();
-    if (closed || number >= spans.size()) {
-      throw new NoSuchFileException(name);
+  private void sendCut(List<MaskedSource> sources) throws IOException {
+    try (var copies = new OwnedSections(files.pool())) {
+      List<SegmentView> views =
+          sources.stream()
+              .map(each -> new SegmentView(each.file().copyOfIndex(copies), each.deletions()))
+              .toList();
+      List<VersionSource> origins = sources.stream().map(MaskedSource::source).toList();
+      var stream = new SegmentStream();
+      SegmentFileWriter.documents(files.mapping(), new DocOrder(views, _ -> true), origins)
+          .write(stream, SegmentFiles.newIdentity());
+      stream.sendAs(ShardPiece.Kind.END_OF_SEGMENT);
     }
-    if (number != cachedNumber) {
-      Span span = spans.get(number);
-      List<StoredVersion> versions = cursor(span.from).take(span.count);
-      cached = ShardPiece.encode(shard, number, versions, number == spans.size() - 1);
-      cachedNumber = number;
-    }
-    return cached;
   }
 
-  private VersionCursor cursor(VersionKey from) {
-    return VersionCursor.greatest(
-        List.of(
-            onDisk.cursor(Listing.ALL, from),
-            VersionCursor.of(buffered.tailMap(from, true).values().iterator())));
+  private void send(ShardPiece.Kind kind, byte[] bytes, int length) throws IOException {
+    byte[] piece = new ShardPiece(kind, bytes, length).encode(contents.shards(), pieces++);
+    queue.put(new Piece(piece, kind == ShardPiece.Kind.END_OF_EXPORT));
+  }
+
+  private static VersionCursor cursor(Catalog catalog, int shard) {
+    return catalog.cursor(Listing.ALL, new VersionKey(shard, new byte[0]));
+  }
+
+  /** Sends a segment's file as it is written. */
+  private final class SegmentStream extends OutputStream {
+    private final ByteBuffer piece = ByteBuffer.allocate(pieceBytes);
+    private final DiskGate rest = Pace.restingAt(DiskGate.OPEN);
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      rest.pass();
+      for (int done = 0, count; done < length; done += count) {
+        count = Math.min(length - done, piece.remaining());
+        if (!piece.put(bytes, offset + done, count).hasRemaining()) {
+          sendAs(ShardPiece.Kind.PART_OF_SEGMENT);
+        }
+      }
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    void sendAs(ShardPiece.Kind kind) throws IOException {
+      send(kind, piece.array(), piece.position());
+      piece.clear();
+    }
   }
 }

@@ -1,109 +1,150 @@
 package quillstone.store.copy;
 
-import java.io.ByteArrayOutputStream;
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.store.ShardImport;
+import quillstone.store.disk.IndexFolder;
+import quillstone.store.disk.SegmentFile;
+import quillstone.store.disk.SegmentFiles;
+import quillstone.store.state.MaskedSource;
 import quillstone.store.state.PreparedChange;
 import quillstone.store.state.Preparer;
 import quillstone.store.state.SegmentBuilder;
 import quillstone.store.upkeep.Committer;
 import quillstone.store.upkeep.Workers;
 
-/** Builds segments from a peer's pieces as they arrive. The one importing thread owns its state. */
+/** Makes segments of a peer's pieces as they arrive. The one importing thread owns its state. */
 public final class ShardImporter implements ShardImport {
-  /** Far more than a piece that ends with the largest document. */
-  private static final int MAX_PIECE_BYTES = 256 << 20;
+  /**
+   * The threads of a store's imports.
+   *
+   * @param checkers read a received segment back, which must not hold up the next one
+   */
+  public record Threads(Workers importer, Workers analysts, Workers checkers)
+      implements AutoCloseable {
+    public static Threads start(int analysts) {
+      return new Threads(
+          new Workers("index-import", 1),
+          new Workers("index-apply-import", analysts),
+          new Workers("index-import-check", 1));
+    }
 
-  private final int shard;
+    /** Completes once every import that was aborted has let go of its files. */
+    public CompletableFuture<Void> settled() {
+      return importer.run(() -> {}).thenCompose(_ -> checkers.run(() -> {}));
+    }
+
+    @Override
+    public void close() {
+      importer.close();
+      analysts.close();
+      checkers.close();
+    }
+  }
+
+  private final ShardSet shards;
   private final Preparer preparer;
+  private final SegmentFiles files;
   private final SegmentBuilder builder;
   private final Committer committer;
-  private final Workers thread;
-  private final Workers analysts;
-  private ByteArrayOutputStream arriving = new ByteArrayOutputStream();
-  private @Nullable String arrivingName;
+  private final Threads threads;
+  private final List<CompletableFuture<SegmentFile>> received = new ArrayList<>();
+  private SegmentFiles.@Nullable Draft arriving;
   private int pieces;
+  private boolean whole;
 
   /** Why it cannot finish. What else arrives is then ignored. */
   private @Nullable IOException failure;
 
   public ShardImporter(
-      int shard,
+      ShardSet shards,
       Preparer preparer,
+      SegmentFiles files,
       SegmentBuilder builder,
       Committer committer,
-      Workers thread,
-      Workers analysts) {
-    this.shard = shard;
+      Threads threads) {
+    this.shards = shards;
     this.preparer = preparer;
+    this.files = files;
     this.builder = builder;
     this.committer = committer;
-    this.thread = thread;
-    this.analysts = analysts;
+    this.threads = threads;
   }
 
   @Override
-  public CompletableFuture<Void> write(String name, byte[] bytes) {
-    return thread.run(
-        () -> {
-          if (arrivingName != null && !arrivingName.equals(name)) {
-            takePiece(false);
-          }
-          arrivingName = name;
-          if (arriving.size() > MAX_PIECE_BYTES) {
-            fail(new IOException("a piece of shard " + shard + " is too large"));
-          }
-          if (failure == null) {
-            arriving.writeBytes(bytes);
-          }
-        });
+  public CompletableFuture<Void> write(byte[] piece) {
+    return step(() -> take(ShardPiece.decode(shards, pieces++, piece))).thenAccept(_ -> {});
   }
 
   @Override
   public CompletableFuture<Void> finish() {
-    return thread
-        .call(
-            () -> {
-              try {
-                takePiece(true);
-                if (failure != null) {
-                  throw failure;
-                }
-                return builder.finish();
-              } finally {
-                end();
-              }
-            })
-        .thenCompose(built -> committer.replace(shard, built));
+    return step(this::collect).thenCompose(built -> committer.replace(shards, built));
   }
 
   @Override
   public void abort() {
-    thread.execute(this::end);
+    threads.importer.execute(this::end);
   }
 
-  private void takePiece(boolean last) {
-    if (failure != null) {
-      return;
-    }
-    try {
-      ShardPiece piece = ShardPiece.decode(shard, pieces++, arriving.toByteArray());
-      arriving = new ByteArrayOutputStream();
-      if (piece.last() != last) {
-        throw new IOException("the pieces of shard " + shard + " did not all arrive in order");
+  /** No merge may follow on a small disk, so even small segments are packed. */
+  private <T> CompletableFuture<T> step(IOSupplier<T> work) {
+    return threads.importer.call(
+        () -> {
+          try {
+            if (failure == null) {
+              return IndexFolder.packingTightly(work);
+            }
+          } catch (IOException e) {
+            fail(e);
+          } catch (RuntimeException | Error e) {
+            fail(new IOException("the import of shards " + shards + " failed", e));
+          }
+          throw requireNonNull(failure);
+        });
+  }
+
+  /** Says whether it was the last. */
+  private boolean take(ShardPiece piece) throws IOException {
+    received.stream().filter(CompletableFuture::isDone).forEach(CompletableFuture::join);
+    switch (piece.kind()) {
+      case LOOSE_VERSIONS -> add(piece.changes());
+      case PART_OF_SEGMENT -> append(piece);
+      case END_OF_SEGMENT -> {
+        append(piece);
+        received.add(threads.checkers.call(requireNonNull(arriving)::finish));
+        arriving = null;
       }
-      add(piece.changes());
-    } catch (IOException e) {
-      fail(e);
-    } catch (RuntimeException | Error e) {
-      fail(new IOException("the import of shard " + shard + " failed", e));
+      case END_OF_EXPORT -> whole = true;
     }
+    return whole;
+  }
+
+  private void append(ShardPiece piece) throws IOException {
+    if (arriving == null) {
+      arriving = files.draft();
+    }
+    arriving.stream().write(piece.bytes(), 0, piece.length());
+  }
+
+  private List<MaskedSource> collect() throws IOException {
+    var built = new ArrayList<MaskedSource>();
+    received.forEach(file -> built.add(MaskedSource.of(file.join())));
+    if (!whole || !shards.containsAll(ShardSet.unionOf(built, MaskedSource::shards))) {
+      throw new IOException("what has arrived is not all of shards " + shards + " and no other");
+    }
+    built.addAll(builder.finish());
+    received.clear();
+    end();
+    return built;
   }
 
   private void add(List<Change> changes) throws IOException {
@@ -121,7 +162,7 @@ public final class ShardImporter implements ShardImport {
         batchWeight += weight;
         batch.add(
             change.action() == Action.PUT
-                ? analysts.call(() -> preparer.prepare(change))
+                ? threads.analysts.call(() -> preparer.prepare(change))
                 : CompletableFuture.completedFuture(preparer.prepare(change)));
       }
     }
@@ -136,12 +177,19 @@ public final class ShardImporter implements ShardImport {
   }
 
   private void end() {
-    fail(new IOException("the import of shard " + shard + " is over"));
+    fail(new IOException("the import of shards " + shards + " is over"));
   }
 
   private void fail(IOException cause) {
     failure = failure == null ? cause : failure;
-    arriving = new ByteArrayOutputStream();
     builder.discard();
+    for (CompletableFuture<SegmentFile> file : received) {
+      var _ = file.thenAccept(SegmentFile::release);
+    }
+    received.clear();
+    if (arriving != null) {
+      arriving.abandon();
+      arriving = null;
+    }
   }
 }

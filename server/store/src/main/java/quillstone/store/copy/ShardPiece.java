@@ -1,62 +1,69 @@
 package quillstone.store.copy;
 
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.store.ByteArrayDataInput;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
-import quillstone.model.document.Key;
 import quillstone.model.document.Version;
 import quillstone.store.disk.CheckedBytes;
 import quillstone.store.disk.StoredVersion;
 import quillstone.store.disk.VersionCodec;
 import quillstone.store.disk.VersionKey;
 
-/**
- * One file of an export: some versions, whether they are the last, and a checksum that covers the
- * shard and the piece's number too. Its size is known without reading any body.
- */
-record ShardPiece(List<Change> changes, boolean last) {
-  static final int FRAME_BYTES = 1 + Integer.BYTES;
+/** One piece of an export. Its checksum covers the shards and the piece's number too. */
+record ShardPiece(Kind kind, byte[] bytes, int length) {
+  private static final int FRAME_BYTES = 1 + Integer.BYTES;
 
-  /** Of an id, a version and a body. */
-  private static final int LENGTHS_BYTES = 3 * Integer.BYTES;
+  /** What the bytes are. A kind is sent as its place in this list. */
+  enum Kind {
+    LOOSE_VERSIONS,
+    PART_OF_SEGMENT,
+    END_OF_SEGMENT,
+    END_OF_EXPORT;
 
-  static int bytesOf(StoredVersion version) {
-    return LENGTHS_BYTES
-        + version.key().id().length
-        + VersionCodec.encode(version.version()).length
-        + version.content().bodyBytes();
+    static final List<Kind> ALL = List.of(values());
   }
 
-  static byte[] encode(int shard, int number, List<StoredVersion> versions, boolean last) {
-    var out =
-        ByteBuffer.allocate(versions.stream().mapToInt(ShardPiece::bytesOf).sum() + FRAME_BYTES);
-    for (StoredVersion stored : versions) {
-      byte[] version = VersionCodec.encode(stored.version());
-      out.putInt(stored.key().id().length).put(stored.key().id());
-      out.putInt(version.length).put(version);
-      out.putInt(stored.content().bodyBytes()).put(stored.body());
+  static void append(StoredVersion stored, DataOutputStream out) throws IOException {
+    for (byte[] part :
+        List.of(stored.key().id(), VersionCodec.encode(stored.version()), stored.body())) {
+      out.writeInt(part.length);
+      out.write(part);
     }
-    out.put((byte) (last ? 1 : 0));
-    return out.putInt(sum(out.array(), shard, number)).array();
+    out.writeInt(stored.key().shard());
   }
 
-  static ShardPiece decode(int shard, int number, byte[] bytes) throws IOException {
-    var in = ByteBuffer.wrap(bytes);
-    if (bytes.length < FRAME_BYTES
-        || in.getInt(bytes.length - Integer.BYTES) != sum(bytes, shard, number)) {
-      throw new IOException("piece " + number + " of shard " + shard + " is damaged");
+  static ShardPiece decode(ShardSet shards, int number, byte[] piece) throws IOException {
+    int length = piece.length - FRAME_BYTES;
+    if (length < 0
+        || ByteBuffer.wrap(piece).getInt(length + 1) != sum(piece, shards, number)
+        || Byte.toUnsignedInt(piece[length]) >= Kind.ALL.size()) {
+      throw new IOException("piece " + number + " of shards " + shards + " is damaged");
     }
+    return new ShardPiece(Kind.ALL.get(piece[length]), piece, length);
+  }
+
+  byte[] encode(ShardSet shards, int number) {
+    var out = ByteBuffer.allocate(length + FRAME_BYTES);
+    out.put(bytes, 0, length).put((byte) Kind.ALL.indexOf(kind));
+    return out.putInt(sum(out.array(), shards, number)).array();
+  }
+
+  /** The versions that were {@linkplain #append appended}. */
+  List<Change> changes() {
     var changes = new ArrayList<Change>();
-    while (in.remaining() > FRAME_BYTES) {
-      Key key = new VersionKey(shard, readBytes(in)).toKey();
+    for (var in = ByteBuffer.wrap(bytes, 0, length); in.hasRemaining(); ) {
+      byte[] id = readBytes(in);
       Version version = VersionCodec.read(new ByteArrayDataInput(readBytes(in)));
-      changes.add(new Change(key, version, readBytes(in)));
+      byte[] body = readBytes(in);
+      changes.add(new Change(new VersionKey(in.getInt(), id).toKey(), version, body));
     }
-    return new ShardPiece(changes, in.get() == 1);
+    return changes;
   }
 
   private static byte[] readBytes(ByteBuffer in) {
@@ -65,8 +72,9 @@ record ShardPiece(List<Change> changes, boolean last) {
     return bytes;
   }
 
-  private static int sum(byte[] piece, int shard, int number) {
+  private static int sum(byte[] piece, ShardSet shards, int number) {
+    int ofShards = Arrays.hashCode(shards.stream().toArray());
     return CheckedBytes.sum(
-        piece, piece.length - Integer.BYTES, (long) number * ShardSet.MAX_SHARDS + shard);
+        piece, piece.length - Integer.BYTES, (long) ofShards << Integer.SIZE | number);
   }
 }

@@ -20,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.index.io.BlockPool;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.schema.Mapping;
 
@@ -142,32 +143,81 @@ public final class SegmentFiles implements AutoCloseable {
    * merge, whose sources are still there.
    */
   public SegmentFile write(SegmentFileWriter.Content content) throws IOException {
-    return repairing ? IndexFolder.packingTightly(() -> writeNow(content)) : writeNow(content);
+    // No merge follows on a disk that is near its reserve, so even a small segment is packed there.
+    Space space = folder.space();
+    return repairing || space.freeBytes() < 2 * space.reserveBytes()
+        ? IndexFolder.packingTightly(() -> writeNow(content))
+        : writeNow(content);
   }
 
   private SegmentFile writeNow(SegmentFileWriter.Content content) throws IOException {
+    Draft draft = draft();
+    try {
+      content.write(draft.stream(), newIdentity());
+    } catch (IOException | RuntimeException | Error e) {
+      draft.abandon();
+      throw checked(e);
+    }
+    return draft.finish();
+  }
+
+  public static long newIdentity() {
+    return ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+  }
+
+  public Draft draft() throws IOException {
     String name = lastNumber.incrementAndGet() + ".segment";
     wanted.put(name, 1);
-    SegmentFile file = null;
     try {
-      try (OutputStream out = folder.create(name)) {
-        content.write(out, ThreadLocalRandom.current().nextLong(Long.MAX_VALUE));
-      }
-      file = open(name);
-      file.verify();
-      file.preload();
-      return file;
+      return new Draft(name, folder.create(name));
     } catch (IOException | RuntimeException | Error e) {
-      if (file == null) {
-        discard(name);
-      } else {
-        file.release();
-      }
-      if (e instanceof UncheckedIOException failure) {
-        throw requireNonNull(failure.getCause());
-      }
+      discard(name);
       throw e;
     }
+  }
+
+  /** A segment that is being written. It must be finished or abandoned, once. */
+  public final class Draft {
+    private final String name;
+    private final OutputStream stream;
+
+    private Draft(String name, OutputStream stream) {
+      this.name = name;
+      this.stream = stream;
+    }
+
+    public OutputStream stream() {
+      return stream;
+    }
+
+    /** Syncs it, opens it and reads it back, or else removes it. */
+    public SegmentFile finish() throws IOException {
+      SegmentFile file = null;
+      try {
+        stream.close();
+        file = open(name);
+        file.verify();
+        file.preload();
+        return file;
+      } catch (IOException | RuntimeException | Error e) {
+        if (file == null) {
+          discard(name);
+        } else {
+          file.release();
+        }
+        throw checked(e);
+      }
+    }
+
+    public void abandon() {
+      IOUtils.closeWhileHandlingException(stream);
+      discard(name);
+    }
+  }
+
+  private static Error checked(Throwable failure) throws IOException {
+    return IOUtils.rethrowAlways(
+        failure instanceof UncheckedIOException ? requireNonNull(failure.getCause()) : failure);
   }
 
   /** Removes every other segment, which is what a crash left behind. Only a start calls it. */

@@ -107,9 +107,9 @@ public final class Committer implements AutoCloseable {
         });
   }
 
-  /** Durably holds the shard in place of whatever was held of it. It takes over the files. */
-  public CompletableFuture<Void> replace(int shard, List<MaskedSource> built) {
-    var added = new Catalog(ShardSet.of(shard), built);
+  /** Durably holds the shards in place of whatever was held of them. It takes over the files. */
+  public CompletableFuture<Void> replace(ShardSet shards, List<MaskedSource> built) {
+    var added = new Catalog(shards, built);
     return thread.run(
         () -> {
           try {

@@ -11,7 +11,7 @@ import quillstone.store.state.MaskedSource;
  * @param lendableBytes what it may take if it must run, or wins room back. This reaches into the
  *     reserve, or deletes could never make room on a disk that is down to it
  */
-record MergeRoom(long spareBytes, long lendableBytes) {
+public record MergeRoom(long spareBytes, long lendableBytes) {
   /** What is left beside the merges that are under way, and the flushes that are to come. */
   static MergeRoom of(Space space, long claimedBytes, long bufferedBytes) {
     long free = space.freeBytes() - claimedBytes;
@@ -22,7 +22,7 @@ record MergeRoom(long spareBytes, long lendableBytes) {
     return (long) (source.file().bytes() * source.keptShare());
   }
 
-  static long keptBytes(List<MaskedSource> sources) {
+  public static long keptBytes(List<MaskedSource> sources) {
     return sources.stream().mapToLong(MergeRoom::keptBytes).sum();
   }
 
@@ -32,7 +32,7 @@ record MergeRoom(long spareBytes, long lendableBytes) {
   }
 
   /** What puts and merges leave above the floor, so that a segment of this size can be erased. */
-  static long erasureBytes(long segmentBytes) {
+  public static long erasureBytes(long segmentBytes) {
     return 2 * segmentBytes;
   }
 

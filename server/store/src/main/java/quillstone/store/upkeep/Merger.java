@@ -14,7 +14,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOSupplier;
 import quillstone.index.io.CorruptSectionException;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.store.StoreSettings;
@@ -60,6 +64,7 @@ public final class Merger implements AutoCloseable {
   /** They write the {@link MergeParts} of what the first thread has claimed. */
   private final Workers helpers;
 
+  private final RewriteHeap heap;
   private final Counter versionsWritten;
   private final Set<SegmentFile> claimed = new HashSet<>();
   private final MergeFailures failures = new MergeFailures();
@@ -89,6 +94,8 @@ public final class Merger implements AutoCloseable {
     this.inspector = inspector;
     this.pace = pace;
     helpers = new Workers("index-merge-part", settings.applyThreads());
+    StoreCommons.Share commons = StoreCommons.current();
+    heap = commons == null ? new RewriteHeap() : commons.rewriteHeap();
     deadTextMillis = settings.deadTextAge().toMillis();
     limit = MergeLimit.large(settings.mergeBytes());
     smallLimit = MergeLimit.small(settings.mergeBytes());
@@ -98,7 +105,7 @@ public final class Merger implements AutoCloseable {
     smallOnly.repeat(
         PAUSE,
         () -> {
-          while (merge(rested(small()), this::urgency)) {}
+          while (merge(rested(small()), sources -> join(sources, this::urgency))) {}
         });
   }
 
@@ -108,7 +115,8 @@ public final class Merger implements AutoCloseable {
         () -> {
           do {
             awaitMerges();
-          } while (merge(byPolicy(MergePolicy.QUIET_FAN_IN), () -> 1));
+          } while (merge(
+              byPolicy(MergePolicy.QUIET_FAN_IN), sources -> joinLarge(sources, () -> 1)));
         });
   }
 
@@ -119,9 +127,33 @@ public final class Merger implements AutoCloseable {
   CompletableFuture<Void> rewrite(List<SegmentFile> wanted, DoubleSupplier urgency) {
     return anySize.run(
         () -> {
-          if (!merge((free, room) -> firstToRewrite(wanted, free, room), urgency)) {
+          if (!merge(
+              (free, room) -> firstToRewrite(wanted, free, room),
+              sources -> joinLarge(sources, urgency))) {
             awaitMerges();
           }
+        });
+  }
+
+  /** For a node with so much heap for its merges. */
+  public CutLimit cutLimit(long mergeBytes) {
+    return new CutLimit(limit, mergeBytes);
+  }
+
+  /** Runs a cut of these sources on this thread, with the heap and at the pace of a merge. */
+  public void runBesideMerges(List<MaskedSource> sources, BooleanSupplier unwanted, IORunnable cut)
+      throws IOException {
+    IOSupplier<IORunnable> work =
+        () -> {
+          cut.run();
+          return cut;
+        };
+    heap.lend(
+        RewriteHeap.bytesOf(sources),
+        limit.heapBytes(),
+        unwanted,
+        () -> {
+          var _ = pace.run(() -> 0, work);
         });
   }
 
@@ -219,10 +251,11 @@ public final class Merger implements AutoCloseable {
     try {
       List<List<MaskedSource>> parts =
           MergeParts.of(sources, MaskedSource::keptVersions, awaited ? helpers.threads() : 1);
-      var others = parts.stream().skip(1).map(part -> helpers.run(() -> join(part, this::urgency)));
+      var others =
+          parts.stream().skip(1).map(part -> helpers.run(() -> joinLarge(part, this::urgency)));
       var written = CompletableFuture.allOf(others.toArray(CompletableFuture<?>[]::new));
       try {
-        join(parts.getFirst(), this::urgency);
+        joinLarge(parts.getFirst(), this::urgency);
       } finally {
         written.join();
       }
@@ -232,17 +265,26 @@ public final class Merger implements AutoCloseable {
   }
 
   /** Says whether there was anything to merge. */
-  private boolean merge(Choice choice, DoubleSupplier urgency) throws IOException {
+  private boolean merge(Choice choice, IOConsumer<List<MaskedSource>> joiner) throws IOException {
     List<MaskedSource> sources = claim(choice, files.folder().space());
     if (sources.isEmpty()) {
       return false;
     }
     try {
-      join(sources, urgency);
+      joiner.accept(sources);
       return true;
     } finally {
       release(sources);
     }
+  }
+
+  /** Only the thread for small merges has heap of its own. */
+  private void joinLarge(List<MaskedSource> sources, DoubleSupplier urgency) throws IOException {
+    heap.lend(
+        RewriteHeap.bytesOf(sources),
+        limit.heapBytes(),
+        anySize::isClosed,
+        () -> join(sources, urgency));
   }
 
   private void join(List<MaskedSource> sources, DoubleSupplier urgency) throws IOException {

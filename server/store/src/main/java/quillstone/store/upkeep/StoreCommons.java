@@ -26,6 +26,7 @@ public final class StoreCommons implements AutoCloseable {
 
   private final Map<String, ScheduledThreadPoolExecutor> pools = new ConcurrentHashMap<>();
   private final AtomicLong lastSearchNanos = Pace.noSearchYet();
+  private final RewriteHeap rewriteHeap = new RewriteHeap();
   private final AtomicInteger stores = new AtomicInteger();
 
   /** One store's part. */
@@ -45,6 +46,10 @@ public final class StoreCommons implements AutoCloseable {
       if (workers.decrementAndGet() == 0) {
         stores.decrementAndGet();
       }
+    }
+
+    RewriteHeap rewriteHeap() {
+      return rewriteHeap;
     }
 
     AtomicLong lastSearchNanos() {

@@ -23,6 +23,8 @@ public record Upkeep(
     implements AutoCloseable {
   private static final Duration SWEEP_PAUSE = Duration.ofSeconds(5);
 
+  private static final int EXPORTS_AT_ONCE = 4;
+
   public static Upkeep start(
       CollectionSpec collection,
       IndexState state,
@@ -44,7 +46,7 @@ public record Upkeep(
         inspector,
         new Scrubber(state, inspector),
         new SegmentEraser(state, files, merger, committer),
-        new Workers("index-export", 1));
+        new Workers("index-export", EXPORTS_AT_ONCE));
   }
 
   @Override

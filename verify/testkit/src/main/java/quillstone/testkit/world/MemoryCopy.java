@@ -7,40 +7,54 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.zip.CRC32;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
-import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.store.ShardExport;
 import quillstone.model.store.ShardImport;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.MalformedException;
 
-/** A shard of a {@link MemoryStore} on its way to another, as one checksummed file. */
+/** Shards of a {@link MemoryStore} on their way to another, as one checksummed file. */
 final class MemoryCopy {
-  private static final String FILE = "changes";
-  private static final Codec<Contents> CONTENTS = Codec.of(Contents.class);
+  /** As a real store does, it takes only some of many shards. */
+  private static final int SHARDS_AT_ONCE = 3;
+
+  private static final Codec<Shards> SHARDS = Codec.of(Shards.class);
   private static final Codec<Sealed> SEALED = Codec.of(Sealed.class);
 
-  record Contents(int shard, List<Change> changes, List<Key> texts) {}
+  record Shard(int number, List<Change> changes, List<Key> texts) {}
+
+  record Shards(List<Shard> list) {}
 
   record Sealed(byte[] contents, long checksum) {}
 
   private MemoryCopy() {}
 
-  static ShardExport export(MemoryStore store, int shard, List<Change> changes, List<Key> texts) {
-    byte[] contents = CONTENTS.encode(new Contents(shard, changes, texts));
+  static ShardExport export(
+      MemoryStore store, ShardSet wanted, int pieceBytes, Function<ShardSet, List<Key>> texts) {
+    ShardSet shards = ShardSet.of(wanted.stream().limit(SHARDS_AT_ONCE).toArray());
+    List<Shard> list =
+        shards.stream()
+            .mapToObj(
+                shard -> new Shard(shard, store.contents(shard), texts.apply(ShardSet.of(shard))))
+            .toList();
+    byte[] contents = SHARDS.encode(new Shards(list));
     byte[] file = SEALED.encode(new Sealed(contents, checksum(contents)));
     return new ShardExport() {
+      private int sent;
+
       @Override
-      public List<FileInfo> files() {
-        return List.of(new FileInfo(FILE, file.length));
+      public Contents contents() {
+        return new Contents(shards, file.length, 2L * file.length);
       }
 
       @Override
-      public CompletableFuture<byte[]> read(String name, long offset, int length) {
-        int from = Math.clamp(offset, 0, file.length);
-        int end = from + Math.min(length, file.length - from);
-        return store.later(() -> Arrays.copyOfRange(file, from, end));
+      public CompletableFuture<Piece> next() {
+        int from = sent;
+        sent += Math.min(pieceBytes, file.length - from);
+        var piece = new Piece(Arrays.copyOfRange(file, from, sent), sent == file.length);
+        return store.later(() -> piece);
       }
 
       @Override
@@ -49,12 +63,14 @@ final class MemoryCopy {
   }
 
   static ShardImport receive(
-      MemoryStore store, int shard, Function<Drive.Operation, CompletableFuture<Void>> durably) {
+      MemoryStore store,
+      ShardSet shards,
+      Function<Drive.Operation, CompletableFuture<Void>> durably) {
     var file = new ByteArrayOutputStream();
     return new ShardImport() {
       @Override
-      public CompletableFuture<Void> write(String name, byte[] bytes) {
-        file.writeBytes(bytes);
+      public CompletableFuture<Void> write(byte[] piece) {
+        file.writeBytes(piece);
         return durably.apply(() -> {});
       }
 
@@ -62,10 +78,9 @@ final class MemoryCopy {
       public CompletableFuture<Void> finish() {
         byte[] whole = file.toByteArray();
         return durably.apply(
-            () -> {
-              Contents contents = decode(shard, whole);
-              store.replace(shard, contents.changes, contents.texts);
-            });
+            () ->
+                decode(shards, whole)
+                    .forEach(shard -> store.replace(shard.number, shard.changes, shard.texts)));
       }
 
       @Override
@@ -75,16 +90,17 @@ final class MemoryCopy {
     };
   }
 
-  private static Contents decode(int shard, byte[] file) throws IOException {
+  private static List<Shard> decode(ShardSet shards, byte[] file) throws IOException {
     try {
       Sealed sealed = SEALED.decode(file);
-      Contents contents = CONTENTS.decode(sealed.contents);
-      if (sealed.checksum != checksum(sealed.contents) || contents.shard != shard) {
-        throw new MalformedException("another shard, or a wrong checksum");
+      List<Shard> list = SHARDS.decode(sealed.contents).list;
+      if (sealed.checksum != checksum(sealed.contents)
+          || !ShardSet.of(list, Shard::number).equals(shards)) {
+        throw new MalformedException("other shards, or a wrong checksum");
       }
-      return contents;
+      return list;
     } catch (MalformedException e) {
-      throw new IOException("the copy of shard " + shard + " is damaged", e);
+      throw new IOException("the copy of shards " + shards + " is damaged", e);
     }
   }
 

@@ -186,14 +186,13 @@ public final class MemoryStore implements ShardStore {
   }
 
   @Override
-  public CompletableFuture<ShardExport> export(int shard) {
-    return later(
-        () -> MemoryCopy.export(this, shard, contents(shard), textsOf(ShardSet.of(shard))));
+  public CompletableFuture<ShardExport> export(ShardSet shards, ShardExport.Limits limits) {
+    return later(() -> MemoryCopy.export(this, shards, limits.pieceBytes(), this::textsOf));
   }
 
   @Override
-  public ShardImport receive(int shard) {
-    return MemoryCopy.receive(this, shard, operation -> durably(drawLatency(), operation));
+  public ShardImport receive(ShardSet shards) {
+    return MemoryCopy.receive(this, shards, operation -> durably(drawLatency(), operation));
   }
 
   @Override
