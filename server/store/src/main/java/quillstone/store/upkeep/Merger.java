@@ -125,14 +125,17 @@ public final class Merger implements AutoCloseable {
    * fit. It may instead only wait for a merge that has it. It fails if there is no room.
    */
   CompletableFuture<Void> rewrite(List<SegmentFile> wanted, DoubleSupplier urgency) {
-    return anySize.run(
-        () -> {
-          if (!merge(
-              (free, room) -> firstToRewrite(wanted, free, room),
-              sources -> joinLarge(sources, urgency))) {
-            awaitMerges();
-          }
-        });
+    return anySize.run(() -> rewriteHere(wanted, urgency));
+  }
+
+  /** The same on this thread. */
+  void rewriteHere(List<SegmentFile> wanted, DoubleSupplier urgency)
+      throws IOException, InterruptedException {
+    if (!merge(
+        (free, room) -> firstToRewrite(wanted, free, room),
+        sources -> joinLarge(sources, urgency))) {
+      awaitMerges();
+    }
   }
 
   /** For a node with so much heap for its merges. */

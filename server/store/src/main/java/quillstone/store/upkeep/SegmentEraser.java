@@ -3,17 +3,20 @@ package quillstone.store.upkeep;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.index.format.WrittenSegment;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.RedactedFailure;
 import quillstone.store.disk.SegmentFile;
 import quillstone.store.disk.SegmentFiles;
@@ -24,10 +27,14 @@ import quillstone.store.state.MaskedSource;
 
 /**
  * Takes the versions of taken-down ids, and all of dropped shards, off the disk. It starts from the
- * dead documents, so it never lists a shard's takedowns. One pass runs at a time, on one thread.
+ * dead documents, so it never lists a shard's takedowns. One pass runs at a time, and takes more
+ * threads than one only if it would otherwise be late.
  */
 public final class SegmentEraser implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentEraser.class);
+
+  /** Less than one thread rewrites. */
+  private static final double BYTES_PER_NANO = 0.05;
 
   private final IndexState state;
   private final SegmentFiles files;
@@ -35,7 +42,11 @@ public final class SegmentEraser implements AutoCloseable {
   private final Committer committer;
   private final Workers thread = new Workers("index-erase", 1);
 
-  SegmentEraser(IndexState state, SegmentFiles files, Merger merger, Committer committer) {
+  private final Workers rewriters;
+
+  SegmentEraser(
+      IndexState state, SegmentFiles files, Merger merger, Committer committer, int mostThreads) {
+    rewriters = new Workers("index-merge-erase", mostThreads);
     this.state = state;
     this.files = files;
     this.merger = merger;
@@ -66,10 +77,12 @@ public final class SegmentEraser implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
+    rewriters.close();
   }
 
   /** Gives the shards that could not be rewritten. */
-  private ShardSet rewriteAll(ShardSet shards, long spareNanos) throws InterruptedException {
+  private ShardSet rewriteAll(ShardSet shards, long spareNanos)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     DoubleSupplier urgency = () -> (double) (System.nanoTime() - startNanos + 1) / spareNanos;
     // A flush or a merge that began earlier may be copying a version that has since been taken
@@ -77,6 +90,7 @@ public final class SegmentEraser implements AutoCloseable {
     committer.checkpoint().join();
     merger.awaitMerges();
     Map<SegmentFile, ShardSet> tainted = findTainted(shards);
+    rewriteSideBySide(List.copyOf(tainted.keySet()), spareNanos, urgency);
     ShardSet left = ShardSet.EMPTY;
     while (true) {
       tainted.keySet().retainAll(state.peek().files());
@@ -94,9 +108,52 @@ public final class SegmentEraser implements AutoCloseable {
         LOG.warn("Could not erase shards {}: {}", failed, RedactedFailure.describe(noRoom));
         left = left.union(failed);
       }
-      // Lets the old files go, or the disk would need room for a second copy of every segment.
-      committer.checkpoint().join();
+      letOldFilesGo();
     }
+  }
+
+  /**
+   * Takes the largest segments on several threads. Whatever fails is left to the one that follows.
+   */
+  private void rewriteSideBySide(List<SegmentFile> tainted, long spareNanos, DoubleSupplier urgency)
+      throws IOException {
+    long largestBytes = tainted.stream().mapToLong(SegmentFile::bytes).max().orElse(1);
+    var large =
+        new ConcurrentLinkedQueue<>(
+            tainted.stream().filter(file -> file.bytes() > largestBytes / 4).toList());
+    double nanos = large.stream().mapToLong(SegmentFile::bytes).sum() / BYTES_PER_NANO;
+    long needed = Math.min(large.size(), (long) Math.ceil(nanos / Math.max(1, spareNanos)));
+    long fitting = roomBytes() / MergeRoom.erasureBytes(largestBytes) / 2;
+    long threads = Math.min(Math.min(needed, fitting), rewriters.threads());
+    var running = new ArrayList<CompletableFuture<Void>>();
+    while (threads > 1 && running.size() < threads) {
+      running.add(
+          rewriters.run(
+              () -> {
+                for (SegmentFile file; (file = large.poll()) != null; ) {
+                  merger.rewriteHere(List.of(file), urgency);
+                  letOldFilesGo();
+                }
+              }));
+    }
+    running.forEach(each -> each.exceptionally(_ -> null).join());
+  }
+
+  /**
+   * Otherwise the disk would need room for a second copy of every segment. An export may keep them
+   * all for minutes, so the pass waits for it before they have taken half of the room for puts.
+   */
+  private void letOldFilesGo() throws IOException {
+    committer.checkpoint().join();
+    if (files.all().stream().filter(SegmentFile::isRetired).mapToLong(SegmentFile::bytes).sum()
+        > roomBytes()) {
+      awaitRemovals(ShardSet.range(0, ShardSet.MAX_SHARDS)).join();
+    }
+  }
+
+  private long roomBytes() throws IOException {
+    Disk.Space space = files.folder().space();
+    return space.freeBytes() - space.reserveBytes();
   }
 
   /** The sources of earlier rewrites and merges take room until the last of them is freed. */

@@ -45,7 +45,7 @@ public record Upkeep(
         committer,
         inspector,
         new Scrubber(state, inspector),
-        new SegmentEraser(state, files, merger, committer),
+        new SegmentEraser(state, files, merger, committer, settings.threadsBesideSearches()),
         new Workers("index-export", EXPORTS_AT_ONCE));
   }
 
