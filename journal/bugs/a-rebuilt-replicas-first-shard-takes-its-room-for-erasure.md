@@ -7,7 +7,7 @@ The text of takedowns stayed. Health was yellow. With a larger heap the segments
 
 **Cause.** `FileCopy` asked for room only for the bytes still to come. The store's room for erasure knows neither an import's buffer nor its segments until it has finished.
 
-**Open.** 1fb3a48 had an import say what it needs to write its buffer and to rewrite its largest segment, and `FileCopy` ask for that too. The case then passed.
-But `ErasureRulesTest.aReportFromBeforeTheCopyWasReplacedCountsForNothing` failed, since its nearly full replica no longer took its peers' files and served. We undid the fix, and did not find out whether it or that script is wrong.
+**Fix.** An export says beforehand what erasing its largest segment will take, and the receiver asks for that room too. An earlier try, 1fb3a48, had the import say so as it went.
+That failed `ErasureRulesTest.aReportFromBeforeTheCopyWasReplacedCountsForNothing`, and was undone.
 
-**Test.** `RoomForCopiesTest.filesAreNotCopiedIfTheyFitButTheirErasureWouldNot`, which is expected to fail.
+**Test.** `RoomForCopiesTest.filesAreNotCopiedIfTheyFitButTheirErasureWouldNot`, which failed first.

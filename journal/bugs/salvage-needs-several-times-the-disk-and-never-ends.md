@@ -15,7 +15,6 @@ peers supply when the file gives nothing.
 
 **Cost.** Each flush trains a dictionary during a repair.
 
-**Still open.** A move, or the rebuilding of an emptied node, still writes such segments unpacked. So a copy may not fit a disk that held its original, and that loss would not heal by itself.
-`SalvageRoomTest.aCopyTakesAboutTheRoomOfItsOriginal` shows the size on a store whose disk is too tight to merge, and is marked `@KnownBug`. The wait was not shown on real nodes.
+**The same kind.** A move, or the rebuilding of an emptied node, wrote such segments too. An import now packs all of its own, and so does any node whose free disk is under twice its reserve.
 
 **Test.** `SalvageRoomTest`.

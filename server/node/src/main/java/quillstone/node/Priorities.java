@@ -56,7 +56,7 @@ final class Priorities {
           // no window counts it and finished answers wait behind it.
           new Tier("clients-|searches-|relay-|sockets-|control-|raft-|consensus", -5),
           new Tier("index-(apply|table)|http-bulk", 5),
-          new Tier("index-(flush|merge|scrub|export|import-check)", 10));
+          new Tier("index-(commit|cache|remove|flush|merge|scrub|export|import-check)", 10));
 
   /**
    * Shares decide only the long run. A thread that wakes still waits out the running one's turn, up

@@ -152,7 +152,8 @@ public final class ShardExporter implements ShardExport {
               .toList();
       List<VersionSource> origins = sources.stream().map(MaskedSource::source).toList();
       var stream = new SegmentStream();
-      SegmentFileWriter.documents(files.mapping(), new DocOrder(views, _ -> true), origins)
+      SegmentFileWriter.documents(
+              files.mapping(), new DocOrder(views, _ -> true).sortedFor(files.mapping()), origins)
           .write(stream, SegmentFiles.newIdentity());
       stream.sendAs(ShardPiece.Kind.END_OF_SEGMENT);
     }
