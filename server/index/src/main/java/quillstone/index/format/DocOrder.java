@@ -124,6 +124,17 @@ public final class DocOrder {
     return newDocs[source][oldDoc];
   }
 
+  /** Whether it has some documents of one segment, in the order that they have there. */
+  boolean onlyDrops() {
+    return segments.size() == 1
+        && size() > 0
+        && IntStream.range(1, size()).allMatch(doc -> oldDocs[doc - 1] < oldDocs[doc]);
+  }
+
+  int[] newDocsOf(int source) {
+    return newDocs[source];
+  }
+
   boolean isSorted() {
     return !sortFields.isEmpty();
   }

@@ -14,6 +14,9 @@ import quillstone.model.schema.Mapping;
 
 /** Writes one {@link WrittenField}. */
 final class FieldWriter {
+  /** Impacts bound scores under any average length, but less tightly the further off theirs is. */
+  private static final double MAX_DRIFT = 0.02;
+
   private final Mapping.Type type;
   private final int field;
   private final DocOrder order;
@@ -26,11 +29,14 @@ final class FieldWriter {
   private final PostingsWriter postings;
   private final PositionsWriter positions;
   private final DictionaryWriter terms = new DictionaryWriter();
-  private final PairWriter pairs;
+
   private final ColumnWriter column;
 
   /** Pairs are found by the one term at each position. */
   private final boolean hasPairs;
+
+  /** The one source, if its lists need only be renumbered. */
+  private final @Nullable WrittenField carried;
 
   FieldWriter(Mapping mapping, int field, DocOrder order, SectionOutput out) {
     this.field = field;
@@ -47,23 +53,32 @@ final class FieldWriter {
       norms[doc] = (byte) ImpactScale.norm(type, lengths[doc]);
     }
     double averageLength = Arrays.stream(lengths).filter(n -> n > 0).average().orElse(1);
-    scale = new ImpactScale(mapping.b(), type == Mapping.Type.TEXT ? (float) averageLength : 1);
+    float average = type == Mapping.Type.TEXT ? (float) averageLength : 1;
+    carried =
+        order.onlyDrops()
+                && sources[0] instanceof WrittenField old
+                && old.hasPairTables()
+                && Math.abs(old.impactScale().averageLength() / average - 1) <= MAX_DRIFT
+            ? old
+            : null;
+    scale = carried == null ? new ImpactScale(mapping.b(), average) : carried.impactScale();
     postings = new PostingsWriter(order.size(), out);
     positions = new PositionsWriter(out);
-    pairs = new PairWriter(lengths, norms, scale);
+
     column = new ColumnWriter(type == Mapping.Type.TEXT ? new int[0] : lengths);
   }
 
   void write(DataOutput directory) throws IOException {
     int[] entries = new int[order.size()];
-    FieldIndex only = sources.length == 1 ? sources[0] : null;
-    DocumentRows rows = only == null ? null : only.rows();
-    TermSource source =
-        rows == null ? new TermMerger(order, sources) : new RowInverter(order, rows);
+    TermSource source = carried == null ? mergedTerms() : new TermCarrier(order, carried);
+    PairSource pairs =
+        carried != null && source instanceof TermCarrier carrier
+            ? new PairCarrier(order, carried, carrier, lengths)
+            : new PairWriter(lengths, norms, scale);
     try (pairs) {
       while (source.next()) {
         if (type == Mapping.Type.TEXT) {
-          writeWord(source, entries);
+          writeWord(source, pairs, entries);
         } else {
           writeKeyword(source, entries);
         }
@@ -89,7 +104,13 @@ final class FieldWriter {
     directory.writeVLong(out.position());
   }
 
-  private void writeWord(TermSource source, int[] entries) throws IOException {
+  private TermSource mergedTerms() {
+    FieldIndex only = sources.length == 1 ? sources[0] : null;
+    DocumentRows rows = only == null ? null : only.rows();
+    return rows == null ? new TermMerger(order, sources) : new RowInverter(order, rows);
+  }
+
+  private void writeWord(TermSource source, PairSource pairs, int[] entries) throws IOException {
     int size = source.size();
     int[] docs = source.docs();
     int[] frequencies = source.frequencies();

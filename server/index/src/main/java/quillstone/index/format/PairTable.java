@@ -55,7 +55,11 @@ final class PairTable {
   static @Nullable Postings find(FieldData field, TermEntry first, TermEntry second) {
     boolean follows = second.code() < first.code();
     TermEntry owner = follows ? first : second;
-    int slot = slotOf(Math.min(first.code(), second.code()), follows);
+    return find(field, owner, slotOf(Math.min(first.code(), second.code()), follows));
+  }
+
+  /** Null if the word has no pair in this slot. */
+  static @Nullable Postings find(FieldData field, TermEntry owner, int slot) {
     Section section = field.section();
     long head = checkedLong(section, owner.pairs() + (long) (slot / Integer.SIZE) * Long.BYTES);
     int upToSlot = (int) head << ~slot;

@@ -25,7 +25,7 @@ import quillstone.model.runtime.HeapShare;
  * <p>It sees each common word's positions as they are written, and finds its neighbours among the
  * common words before it in the dictionary. Those pairs are the word's {@link PairTable}.
  */
-final class PairWriter implements AutoCloseable {
+final class PairWriter implements PairSource {
   /** The heap that a posting takes until it is written, in a list that grows by halves. */
   private static final int POSTING_BYTES = 5;
 
@@ -70,15 +70,23 @@ final class PairWriter implements AutoCloseable {
     this.lengths = lengths;
     this.norms = norms;
     this.scale = scale;
-    words = Arrays.stream(lengths).filter(length -> length > 0).asLongStream().sum();
+    words = wordsOf(lengths);
     hasRoom = PoolScratch.canTake(words * Character.BYTES);
   }
 
-  /** Turns to the next word, and gives what its positions must be read through. */
-  PositionsWriter.Source start(
+  static long wordsOf(int[] lengths) {
+    return Arrays.stream(lengths).filter(length -> length > 0).asLongStream().sum();
+  }
+
+  static boolean isCommon(int postings, long occurrences, long words) {
+    return postings >= MIN_POSTINGS && occurrences >= Math.sqrt((double) words);
+  }
+
+  @Override
+  public PositionsWriter.Source start(
       PositionsWriter.Source source, int[] docs, int[] counts, int size, long occurrences) {
     postings = 0;
-    boolean common = size >= MIN_POSTINGS && occurrences >= Math.sqrt((double) words);
+    boolean common = isCommon(size, occurrences, words);
     hasCommonWords |= common;
     isPaired = common && hasRoom && code < Character.MAX_VALUE && fits();
     if (!isPaired) {
@@ -94,8 +102,8 @@ final class PairWriter implements AutoCloseable {
     return new Watcher(source, text, docs, counts);
   }
 
-  /** Writes the pairs of the word at hand, if it is common, and tells its entry where they are. */
-  void finish(PostingsWriter writer, SectionOutput out) throws IOException {
+  @Override
+  public void finish(PostingsWriter writer, SectionOutput out) throws IOException {
     if (!isPaired) {
       return;
     }
@@ -111,8 +119,8 @@ final class PairWriter implements AutoCloseable {
     TermEntry.writePairs(code, PairTable.write(offsets, entries, out), writer.extensions());
   }
 
-  /** Tells a later merge what this one took. */
-  void writeCosts(DataOutput directory) throws IOException {
+  @Override
+  public void writeCosts(DataOutput directory) throws IOException {
     directory.writeVLong(hasCommonWords ? words * Character.BYTES : 0);
     directory.writeVLong(mostHeapBytes);
   }

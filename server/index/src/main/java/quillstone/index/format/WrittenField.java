@@ -87,6 +87,18 @@ final class WrittenField implements FieldIndex {
         + (type.isTextual() ? 4 : 32) * values;
   }
 
+  long pairingBytes() {
+    return pairingBytes;
+  }
+
+  boolean hasPairTables() {
+    return oldestPairs == null;
+  }
+
+  @Nullable Postings pairIn(TermEntry word, int slot) {
+    return PairTable.find(data, word, slot);
+  }
+
   long scratchBytes() {
     return scratchBytes;
   }

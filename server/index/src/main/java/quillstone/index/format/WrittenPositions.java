@@ -1,6 +1,7 @@
 package quillstone.index.format;
 
 import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.io.Section;
 import quillstone.index.segment.Positions;
@@ -169,6 +170,31 @@ final class WrittenPositions implements Positions {
       end += (~found >>> 31) & (sought == wanted ? 1 : 0);
     }
     return end;
+  }
+
+  /** Tells which postings the block of this rank has, and where their positions start. */
+  void readStarts(int rank, PositionBlock block) {
+    open(rank >> shift);
+    block.firstRank = openBlock << shift;
+    block.endRank = Math.min(size, (openBlock + 1) << shift);
+    long rest = repeatHighs >>> 1;
+    for (int i = 0; i < block.endRank - block.firstRank; i++, rest &= rest - 1) {
+      int low =
+          repeatWidth == 0
+              ? 0
+              : (int) section.getBits(repeatLows + (long) i * repeatWidth, repeatWidth);
+      block.starts[i + 1] = i + 1 + ((Long.numberOfTrailingZeros(rest) - i) << repeatWidth | low);
+    }
+  }
+
+  /** Likewise, and decodes all the positions. */
+  void readBlock(int rank, PositionBlock block) {
+    readStarts(rank, block);
+    int count = block.positionCount();
+    block.positions = ArrayUtil.growNoCopy(block.positions, count + EliasFano.SLACK);
+    var _ = EliasFano.readOnes(section, highs, count, 0, block.positions, 0);
+    EliasFano.addLows(section, lows, width, count, 0, block.positions, 0);
+    block.splitIntoPostings();
   }
 
   private void moveTo(int index) {

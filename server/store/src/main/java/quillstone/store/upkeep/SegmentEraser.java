@@ -36,6 +36,12 @@ public final class SegmentEraser implements AutoCloseable {
   /** Less than one thread rewrites. */
   private static final double BYTES_PER_NANO = 0.05;
 
+  /**
+   * Rewriting one segment costs a fraction of joining several, so those of this size are not
+   * joined.
+   */
+  static final int REWRITTEN_ALONE = 1 << 14;
+
   private final IndexState state;
   private final SegmentFiles files;
   private final Merger merger;
@@ -97,7 +103,7 @@ public final class SegmentEraser implements AutoCloseable {
       if (tainted.isEmpty()) {
         return left;
       }
-      List<SegmentFile> wanted = List.copyOf(tainted.keySet());
+      List<SegmentFile> wanted = nextOf(List.copyOf(tainted.keySet()));
       try {
         rewrite(wanted, urgency);
       } catch (CompletionException e) {
@@ -154,6 +160,12 @@ public final class SegmentEraser implements AutoCloseable {
   private long roomBytes() throws IOException {
     Disk.Space space = files.folder().space();
     return space.freeBytes() - space.reserveBytes();
+  }
+
+  private static List<SegmentFile> nextOf(List<SegmentFile> tainted) {
+    return tainted.getFirst().size() >= REWRITTEN_ALONE
+        ? tainted.subList(0, 1)
+        : tainted.stream().filter(file -> file.size() < REWRITTEN_ALONE).toList();
   }
 
   /** The sources of earlier rewrites and merges take room until the last of them is freed. */
