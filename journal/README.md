@@ -7,6 +7,7 @@ and [the layout](layout.md) lists those that have changed since.
 ## Writes and replication
 
 - [Catch up from a history on disk, not by comparing](history-on-disk.md)
+- [Copy a replica as segments that its peers cut for it](cutting-segments-for-copies.md)
 - [Writes without a leader](leaderless-writes.md)
 - [Why there are no leases](leases.md)
 - [Marks against the proof by a peer](marks-against-peer-proof.md)

@@ -42,7 +42,9 @@ public final class DocOrder {
       Segment segment = segments.get(source);
       newDocs[source] = new int[segment.size()];
       Arrays.fill(newDocs[source], DROPPED);
-      for (int doc = 0; doc < segment.size(); doc++) {
+      for (int rank = 0; rank < segment.size(); rank++) {
+        // In order of id, so that the sort has only runs to merge.
+        int doc = segment instanceof WrittenSegment written ? written.idOrder().doc(rank) : rank;
         int shard = segment.shard(doc);
         if (keepsShard.test(shard) && !views.get(source).deletions().contains(doc)) {
           var origin = new Origin(source, doc, segment.id(doc));
@@ -129,10 +131,6 @@ public final class DocOrder {
     return segments.size() == 1
         && size() > 0
         && IntStream.range(1, size()).allMatch(doc -> oldDocs[doc - 1] < oldDocs[doc]);
-  }
-
-  int[] newDocsOf(int source) {
-    return newDocs[source];
   }
 
   boolean isSorted() {

@@ -37,6 +37,10 @@ final class PositionsWriter {
   private final int[] ends = new int[1 << WrittenPositions.MAX_SHIFT];
   private int[] positions = new int[BLOCK_POSITIONS];
   private int[] buckets = new int[BLOCK_POSITIONS];
+
+  /** At the start of each of its postings, the span of the one before. All zero between blocks. */
+  private int[] steps = new int[BLOCK_POSITIONS];
+
   private int postingCount;
   private int positionCount;
 
@@ -140,15 +144,18 @@ final class PositionsWriter {
   /** Each position gives way to its number, of which the low bits are enough. */
   private void writeNumbers(int width) {
     buckets = ArrayUtil.growNoCopy(buckets, positionCount);
+    steps = ArrayUtil.grow(steps, positionCount);
+    // No processor could predict where a posting ends.
+    for (int posting = 0; posting < postingCount - 1; posting++) {
+      steps[ends[posting]] = positions[ends[posting] - 1] + 1;
+    }
     long base = 0;
-    for (int i = 0, posting = 0; i < positionCount; i++) {
+    for (int i = 0; i < positionCount; i++) {
+      base += steps[i];
+      steps[i] = 0;
       long number = base + positions[i];
       positions[i] = (int) number;
       buckets[i] = (int) (number >> width);
-      // No processor could predict where a posting ends.
-      int last = (ends[posting] - i - 2) >> 31;
-      base += (number + 1 - base) & last;
-      posting -= last;
     }
     packer.addLows(positions, positionCount, width);
     packer.addHighs(buckets, positionCount);

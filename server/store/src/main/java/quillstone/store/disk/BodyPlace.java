@@ -40,7 +40,7 @@ record BodyPlace(long offset, int packedBytes, int length) {
 
   /** Whether there is a body, and it passes its checksum. */
   boolean isSoundIn(Section section) {
-    int stored = packedBytes == 0 ? length : packedBytes;
+    int stored = storedBytes();
     try {
       return stored > 0 && read(section, stored).length > 0;
     } catch (CorruptSectionException | UncheckedIOException _) {
@@ -48,16 +48,19 @@ record BodyPlace(long offset, int packedBytes, int length) {
     }
   }
 
-  byte[] readBody(Section section, SourceDictionary dictionary) {
-    if (packedBytes == 0) {
-      return length == 0 ? new byte[0] : read(section, length);
-    }
-    byte[] packed = readPacked(section);
-    return isLong(length) ? Bodies.unpack(packed) : dictionary.unpack(packed, length);
+  int storedBytes() {
+    return packedBytes == 0 ? length : packedBytes;
   }
 
-  byte[] readPacked(Section section) {
-    return read(section, packedBytes);
+  byte[] readBody(Section section, SourceDictionary dictionary) {
+    return length == 0 ? new byte[0] : unpack(read(section, storedBytes()), dictionary);
+  }
+
+  byte[] unpack(byte[] stored, SourceDictionary dictionary) {
+    if (packedBytes == 0) {
+      return stored;
+    }
+    return isLong(length) ? Bodies.unpack(stored) : dictionary.unpack(stored, length);
   }
 
   private byte[] read(Section section, int stored) {

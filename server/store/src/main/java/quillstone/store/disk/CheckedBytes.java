@@ -41,6 +41,12 @@ public final class CheckedBytes {
     }
   }
 
+  /** Reads them from a copy of their surroundings. Their place is their offset in the section. */
+  static byte[] readFromCopy(byte[] copy, int from, int length, long place) {
+    int sum = (int) BitUtil.VH_LE_INT.get(copy, from + length);
+    return verified(Arrays.copyOfRange(copy, from, from + length), sum, place, place);
+  }
+
   private static byte[] verified(byte[] bytes, int sum, long offset, long place) {
     if (sum != sum(bytes, bytes.length, place)) {
       throw new CorruptSectionException("the bytes at " + offset + " fail their checksum");

@@ -72,18 +72,21 @@ final class SourceWriter {
   }
 
   private void writeAll(SectionOutput out) throws IOException {
+    List<BodyReader> readers = sources.stream().map(_ -> new BodyReader()).toList();
     try (var packer = new SourceDictionary.Packer(dictionary)) {
       for (int doc = 0; doc < order.size(); doc++) {
         StoredVersion.Content content = contentOf(doc);
+        BodyReader reader = readers.get(order.source(doc));
         byte[] stored;
         if (BodyPlace.isLong(content.bodyBytes())) {
           stored =
               content instanceof VersionTable.InFile old
-                  ? old.readPacked()
+                  ? reader.stored(old)
                   : Bodies.pack(content.body());
           packedSizes[doc] = stored.length;
         } else {
-          byte[] body = content.body();
+          byte[] body =
+              content instanceof VersionTable.InFile old ? reader.body(old) : content.body();
           byte[] packed = packer.pack(body);
           stored = packed == null ? body : packed;
           packedSizes[doc] = packed == null ? 0 : packed.length;

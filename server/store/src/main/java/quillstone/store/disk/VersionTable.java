@@ -61,8 +61,12 @@ final class VersionTable {
       return place.length();
     }
 
-    byte[] readPacked() {
-      return place.readPacked(table.section);
+    Section section() {
+      return table.section;
+    }
+
+    SourceDictionary dictionary() {
+      return table.dictionary;
     }
   }
 
