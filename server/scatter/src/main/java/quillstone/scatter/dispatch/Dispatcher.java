@@ -204,7 +204,7 @@ public final class Dispatcher {
     var silent = new ArrayList<NodeId>();
     for (Peer peer : peers) {
       send(peer, awakeNanos);
-      busy |= !peer.calls.awaited().isEmpty();
+      busy |= !peer.calls.awaited().isEmpty() || !peer.outbox.isEmpty();
       if (peer.level == Level.LEAF && peer.is(Liveness.State.OUT_OF_REACH, awakeNanos)) {
         silent.add(peer.node);
       }
@@ -216,7 +216,7 @@ public final class Dispatcher {
 
   private void send(Peer peer, long awakeNanos) {
     boolean probe = peer.needsProbe(awakeNanos);
-    if (!probe && peer.outbox.isEmpty()) {
+    if (!probe && (peer.outbox.isEmpty() || peer.restNanos(awakeNanos) > 0)) {
       return;
     }
     long mostJoined = ShardQueue.LONG_JOB_NANOS / Math.max(1, peer.costNanos(1));

@@ -21,6 +21,9 @@ final class Hedger {
   /** So few may all be slow by chance. More, with no answer for any, are a job that still runs. */
   private static final int FEW_SHARDS = 2;
 
+  /** Enough for a hedge at a long tick, and for hedges of its own slow shards. */
+  private static final long LAST_CHANCE_NANOS = 3 * PATIENCE_NANOS;
+
   private final ShardRouter router;
   private final Counter hedgesRefused;
   private final Counter silences;
@@ -138,12 +141,16 @@ final class Hedger {
    * is compared with the same task's other leaves, never with other tasks: a costly task is slow on
    * every replica, and a hedge would only double it.
    */
-  private static boolean hasBetter(
+  private boolean hasBetter(
       ShardQueue queue, Gather gather, Peer peer, long ageNanos, long nowNanos) {
     if (peer.level == Level.RELAY) {
       return queue.hasNearer(peer, nowNanos);
     }
+    // A leaf with a queue will soon get there, and its copyset can least afford the work twice.
+    boolean mayWait =
+        ageNanos <= PACES * PATIENCE_NANOS && router.remainingNanos(gather) > LAST_CHANCE_NANOS;
     return gather.hasAnswer()
+        && !(mayWait && peer.isWorkingOff(ageNanos, nowNanos))
         && ageNanos > PACES * gather.paceNanos()
         && queue.hasFellowWithin(ageNanos / PACES, peer, nowNanos);
   }

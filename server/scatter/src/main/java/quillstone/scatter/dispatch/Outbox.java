@@ -49,12 +49,13 @@ final class Outbox {
 
   /** An item runs on one thread, so only those with few enough shards are joined. */
   Load take(long mostJoined, long nowNanos) {
+    attempts.removeIf(attempt -> attempt.gather.isOver());
+    shardCount = 0;
     if (attempts.isEmpty()) {
       return Load.NONE;
     }
     List<Attempt> left = joined(mostJoined);
     attempts.clear();
-    shardCount = 0;
     ShardSet usual = left.getLast().asked;
     var batches = new ArrayList<Batch>(1);
     var ordered = new ArrayList<Attempt>(left.size());

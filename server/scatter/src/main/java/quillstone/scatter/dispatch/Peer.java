@@ -25,6 +25,9 @@ final class Peer {
   /** What a peer says of its queues holds for this long. */
   private static final long RECENT_NANOS = MILLISECONDS.toNanos(250);
 
+  /** A probe costs a reply too, so a busy peer gets one with every other request at most. */
+  private static final int PROBE_SPACINGS = 2;
+
   final NodeId node;
   final Level level;
 
@@ -38,6 +41,8 @@ final class Peer {
   final Trials trials = new Trials();
 
   private final Stopwatch sinceQueueTold = new Stopwatch();
+  private final Stopwatch sinceSent = new Stopwatch();
+  private long threadSpacingNanos;
   private long toldQueueNanos;
   private Outlook outlook = Outlook.CLEAR;
   private long shardNanos;
@@ -75,10 +80,32 @@ final class Peer {
         && !isUnexplained(wait.nanos(nowNanos), nowNanos);
   }
 
+  /** Whether it has said that it is working through a queue, and was heard within this time. */
+  boolean isWorkingOff(long waitNanos, long nowNanos) {
+    return sinceQueueTold.isUnder(RECENT_NANOS, nowNanos)
+        && liveness.wasHeardWithin(waitNanos, nowNanos)
+        && !liveness.isSuspect()
+        && toldQueueNanos >= LATE_NANOS / 2;
+  }
+
   /** Whether some of its work is overdue, and mostly neither for a queue nor for the way there. */
   boolean isHeldUp(long nowNanos) {
     long waitNanos = Math.max(calls.oldestAgeNanos(nowNanos), wait.nanos(nowNanos));
     return waitNanos >= PATIENCE_NANOS && isUnexplained(waitNanos, nowNanos);
+  }
+
+  /** Sets the least time between two calls to it while it is behind, if it has one thread. */
+  void setSpacing(long nanos) {
+    threadSpacingNanos = nanos;
+  }
+
+  /**
+   * How long its next call is held back. New work would only wait there too, and messages take a
+   * small node's time before any search does.
+   */
+  long restNanos(long nowNanos) {
+    boolean behind = calls.queuedShards() > 0 || wait.isLate(nowNanos);
+    return behind ? Math.max(0, spacingNanos() - sinceSent.nanos(nowNanos)) : 0;
   }
 
   /** Whether to ask it for a sign of life, and for the calls that never reached it. */
@@ -86,8 +113,9 @@ final class Peer {
     if (trials.isWanted()) {
       return true;
     }
-    boolean due = !liveness.wasProbedWithin(PATIENCE_NANOS, nowNanos);
-    if (liveness.isSuspect()) {
+    long gapNanos = PROBE_SPACINGS * spacingNanos();
+    boolean due = !liveness.wasProbedWithin(Math.max(gapNanos, PATIENCE_NANOS), nowNanos);
+    if (liveness.isSuspect() || liveness.wasProbedWithin(gapNanos, nowNanos)) {
       return due;
     }
     long ageNanos = calls.oldestAgeNanos(nowNanos);
@@ -102,6 +130,7 @@ final class Peer {
   void sent(Call call, boolean probe, long nowNanos) {
     calls.sent(call);
     if (!call.attempts().isEmpty()) {
+      sinceSent.restart(nowNanos);
       liveness.gotWork(nowNanos);
     }
     if (probe) {
@@ -124,6 +153,10 @@ final class Peer {
   void declined(Call call, long nowNanos) {
     wait.declined(call, nowNanos);
     toldQueue(0, nowNanos);
+  }
+
+  private long spacingNanos() {
+    return threadSpacingNanos / Math.max(1, parallelism);
   }
 
   private void toldQueue(long queueNanos, long nowNanos) {

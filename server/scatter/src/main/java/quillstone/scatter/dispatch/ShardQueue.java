@@ -267,7 +267,7 @@ final class ShardQueue {
   /** One that has not answered its probe may have stopped. */
   private static long lateNanos(Peer peer, long nowNanos) {
     long waitNanos = peer.wait.isLate(nowNanos) ? peer.wait.nanos(nowNanos) - LATE_NANOS : 0;
-    return waitNanos + (peer.liveness.isSuspect() ? PATIENCE_NANOS : 0);
+    return waitNanos + peer.restNanos(nowNanos) + (peer.liveness.isSuspect() ? PATIENCE_NANOS : 0);
   }
 
   /** This asker's own work there, and the cost of a message if it would get none otherwise. */

@@ -110,6 +110,10 @@ final class ShardRouter {
     gather.strand(shards, mayRecover, ticks);
   }
 
+  long remainingNanos(Gather gather) {
+    return gather.remainingNanos(loop.nanos());
+  }
+
   /** Ends a tick's routing. */
   void assign(long nowNanos) {
     topology().shuffle(loop.random());
@@ -127,15 +131,14 @@ final class ShardRouter {
       enqueue(gather, attempt.asked, attempt.reason, false);
       return false;
     }
-    long remainingNanos = gather.remainingNanos(loop.nanos());
-    strand(gather, attempt.asked, queue.mayRecover(attempt, remainingNanos, nowNanos));
+    strand(gather, attempt.asked, queue.mayRecover(attempt, remainingNanos(gather), nowNanos));
     return true;
   }
 
   private Topology adopt(ShardMap map) {
     var known = new LinkedHashMap<>(byAddress);
     // A node that has lost its seats is kept until the next change, for the answers that it owes.
-    byAddress.values().removeIf(peer -> peer.calls.awaited().isEmpty());
+    byAddress.values().removeIf(peer -> peer.calls.awaited().isEmpty() && peer.outbox.isEmpty());
     var next =
         new Topology(
             map,

@@ -36,6 +36,9 @@ final class Topology {
   /** A leaf then gets about 500 requests a second. */
   private static final long TICK_NANOS_PER_COORDINATOR = MICROSECONDS.toNanos(650);
 
+  /** A leaf that is behind gets about 250 calls a second for each thread, from all askers. */
+  private static final long SPACING_NANOS_PER_ASKER = MICROSECONDS.toNanos(4_000);
+
   private static final long MIN_TICK_NANOS = MILLISECONDS.toNanos(1);
   private static final long LONG_TICK_NANOS = MILLISECONDS.toNanos(10);
 
@@ -95,9 +98,19 @@ final class Topology {
             ? settings.tickNanos()
             : automaticTickNanos(asked, askedAtOnce, coordinators.size());
 
+    int allRelays = withRole(map, Role.RELAY).size();
+    int askers =
+        allRelays == 0
+            ? coordinators.size()
+            : Math.min(
+                allRelays / Math.max(1, settings.cells(leaves)),
+                RELAYS_PER_COORDINATOR * coordinators.size());
+    // At worst it is skipped at two ticks of three, as it is while its fellows take their turns.
+    long spacingNanos = Math.min(SPACING_NANOS_PER_ASKER * askers, 5 * tickNanos / 2);
     var ofCopysets = new ArrayList<ShardQueue>();
     for (Copyset copyset : sorted) {
       List<Peer> replicas = copyset.nodes().stream().map(n -> peers.apply(n, Level.LEAF)).toList();
+      replicas.forEach(peer -> peer.setSpacing(spacingNanos));
       ofCopysets.add(
           new ShardQueue(copyset.shards(), replicas, random.nextInt(replicas.size()), tickNanos));
     }

@@ -211,7 +211,7 @@ final class Admission implements Gate {
     } else {
       waiting.add(ticket);
       long leftNanos = Math.max(0, ticket.deadlineNanos - loop.nanos());
-      ticket.patience = loop.schedule((long) (PATIENCE * leftNanos), () -> giveUp(ticket));
+      ticket.patience = loop.schedule((long) (patience() * leftNanos), () -> giveUp(ticket));
     }
   }
 
@@ -226,6 +226,11 @@ final class Admission implements Gate {
       next.patience.cancel();
       next.onStart.accept(next);
     }
+  }
+
+  /** In overload it is halved, since a query that starts so late would only be partial. */
+  private synchronized double patience() {
+    return PATIENCE / (1 + strain.level(loop.nanos()));
   }
 
   private synchronized boolean tryStart(Ticket ticket) {

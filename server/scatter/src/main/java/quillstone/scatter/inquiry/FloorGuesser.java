@@ -2,6 +2,8 @@ package quillstone.scatter.inquiry;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -40,10 +42,13 @@ final class FloorGuesser {
   private static final int MAX_PILOT_LIMIT = 200;
 
   /** A query with less time left goes without a pilot. */
-  private static final long MIN_REMAINING_NANOS = MILLISECONDS.toNanos(120);
+  private static final long MIN_REMAINING_NANOS = MILLISECONDS.toNanos(80);
 
-  /** The pilot has this long, after its tick. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(20);
+  /**
+   * A pilot has this long, or two fifths of the time that is left. It is late when the cluster is
+   * busy, and a query without a floor is then three times as dear on every leaf.
+   */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(80);
 
   /** It does not wait for slow shards once this share of its sample has answered. */
   private static final double ENOUGH_SHARE = 0.6;
@@ -58,11 +63,16 @@ final class FloorGuesser {
   private final Allowance memory;
   private final Dispatcher dispatcher;
   private final int pilotLeaves;
+  private final Counter timelyPilots;
+  private final Counter latePilots;
 
   /** Each is a hash, above the bits of a score. */
   private final long[] remembered = new long[REMEMBERED];
 
-  FloorGuesser(Loop loop, Allowance memory, Dispatcher dispatcher, int pilotLeaves) {
+  FloorGuesser(
+      Loop loop, Allowance memory, Dispatcher dispatcher, int pilotLeaves, MeterRegistry meters) {
+    timelyPilots = meters.counter("quillstone.search.pilots", "outcome", "in_time");
+    latePilots = meters.counter("quillstone.search.pilots", "outcome", "late");
     this.loop = loop;
     this.memory = memory;
     this.dispatcher = dispatcher;
@@ -93,7 +103,7 @@ final class FloorGuesser {
     } else if (dispatcher.leaves(collection) >= pilotLeaves
         && search.limit() <= MAX_PILOT_LIMIT
         && deadlineNanos - loop.nanos() >= MIN_REMAINING_NANOS) {
-      pilot(collection, search, statistics, evidence, then);
+      pilot(collection, search, statistics, evidence, deadlineNanos, then);
     } else {
       then.accept(none(collection, search));
     }
@@ -115,6 +125,7 @@ final class FloorGuesser {
       Search search,
       Statistics statistics,
       QueryEvidence evidence,
+      long deadlineNanos,
       Consumer<Guess> then) {
     ShardSet sample = dispatcher.sample(collection);
     int length = safeRank(search.limit(), share(sample, collection));
@@ -128,10 +139,15 @@ final class FloorGuesser {
             new Task.Rank(trial, statistics, ScoreFloor.NONE),
             sample,
             evidence,
-            loop.nanos() + dispatcher.tickNanos() + PATIENCE_NANOS,
+            loop.nanos() + Math.min(PATIENCE_NANOS, (deadlineNanos - loop.nanos()) / 5 * 2),
             /* urgent= */ true,
             memory,
-            ended -> then.accept(guessFrom(ended.exact(), collection, search)));
+            ended -> {
+              Part sampled = ended.exact();
+              boolean enough = sampled.shards().size() >= ENOUGH_SHARE * sample.size();
+              (enough ? timelyPilots : latePilots).increment();
+              then.accept(guessFrom(sampled, collection, search));
+            });
     round.onStall(round.gather()::end);
     round.onPart(
         () -> {

@@ -70,7 +70,7 @@ public final class QueryBatcher {
             loop,
             memory,
             dispatcher,
-            new FloorGuesser(loop, memory, dispatcher, settings.pilotLeaves()),
+            new FloorGuesser(loop, memory, dispatcher, settings.pilotLeaves(), meters),
             new TextPolicy(),
             outcomes);
     loop.execute(() -> dispatcher.beforeEachTick(this::closeBatch));

@@ -135,7 +135,7 @@ final class QueryWindow {
     double useful = Math.max(recentlyEnded * SLACK_NANOS / MEMORY_NANOS, 2 * running.taken());
     // With no queue it grows by whole steps, as in TCP's slow start. Going on until answers are
     // slow would let in more than can finish, since those come too late.
-    boolean opening = recentQueueNanos < QUEUE_NANOS && !lost;
+    boolean opening = recentQueueNanos < QUEUE_NANOS && strain * slowness < 1 && !lost;
     size += STEP * Places.sizeOf(timeoutNanos) * (opening ? 1 : Math.max(-1, 1 - pressure));
     size = Math.clamp(size, LEAST, Math.max(atRest / 2, useful));
   }

@@ -70,7 +70,9 @@ final class ModelCluster {
 
   private void startDataNode(NodeId id, Boot boot) {
     var node = new ModelNode(boot.loop(), shape);
-    var network = new CostlyNetwork(boot.network(), boot.loop(), node::charge);
+    var network =
+        new CostlyNetwork(
+            boot.network(), boot.loop(), CostlyNetwork.LEAF_MESSAGE_NANOS, node::charge);
     dataNodes.put(id, node);
     networks.add(network);
     SearchLeaf.start(boot.loop(), network, node, node, meters);
@@ -78,7 +80,8 @@ final class ModelCluster {
   }
 
   private void startCoordinator(NodeId id, Boot boot) {
-    var network = new CostlyNetwork(boot.network(), boot.loop(), _ -> {});
+    var network =
+        new CostlyNetwork(boot.network(), boot.loop(), CostlyNetwork.MESSAGE_NANOS, _ -> {});
     EvidenceSource oneRoundTrip =
         () -> {
           var evidence = new CompletableFuture<Evidence>();

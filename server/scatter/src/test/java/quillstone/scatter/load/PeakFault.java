@@ -19,6 +19,8 @@ enum PeakFault {
   SURVIVOR,
   /** Two replicas of one copyset are paused for a second. */
   BURST,
+  /** Each second, two replicas of another copyset are paused for 300 ms. */
+  EPISODES,
   /** A rack returns after a second, twenty times slower. */
   COLD_RACK;
 
@@ -32,6 +34,15 @@ enum PeakFault {
       case DISKS_AND_CUTS -> stallAndCut(cluster);
       case SURVIVOR -> pair.forEach(node -> cluster.world.machine(node).kill());
       case BURST -> pair.forEach(node -> cluster.world.machine(node).pauseFor(SECONDS));
+      case EPISODES -> {
+        for (int second = 0; second * SECONDS < forNanos; second++) {
+          var copysets = cluster.map.copysets();
+          for (NodeId node : copysets.get(second % copysets.size()).nodes().subList(0, 2)) {
+            cluster.world.after(
+                second * SECONDS, () -> cluster.world.machine(node).pauseFor(3 * SECONDS / 10));
+          }
+        }
+      }
       case COLD_RACK -> {
         for (NodeId id : cluster.firstRack()) {
           ModelNode node = cluster.dataNodes.get(id);
