@@ -214,9 +214,15 @@ public final class Dispatcher {
     worked = false;
   }
 
+  private boolean mayRest(Peer peer, long awakeNanos) {
+    long restNanos = peer.restNanos(awakeNanos);
+    return restNanos > 0
+        && !peer.outbox.hasRepeatDueBy(loop.nanos() + restNanos + ticker.intervalNanos());
+  }
+
   private void send(Peer peer, long awakeNanos) {
     boolean probe = peer.needsProbe(awakeNanos);
-    if (!probe && (peer.outbox.isEmpty() || peer.restNanos(awakeNanos) > 0)) {
+    if (!probe && (peer.outbox.isEmpty() || mayRest(peer, awakeNanos))) {
       return;
     }
     long mostJoined = ShardQueue.LONG_JOB_NANOS / Math.max(1, peer.costNanos(1));

@@ -42,6 +42,16 @@ final class Outbox {
     return attempts.isEmpty();
   }
 
+  /** Whether some repeat would be of no use any more by this time. It passes the peer's queue. */
+  boolean hasRepeatDueBy(long nanos) {
+    for (Attempt attempt : attempts) {
+      if (attempt.isRepeat() && attempt.isWanted() && attempt.gather.remainingNanos(nanos) < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void add(Attempt attempt) {
     shardCount += attempt.asked.size();
     attempts.add(attempt);
