@@ -65,6 +65,19 @@ Ratios on the large text. The middle steps come from shorter runs of those rows 
 
 The dictionary was a wrong guess: the profile then showed the time in hashing the keys. The mean within 20,000 buckets is still slower than in OpenSearch.
 
+## What a plain page pays
+
+Nothing that shows at a node. Mean microseconds of CPU from `SearcherBenchmark --docs 20000 --shards 50 --queries 3000`, in two runs of `78e2706b` side by side with and without only these changes:
+
+| job | without | with |
+| --- | --- | --- |
+| titles | 152, 139 | 131, 139 |
+| page | 112, 106 | 105, 110 |
+| page, newest first | 110, 103 | 101, 101 |
+| snippets of 20 hits | 467, 447 | 423, 449 |
+
+The coordinator's part was not measured: a run of the *pages* mix overloaded both builds.
+
 ## What the comparisons found
 
 - A column holds each document's different values, so a number that one array repeats is summed once. Brute force showed it, and now does the same. Counting the copies needs another format of columns.
