@@ -49,10 +49,12 @@ final class TestFeed implements IndexFollower.Feed, AutoCloseable {
   /** Runs once, in the middle of the tier's next long work. */
   Runnable meanwhile = () -> {};
 
+  private final Mapping mapping;
   private final BlockPool pool;
   private long changes;
 
   TestFeed(Mapping mapping, long budgetBytes) {
+    this.mapping = mapping;
     pool = new BlockPool(budgetBytes);
     segments = new TestSegments(mapping);
     tier = new YoungTier(mapping, this, () -> nanos);
@@ -70,7 +72,7 @@ final class TestFeed implements IndexFollower.Feed, AutoCloseable {
     segments.flush(merged);
     tier.rewritten(
         sources.stream().map(SegmentView::segment).toList(),
-        new DocOrder(sources, _ -> true),
+        new DocOrder(sources, _ -> true).sortedFor(mapping),
         segments.views().reversed().get(1).segment());
   }
 
