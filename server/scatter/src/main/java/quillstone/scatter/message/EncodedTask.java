@@ -24,7 +24,7 @@ public final class EncodedTask {
   /** Only a ranking has a frame. */
   private record Encoding(@Nullable RankFrame frame, byte[] rest) {}
 
-  /** A shorter task needs no room, since the number of jobs has a limit too. */
+  /** A task with no longer part needs no room, since the number of jobs has a limit too. */
   private static final int LIGHT_BYTES = 1 << 10;
 
   private final int longBytes;
@@ -37,10 +37,11 @@ public final class EncodedTask {
   }
 
   private EncodedTask(Encoding encoding) {
-    boolean light = encoding.rest.length <= LIGHT_BYTES;
+    int frameBytes = encoding.frame == null ? 0 : encoding.frame.encodedBytes();
+    boolean light = Math.max(frameBytes, encoding.rest.length) <= LIGHT_BYTES;
     this.encoding = encoding;
     this.task = light ? decode(encoding) : null;
-    this.longBytes = light ? 0 : encoding.rest.length;
+    this.longBytes = light ? 0 : frameBytes + encoding.rest.length;
   }
 
   /** A long task that came from another node is decoded only now, and may prove malformed. */

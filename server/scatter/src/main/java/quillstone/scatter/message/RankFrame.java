@@ -20,6 +20,8 @@ final class RankFrame {
   /** The search has {@link #NO_QUERY}, and the fields are in order of name. */
   private record Content(Search search, Map<String, Statistics.Field> totals) {}
 
+  private record Decoded(Content content, List<String> fields) {}
+
   private static final Query NO_QUERY = new Query.MatchNone();
   private static final Codec<Content> CONTENT = Codec.of(Content.class);
 
@@ -31,15 +33,14 @@ final class RankFrame {
 
   private static final int MAX_KEPT_BYTES = 1024;
 
-  private final Content content;
-  private final List<String> fields;
   private final byte[] bytes;
   private final int hash;
 
+  /** Null until it is needed, since a node decodes a long frame only if it has room for it. */
+  private volatile @Nullable Decoded decoded;
+
   private RankFrame(byte[] bytes, int hash) {
-    content = CONTENT.decode(bytes);
     this.bytes = bytes;
-    fields = List.copyOf(content.totals.keySet());
     this.hash = hash;
   }
 
@@ -62,12 +63,27 @@ final class RankFrame {
 
   /** The fields that have totals. */
   List<String> fields() {
-    return fields;
+    return decoded().fields;
+  }
+
+  int encodedBytes() {
+    return bytes.length;
   }
 
   Task.Rank around(Query query, Map<Query.Term, Long> holders, ScoreFloor floor) {
+    Content content = decoded().content;
     return new Task.Rank(
         with(query, content.search), new Statistics(content.totals, holders), floor);
+  }
+
+  private Decoded decoded() {
+    Decoded known = decoded;
+    if (known == null) {
+      Content content = CONTENT.decode(bytes);
+      known = new Decoded(content, List.copyOf(content.totals.keySet()));
+      decoded = known;
+    }
+    return known;
   }
 
   /** A search's own statistics are left out, since its task has them. */

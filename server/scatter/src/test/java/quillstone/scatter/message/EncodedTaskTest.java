@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
+import quillstone.model.search.Refinement;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Search;
@@ -57,6 +59,22 @@ class EncodedTaskTest {
 
       assertThat(thrown == null || thrown instanceof MalformedException).as("%s", thrown).isTrue();
     }
+  }
+
+  @Test
+  void aLongQueryBesideTheMainOneMakesATaskLong() {
+    var ids = new Query.Ids(IntStream.range(10_000, 20_000).mapToObj(Integer::toString).toList());
+    var all = new Query.MatchAll();
+    List<Facet> facets = List.of(new Facet.Filtered(ids, new Facet.ByValue("kind")));
+    List<Task> tasks =
+        List.of(
+            rank(Search.top(all, 20, Fetch.NOTHING).refinedBy(new Refinement(ids, null, null))),
+            rank(new Search(all, 0, List.of(), null, 0, facets, Fetch.NOTHING)));
+
+    List<EncodedTask> arrived = MESSAGE.decode(encode(tasks)).tasks();
+
+    assertThat(arrived).map(EncodedTask::longBytes).allMatch(bytes -> bytes > 50_000);
+    assertThat(arrived).map(EncodedTask::task).isEqualTo(tasks);
   }
 
   @Test
