@@ -80,5 +80,5 @@ The coordinator's part was not measured: a run of the *pages* mix overloaded bot
 
 ## What the comparisons found
 
-- A column holds each document's different values, so a number that one array repeats is summed once. Brute force showed it, and now does the same. Counting the copies needs another format of columns.
+- A column held each document's different values, so a number that one array repeats was summed once. Brute force showed it, and was at first made to do the same. It is [fixed](bugs/a-repeated-number-is-summed-once.md).
 - With no `query`, OpenSearch scores inner hits 0. Here they score 1, as their group does.

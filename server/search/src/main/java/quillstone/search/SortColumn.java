@@ -92,11 +92,14 @@ final class SortColumn {
   int group(int doc) {
     int start = column == null ? 0 : column.start(doc);
     int values = column == null ? 0 : column.start(doc + 1) - start;
-    if (values > 1) {
+    if (column == null || values == 0) {
+      return -1;
+    }
+    if (values > 1 && column.ordinal(start) != column.ordinal(start + values - 1)) {
       throw new TooMuchWorkException(
           "[collapse] needs a field with one value, but a match has several");
     }
-    return values == 0 ? -1 : requireNonNull(column).ordinal(start);
+    return column.ordinal(start);
   }
 
   long place(int doc, float score) {

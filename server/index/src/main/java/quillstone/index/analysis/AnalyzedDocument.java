@@ -6,11 +6,11 @@ import org.jspecify.annotations.Nullable;
 public final class AnalyzedDocument {
   /** The values of one field. */
   public sealed interface Field permits TokenList, Numbers {
-    /** How many terms a text has, or how many different values any other field has. */
+    /** How many terms, different keywords or numbers it has. */
     int length();
   }
 
-  /** A date or number field, with its different values in ascending order. */
+  /** A date or number field, with its values in ascending order, and every copy of each. */
   public record Numbers(long[] values) implements Field {
     @Override
     public int length() {

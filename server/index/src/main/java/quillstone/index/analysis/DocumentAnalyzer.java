@@ -36,7 +36,7 @@ public final class DocumentAnalyzer {
       if (terms != null) {
         analyzed[i] = terms.tokens();
       } else if (numbers != null) {
-        analyzed[i] = new AnalyzedDocument.Numbers(sortedDistinct(numbers.toArray()));
+        analyzed[i] = new AnalyzedDocument.Numbers(numbers.sort().toArray());
       }
     }
     return new AnalyzedDocument(analyzed);

@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
 import quillstone.model.search.Value;
 
 /**
- * Each document's different values in a keyword, date or number field. The segment numbers the
- * values from 0, and calls those numbers ordinals.
+ * Each document's values in a keyword, date or number field. The segment numbers the different
+ * values from 0, and calls those numbers ordinals. A document has each of its keywords once. Its
+ * numbers ascend, and repeat as they do in its source, since a sum counts every copy.
  */
 public interface Column {
   int valueCount();

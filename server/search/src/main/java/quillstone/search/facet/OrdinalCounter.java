@@ -65,7 +65,7 @@ final class OrdinalCounter implements SegmentCounter {
           at++) {
         int ordinal = column.ordinal(at);
         // A document's numbers ascend, so those of one bucket are neighbours.
-        if (histogram && at > start && bucketOf(ordinal) == bucketOf(column.ordinal(at - 1))) {
+        if (numeric && at > start && bucketOf(ordinal) == bucketOf(column.ordinal(at - 1))) {
           continue;
         }
         if (counts == null) {

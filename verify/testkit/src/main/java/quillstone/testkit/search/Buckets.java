@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.BucketDetail;
@@ -30,9 +31,7 @@ import quillstone.model.search.Value;
 record Buckets(BiPredicate<Query, ParsedDocument> matches) {
   FacetCounts count(Facet facet, List<ParsedDocument> documents) {
     List<Value> values =
-        documents.stream()
-            .flatMap(each -> each.field(facet.field()).values.stream().distinct())
-            .toList();
+        documents.stream().flatMap(each -> counted(each.field(facet.field()).values)).toList();
     return switch (facet) {
       case Facet.Total _ -> FacetCounts.whole(documents.size());
       case Facet.Summary(_, Mapping.Type type) ->
@@ -57,6 +56,13 @@ record Buckets(BiPredicate<Query, ParsedDocument> matches) {
         yield FacetCounts.of(counts);
       }
     };
+  }
+
+  /** A number counts as often as a document has it, and a keyword once. */
+  private static Stream<Value> counted(List<Value> own) {
+    return own.stream().allMatch(Value.Numeric.class::isInstance)
+        ? own.stream()
+        : own.stream().distinct();
   }
 
   private static BucketDetail detailOf(Facet inner, FacetCounts counts) {
