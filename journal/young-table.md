@@ -60,7 +60,7 @@ The first rule allowed a write for every 4 searches. On six nodes with a million
 
 ## Wrong guesses
 
-- That a real node would keep the ratio of the ranking alone. Both builds take 11 to 17 µs more there than in one process, which we did not trace.
+- That a real node would keep the ratio of the ranking alone. Both builds take 11 to 17 µs more there than in one process, and the profile has the same shape, so we put it down to caches that go cold between ticks.
 - That an erasure is rare. A pass follows every recovery, and each rebuilt the table while the node was at its busiest. Now only a takedown or a dropped shard does that.
 - That a search may append from its own snapshot. An old one could bring an erased document into the new table, so it appends from the latest.
 

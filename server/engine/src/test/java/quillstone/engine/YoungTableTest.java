@@ -8,8 +8,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.index.io.BlockPool;
 import quillstone.model.document.Change;
 import quillstone.model.runtime.DiskGate;
@@ -29,27 +30,33 @@ class YoungTableTest {
   @TempDir Path folder;
 
   /** Searches until the index has begun a table, and waits for that. */
-  static void earnTable(TestIndex index, BlockPool pool) {
+  private static void earnTable(TestIndex index, BlockPool pool) {
     while (pool.spare().lentBytes() == 0) {
       var _ = index.search(Search.top(new Query.Term("body", "court"), 1, Fetch.NOTHING));
     }
     var _ = await(index.store().erase(index.all, 1));
   }
 
-  @Test
-  void hitsAreThoseOfTheSnapshotInWhichASearchBegan() throws IOException {
+  /** With little memory, the table leaves the first and largest segment to passes. */
+  @ParameterizedTest(name = "{0} documents in {1} MB")
+  @CsvSource({"300, 1024, 100", "5000, 10, 15"})
+  void hitsAreThoseOfTheSnapshotInWhichASearchBegan(int size, long megabytes, int rounds)
+      throws IOException {
     var random = new SplittableRandom(Integer.getInteger("seed", 1));
     var collection = new CollectionSpec("archive", 6, RandomCorpus.RICH_MAPPING);
     var corpus = new RandomCorpus(random, collection.mapping(), collection.shardCount());
     var queries = new RandomQueries(random, corpus);
     var bruteForce = new BruteForce(collection.mapping());
-    var pool = new BlockPool(1 << 30);
+    var pool = new BlockPool(megabytes << 20);
     var checks = new ArrayList<Runnable>();
     var settings = TestIndex.in(pool, TestIndex.settings(4, 1 << 19));
     try (var index = new TestIndex(folder, collection, settings, DiskGate.OPEN)) {
-      index.apply(corpus.add(300));
+      index.apply(corpus.add(size));
+      index.checkpoint();
+      await(index.node.tidy());
+      index.apply(corpus.add(50));
       earnTable(index, pool);
-      for (int round = 0; round < Integer.getInteger("rounds", 100); round++) {
+      for (int round = 0; round < Integer.getInteger("rounds", rounds); round++) {
         List<Change> documents = List.copyOf(corpus.documents());
         for (int i = 0; i < 6; i++) {
           Query query = random.nextBoolean() ? queries.plain() : queries.any();

@@ -6,6 +6,8 @@ import java.util.Arrays;
 final class DocumentKeys {
   private static final int USUAL_KEYS = 1 << 11;
 
+  private static final int BYTES_PER_KEY = 6 * Integer.BYTES;
+
   /** In order of arrival. */
   int[] handles = new int[USUAL_KEYS];
 
@@ -36,6 +38,7 @@ final class DocumentKeys {
     handles[count] = handle;
     frequencies[count++] = 1;
     if (count == handles.length) {
+      TableHeap.requireRoomFor(2L * count * BYTES_PER_KEY);
       resize(2 * count);
     }
   }

@@ -18,7 +18,8 @@ final class InvertedField implements SegmentRows.Words {
   static final int OCCURRENCE_INTS = 2;
 
   private final IntMemory scratch;
-  private final BytesRefArray terms = new BytesRefArray(Counter.newCounter());
+  private final Counter termBytes = Counter.newCounter();
+  private final BytesRefArray terms = new BytesRefArray(termBytes);
   private final BytesRefBuilder text = new BytesRefBuilder();
 
   // Where each document's occurrences lie, and in the end its row.
@@ -37,6 +38,7 @@ final class InvertedField implements SegmentRows.Words {
     int[] holders = new int[docs + Long.SIZE];
     for (TermCursor cursor = field.sortedTerms(); cursor.next(); ) {
       poll.run();
+      TableHeap.requireRoomFor(termBytes.get() + (long) Integer.BYTES * terms.size());
       scatter(terms.append(cursor.term()), cursor.postings(), isText, holders);
     }
     for (int doc = 0; doc < docs; doc++) {

@@ -74,8 +74,24 @@ final class SegmentRows implements AutoCloseable {
     return words;
   }
 
+  /** Whether any of its documents is too long for a table. */
+  static boolean hasTooLongRow(Mapping mapping, Segment segment) {
+    for (int i = 0; i < mapping.fields().size(); i++) {
+      FieldIndex field = textual(mapping, segment, i);
+      for (int doc = 0; field != null && doc < segment.size(); doc++) {
+        if (field.length(doc) > TableHeap.MAX_ROW_WORDS) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Reads all the postings of the fields that have no rows. The poll may throw to stop it. */
   void invert(Mapping mapping, BlockPool pool, Runnable poll) {
+    if (hasTooLongRow(mapping, segment)) {
+      throw new TableFullException();
+    }
     for (int i = 0; i < fields.length; i++) {
       FieldIndex field = textual(mapping, segment, i);
       if (field == null || fields[i] != null) {

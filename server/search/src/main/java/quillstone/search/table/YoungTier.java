@@ -39,6 +39,7 @@ public final class YoungTier implements IndexFollower {
   private static final double FILL_TO_REBUILD = 0.95;
   private static final int NEGLIGIBLE_DOCS = 1 << 12;
   private static final long RETRY_NANOS = SECONDS.toNanos(10);
+  private static final int MAX_DOUBLINGS = 5;
 
   /** An erasure replaces a table so old in any case, and so superseded text leaves it too. */
   private static final long DEAD_TEXT_NANOS = HOURS.toNanos(1);
@@ -57,6 +58,7 @@ public final class YoungTier implements IndexFollower {
   // Owned by the feed's thread.
   private final TablePayoff payoff = new TablePayoff();
   private long nextBuildNanos;
+  private int failures;
   private long builtNanos;
   private long builtAfterRemovals;
 
@@ -160,7 +162,7 @@ public final class YoungTier implements IndexFollower {
   /** Builds a table now if there is memory for one, whether or not it pays. */
   public void rebuild() {
     long startNanos = clock.getAsLong();
-    long restNanos = RETRY_NANOS;
+    long restNanos = RETRY_NANOS << Math.min(failures++, MAX_DOUBLINGS);
     long removals = feed.removalCount();
     try {
       TableFollower next = build();
@@ -172,9 +174,10 @@ public final class YoungTier implements IndexFollower {
       builtNanos = startNanos;
       builtAfterRemovals = removals;
       restNanos = 0;
+      failures = 0;
     } catch (TableFullException _) {
       // There may be room once the old one has gone.
-      restNanos = current == null ? RETRY_NANOS : 0;
+      restNanos = current == null ? restNanos : 0;
       replace(null);
     } catch (BlockUnavailableException | CancellationException _) {
       // Searches go on without it.
@@ -248,7 +251,7 @@ public final class YoungTier implements IndexFollower {
       bytes -=
           YoungTable.bytesFor(
               mapping, SegmentRows.countWords(mapping, view.segment(), 0, size), size);
-      if (bytes < 0) {
+      if (bytes < 0 || SegmentRows.hasTooLongRow(mapping, view.segment())) {
         affordableDocs = liveCount(chosen) + view.liveCount() / 2;
         break;
       }

@@ -69,6 +69,17 @@ class YoungTierTest {
   }
 
   @Test
+  void aSegmentWithAnEnormousDocumentIsLeftOut() {
+    String body = "a ".repeat(TableHeap.MAX_ROW_WORDS + 1);
+    feed.apply(List.of(change("long", "{\"body\":\"%s\"}".formatted(body))));
+    feed.flush(1);
+    putAll(500, 600);
+    pass(3, 200, 0);
+
+    assertThat(uncovered()).containsExactly(feed.segments.views().getFirst());
+  }
+
+  @Test
   void aFullTableIsReplaced() {
     pass(2, 200, 0);
     int capacity = table().capacity;

@@ -1,0 +1,18 @@
+package quillstone.search.table;
+
+/** Bounds the arrays that making a table keeps on the heap. Text that needs more gets no table. */
+final class TableHeap {
+  private static final long MAX_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
+
+  /** The most words in one field of one document. Each takes up to 32 bytes on its way in. */
+  static final int MAX_ROW_WORDS = (int) (MAX_BYTES / 32);
+
+  private TableHeap() {}
+
+  /** For one field's terms in a segment, or its keys in a document. */
+  static void requireRoomFor(long bytes) {
+    if (bytes > MAX_BYTES) {
+      throw new TableFullException();
+    }
+  }
+}
