@@ -75,6 +75,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [One matcher tree for general queries, rather than Lucene over the same documents](general-queries.md)
 - [One matcher tree over windows of bits](matching-in-windows.md)
 - [Ranking in passes from the shortest lists](ranking-in-passes.md)
+- [Ordered shards, flat lists and more pairs](full-size-shards.md)
 - [Long disjunctions](long-disjunctions.md)
 - [Phrases without positions](phrases-without-positions.md)
 - [Ranking waits for memory, so overlap the misses](overlapping-cache-misses.md)
