@@ -114,6 +114,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [A receipt is the body of its takedown, and a repeat settles the first](receipts.md)
 - [Each node erases alone, and a receipt waits for those that held its shard](erasure.md)
 - [Erasure rewrites segments, and old edits go within a day](rewriting-for-erasure.md)
+- [Erasure renumbers a segment's lists, and still rewrites them](renumbering-for-erasure.md)
 - [Lists of ids to take down](takedown-lists.md)
 - [Back up writes, not files](backup.md)
 - [Incremental backups compare versions, and lists of takedowns are sorted on disk](incremental-backups.md)

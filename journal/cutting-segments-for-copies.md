@@ -22,3 +22,18 @@ So the floor is one rewrite of what is wanted.
 - **Other senders need no new proof.** Their files bring their cursors, as a pull from them would, so the pull follows its own peer's log from there. That needs the [longer history](history-on-disk.md).
 - **A sender says "not yet".** A cut may wait for the heap of a merge, and silence would make the receiver leave it. One that says so for five minutes is given up.
 - **One piece in flight.** The sender works ahead and the receiver writes behind, so a piece of 1 MiB needs a round trip of under 20 ms for the aim, with two senders. A window would have had to relearn what slow links taught the present exchange.
+
+## What it gave
+
+One run each of `perf/scripts/upkeep`, on a quiet machine, soon after the load.
+
+| | documents | time | MB a second | the receiver's CPU, its start included |
+| --- | --- | --- | --- | --- |
+| `78e2706b` | 1 million | 76 s | 26 | 206 s |
+| Cuts from two senders, with [renumbering](renumbering-for-erasure.md) | 1 million | 27 s | 82 | 76 s |
+| The same | 2.5 million | 126 s | 44 | 133 s |
+
+Segments grew by a tenth in between, so the times compare better than the rates. The parts were not timed one by one.
+
+We expected the larger run to be the faster, since the node's start counts for less. Each sender took 98 µs a document there, five times what an erasure takes. **The cause is not established.**
+The likely one is that each cut queues for the heap behind one of the large merges that follow a load. Borrowing it once for a whole stream would end that, but could hold up erasure meanwhile, and was not tried.
