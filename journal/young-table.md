@@ -61,6 +61,8 @@ The first rule allowed a write for every 4 searches. On six nodes with a million
 ## Wrong guesses
 
 - That a real node would keep the ratio of the ranking alone. Both builds take 11 to 17 µs more there than in one process, and the profile has the same shape, so we put it down to caches that go cold between ticks.
+- That the table is never much slower than the segments. `perf/scripts/hunt` on 116,000 passages found five kinds of query whose bounds rule out little: eight required groups, a high `minimum_should_match`, fifty ranges,
+  a filter with optional words, and one keyword. They took 22, 11, 10, 7 and 5 times Lucene's CPU. The ranker now gives such a query back, and they take 3.4, 5.7, 1.0, 3.4 and 2.7. The last two took 1.5 and 1.7 before there was a table.
 - That an erasure is rare. A pass follows every recovery, and each rebuilt the table while the node was at its busiest. Now only a takedown or a dropped shard does that.
 - That a search may append from its own snapshot. An old one could bring an erased document into the new table, so it appends from the latest.
 

@@ -25,7 +25,7 @@ import quillstone.store.Snapshot;
 record TableStage(
     YoungTier tier, Mapping mapping, Task.Rank task, Snapshot snapshot, ShardSet shards) {
   /** More matches that all tie are sooner read from the segments, in order of id. */
-  private static final int MAX_TIES = 1 << 13;
+  private static final int MAX_TIES = 1 << 9;
 
   /** Null unless the search wants just a few of the best hits by score. */
   static @Nullable TableStage of(
@@ -90,9 +90,9 @@ record TableStage(
     var search =
         new TableSearch(view, shards.containsAll(snapshot.present()) ? null : shards, account);
     List<ScoredDoc> hits = ranker.rank(search, limit, top.barScore(), barId);
-    if (!hits.isEmpty()) {
+    if (hits != null && !hits.isEmpty()) {
       top.settle(hits);
     }
-    return true;
+    return hits != null;
   }
 }

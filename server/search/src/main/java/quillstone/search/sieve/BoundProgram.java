@@ -35,6 +35,9 @@ final class BoundProgram {
   private static final int ROUNDING_UNITS = 4;
   private static final float MAX_STRETCH = 64;
 
+  /** Each brings whole buckets of candidates, however narrow it is. */
+  private static final int MAX_RANGES = 4;
+
   final QueryProgram program;
 
   /** Of each word. */
@@ -79,16 +82,18 @@ final class BoundProgram {
     this.program = program;
   }
 
-  /** False if the table has no key for some node. */
+  /** False if the table has no key for some node, or does not suit the program. */
   boolean bind(YoungTable table) {
     float total = 0;
+    int ranges = 0;
     for (int n = 0; n < program.nodes; n++) {
       total += program.kind[n] == BEST ? 0 : program.weight[n];
+      ranges += program.kind[n] == RANGE ? 1 : 0;
       if (!(program.weight[n] >= 0) || (program.kind[n] >= RANGE && !hasKey(table, n))) {
         return false;
       }
     }
-    if (!(total < 1e30f)) {
+    if (!(total < 1e30f) || ranges > MAX_RANGES) {
       return false;
     }
     unitsPerScore = ALL_UNITS / Math.max(total, 1e-20f);

@@ -13,11 +13,16 @@ import quillstone.search.table.YoungTable;
  * the last hit once there are enough. Ids are read only if their starts are equal.
  */
 final class TableHits {
+  private static final int ID_WORK = 32;
+
   private final TableView view;
   private final int[] docs;
   private final float[] scores;
   private final byte @Nullable [] floorId;
   private int size;
+
+  /** About how many leaves have been scored, with the cost of reading ids counted likewise. */
+  long work;
 
   float barScore;
 
@@ -48,7 +53,7 @@ final class TableHits {
     long start = view.table.idStart(doc);
     return floorId == null
         || start < barIdStart
-        || (start == barIdStart && view.segment(doc).compareId(view.local(doc), floorId) <= 0);
+        || (start == barIdStart && Arrays.compareUnsigned(idOf(doc), floorId) <= 0);
   }
 
   /** Takes a document that it wants and does not have. */
@@ -85,6 +90,7 @@ final class TableHits {
   }
 
   private byte[] idOf(int doc) {
+    work += ID_WORK;
     return view.segment(doc).id(view.local(doc));
   }
 }

@@ -34,6 +34,9 @@ public final class TableRanker {
 
   private static final int FEW_SURVIVORS = 16;
 
+  /** A few tenths of a millisecond. */
+  private static final int MAX_WORK = 40_000;
+
   private final QueryProgram program = new QueryProgram();
   private final ProgramScorer scorer = new ProgramScorer(program);
   private final BoundProgram lists = new BoundProgram(program);
@@ -59,11 +62,11 @@ public final class TableRanker {
   }
 
   /**
-   * The best hits first.
+   * The best hits first. Null if bounds rule out so little that the segments will be quicker.
    *
    * @param floorId of the hits with exactly the floor, the greatest id that is wanted; null for all
    */
-  public List<ScoredDoc> rank(
+  public @Nullable List<ScoredDoc> rank(
       TableSearch search, int limit, float floor, byte @Nullable [] floorId) {
     if (lists.bound[0] < lists.needOf(floor)) {
       return List.of();
@@ -79,6 +82,9 @@ public final class TableRanker {
     for (int trial = guesses ? 0 : TRIALS.length - 1; ; trial++) {
       int tried = (int) (TRIALS[trial] * lists.bound[0]);
       rankFrom(tried, search, leaves, hits, limit);
+      if (hits.work > MAX_WORK) {
+        return null;
+      }
       if (tried <= lists.needOf(hits.barScore)) {
         return hits.toList();
       }
@@ -158,7 +164,7 @@ public final class TableRanker {
       TableLeaves leaves,
       TableHits hits) {
     Candidates survivors = sieve.candidates;
-    for (int next = 0, most = limit; next < survivors.size; ) {
+    for (int next = 0, most = limit; next < survivors.size && hits.work <= MAX_WORK; ) {
       most = Math.min(MAX_DOCS, 2 * most);
       int need = lists.needOf(hits.barScore) - sieve.plan.left[0];
       boolean onlyTies = ceiling <= hits.barScore;
@@ -171,6 +177,7 @@ public final class TableRanker {
           batch.docs[count++] = doc;
         }
       }
+      hits.work += (long) count * program.nodes;
       search.account().poll((long) count * program.nodes);
       for (leaves.exact = false; count > 0; leaves.exact = true) {
         count = offer(leaves, count, search, hits);

@@ -30,6 +30,7 @@ import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.search.account.SearchAccount;
+import quillstone.search.match.ScoredDoc;
 import quillstone.search.sieve.TableRanker;
 import quillstone.search.sieve.TableSearch;
 import quillstone.testkit.search.BruteForce;
@@ -242,7 +243,6 @@ class TableRankingTest {
       if (ranker == null) {
         return;
       }
-      answered++;
       var search = Search.top(query, List.of(1, 3, 20, 100).get(random.nextInt(4)), Fetch.NOTHING);
       List<Hit> best =
           bruteForce
@@ -257,9 +257,14 @@ class TableRankingTest {
               ? ScoreFloor.NONE
               : ScoreFloor.at(best.get(random.nextInt(best.size())));
       byte[] floorId = floor.lastId() == null ? null : floor.lastId().getBytes(UTF_8);
-      assertThat(
-              ranker.rank(
-                  new TableSearch(view, shards, account), search.limit(), floor.score(), floorId))
+      List<ScoredDoc> hits =
+          ranker.rank(
+              new TableSearch(view, shards, account), search.limit(), floor.score(), floorId);
+      if (hits == null) {
+        return;
+      }
+      answered++;
+      assertThat(hits)
           .as("%s", query)
           .map(hit -> new String(hit.id(), UTF_8) + " " + hit.score())
           .isEqualTo(
