@@ -117,6 +117,28 @@ class LiveMappingTest {
   }
 
   @Test
+  void anUpdateIsIndexedByTheAddedFieldsAndAddsItsOwn() {
+    one.ok("PUT /edited", "");
+    one.ok("PUT /edited/_doc/1", "{'text':'order','cited':1}");
+    two.ok("POST /edited/_update/1", "{'doc':{'cited':2}}");
+    assertThat(one.ids("edited", "{'query':{'match':{'text':'order'}}}")).containsExactly("1");
+
+    two.ok("POST /edited/_update/1", "{'doc':{'judge':'hand'}}");
+    two.ok(
+        "POST /edited/_bulk",
+        """
+        {'update':{'_id':'2'}}
+        {'doc':{'court':'tax','judge':'other'},'doc_as_upsert':true}
+        {'update':{'_id':'2'}}
+        {'doc':{'judge':'hand'}}
+        """);
+
+    assertThat(one.ids("edited", "{'query':{'match':{'judge':'hand'}}}"))
+        .containsExactlyInAnyOrder("1", "2");
+    assertThat(one.ids("edited", "{'query':{'match':{'court':'tax'}}}")).containsExactly("2");
+  }
+
+  @Test
   void writersThatRaceToAddFieldsAreAllFoundAtOnce() {
     one.ok("PUT /free", "{'settings':{'number_of_shards':2}}");
     assertThat(two.ids("free", "{'query':{'match':{'f0':'word'}}}")).isEmpty();

@@ -131,9 +131,9 @@ final class UpdateRounds {
   private void merge(int place, Change read, List<Step> steps) {
     Update update = ((Updating) items.get(place)).update();
     try {
-      Write put = update.putAfter(read);
-      byte[] shown =
-          update.shownOf(put == null ? read.body() : new Writes(index).checked(put).body());
+      Write merged = update.putAfter(read);
+      Write put = merged == null ? null : new Writes(index).checked(merged);
+      byte[] shown = update.shownOf(put == null ? read.body() : put.body());
       if (shownBytes + shown.length > Writes.DOCUMENT_BYTES) {
         throw ApiException.overloaded("the answer has no room for more sources: send this again");
       }
