@@ -329,6 +329,14 @@ class SearchApiTest {
   }
 
   @Test
+  void theGreatestLongIsInNoRangeThatStartsPastIt() throws IOException {
+    var _ = client.call("PUT /archive/_doc/d", "{'pages':" + Long.MAX_VALUE + "}");
+    Reply reply =
+        search("{'aggs':{'a':{'range':{'field':'pages','ranges':[{'to':1e30},{'from':1e30}]}}}}");
+    assertThat(reply.at("/aggregations").findValuesAsText("doc_count")).containsExactly("3", "0");
+  }
+
+  @Test
   void aHighlightedFieldInheritsWhatItDoesNotSet() throws IOException {
     var _ =
         search(

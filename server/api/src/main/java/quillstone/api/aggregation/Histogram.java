@@ -85,6 +85,7 @@ record Histogram(
     for (int i = 0; i < found.size(); i++) {
       long key = ((Value.Numeric) found.key(i)).value();
       if (found.count(i) >= minCount && hard.min <= key && key <= hard.max) {
+        requireNumbered(key);
         if (key > Long.MIN_VALUE) {
           fill(buckets, key - 1, counts);
         }
@@ -97,6 +98,15 @@ record Histogram(
             json,
             order.equals(BucketOrder.BY_KEY) ? buckets : buckets.stream().sorted(order).toList(),
             keys);
+  }
+
+  /** A number's key counts intervals, so all numbers that are too many from 0 share one. */
+  private void requireNumbered(long key) {
+    if (typeName.equals("histogram") && (key == Long.MIN_VALUE || key == Long.MAX_VALUE)) {
+      throw ApiException.badRequest(
+          "[%s] has a value that is 2^63 or more intervals from 0: use a longer [interval]"
+              .formatted(name));
+    }
   }
 
   /** Adds empty buckets up to this key, if those are wanted. */

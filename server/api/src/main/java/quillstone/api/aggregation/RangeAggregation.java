@@ -13,6 +13,7 @@ import quillstone.api.input.Options;
 import quillstone.http.ApiException;
 import quillstone.http.Response;
 import quillstone.model.schema.Mapping;
+import quillstone.model.search.NumberSummary;
 import quillstone.model.search.Query;
 
 /** Buckets for ranges of dates or numbers. Each is a filter, since they may overlap. */
@@ -97,6 +98,9 @@ record RangeAggregation(
   private static Query filter(Mapping.Field field, double from, double to) {
     long min = firstFrom(field.type(), from);
     long end = firstFrom(field.type(), to);
+    if (min == Long.MAX_VALUE && NumberSummary.realOf(field.type(), min) < from) {
+      return new Query.MatchNone();
+    }
     if (end == Long.MAX_VALUE) {
       return new Query.Range(field.name(), min, end);
     }
@@ -108,7 +112,7 @@ record RangeAggregation(
     return switch (type) {
       // No negative zero is indexed, and adding zero leaves none.
       case DOUBLE -> NumericUtils.doubleToSortableLong(number + 0.0);
-      case DATE_NANOS -> TimeUnit.MILLISECONDS.toNanos((long) number);
+      case DATE_NANOS -> TimeUnit.MILLISECONDS.toNanos((long) Math.ceil(number));
       default -> (long) Math.ceil(number);
     };
   }

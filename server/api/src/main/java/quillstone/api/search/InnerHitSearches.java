@@ -98,7 +98,7 @@ final class InnerHitSearches implements Searches {
       if (!found.coverage().equals(outer.coverage())) {
         return new Answer.Overloaded(
             "some shards answered in time for the groups or for their [inner_hits], but not for"
-                + " both: try again, or give a longer timeout");
+                + " both: try again, give a longer timeout, or ask for less text");
       }
       inner.add(found.ranked());
     }
