@@ -1,6 +1,6 @@
 # A number that a document repeats was summed once
 
-**Fixed. Found by** the comparison with brute force.
+**Open for documents of earlier releases, and fixed for all others. Found by** the comparison with brute force.
 
 **What users saw.** For `{"fees": [5, 5, 7]}`, `sum` gave 12, and `avg` and `stats` went by two values. OpenSearch gives 17.
 
@@ -12,4 +12,4 @@ Three of the four counters of buckets already joined neighbours, for histograms.
 **What remains.** A rewrite goes by the old columns, so a document that an earlier release indexed has its copies only once it is written again. The changelog has that step.
 Reading every source in the migration would mend those too, and was not tried.
 
-**Tests.** `RepeatedNumbersTest`. Brute force counts each copy again.
+**Tests.** `RepeatedNumbersTest`, which has the open case as a `@KnownBug`. Brute force counts each copy again.

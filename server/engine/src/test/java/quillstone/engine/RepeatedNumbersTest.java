@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.engine.TestIndex.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +24,7 @@ import quillstone.model.search.Query;
 import quillstone.model.search.Refinement;
 import quillstone.model.search.Search;
 import quillstone.model.search.Value;
+import quillstone.testkit.KnownBug;
 
 /** A number that one document has several times. */
 class RepeatedNumbersTest {
@@ -50,6 +53,26 @@ class RepeatedNumbersTest {
       index.apply(List.of(changes.takedown("e")));
       var _ = await(index.store().erase(index.all, 0));
       check(index);
+    }
+  }
+
+  /** 6880e6d3 made the sample, whose one document is {@code {"fees":[5,5,7]}}. */
+  @Test
+  @KnownBug("a-repeated-number-is-summed-once")
+  void isSummedEachTimeInADocumentOfAnEarlierRelease() throws IOException {
+    try (var files = Files.newDirectoryStream(Path.of("src/test/resources/6880e6d3-repeats"))) {
+      for (Path file : files) {
+        Files.copy(file, folder.resolve(file.getFileName()));
+      }
+    }
+    try (var index =
+        new TestIndex(folder, new CollectionSpec("archive", 1, FEES), TestIndex.ROOMY)) {
+      await(index.node.tidy());
+      List<Facet> sum = List.of(new Facet.Summary("fees", Mapping.Type.LONG));
+      var search = new Search(new Query.MatchAll(), 0, List.of(), null, 0, sum, Fetch.NOTHING);
+
+      assertThat(index.search(search).facets().getFirst().details())
+          .containsExactly(new NumberSummary(3, 5, 7, 17, 0));
     }
   }
 
