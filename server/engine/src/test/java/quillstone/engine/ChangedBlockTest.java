@@ -79,6 +79,8 @@ class ChangedBlockTest {
   void aSearchOfABlockThatComesBackChangedIsDeclined() throws IOException {
     index.apply(changes.puts(5000, "sealed ".repeat(100)));
     index.checkpoint();
+    // A merge that had read the file before it changed would put a sound one in its place.
+    await(index.node.tidy());
     assertThat(index.ids(SEALED)).hasSize(5000);
     while (!ChurningPool.SHARED.shrink()) {}
     for (Path each : index.segmentFiles()) {

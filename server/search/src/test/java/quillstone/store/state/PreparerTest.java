@@ -1,5 +1,12 @@
 package quillstone.store.state;
 
+import quillstone.store.state.IndexSnapshot;
+import quillstone.store.state.BufferLimits;
+import quillstone.store.state.PreparedChange;
+import quillstone.store.state.Unindexed;
+import quillstone.store.state.Preparer;
+import quillstone.store.state.Catalog;
+import quillstone.store.state.IndexState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quillstone.index.analysis.DocumentAnalyzer;
+import quillstone.index.analysis.BrokenDocuments;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
@@ -36,9 +43,13 @@ class PreparerTest {
     if (!empty) {
       preparer.add(List.of(put("odd"), put("earlier")), state::apply);
     }
-    // It has only the first two fields, so the buffer throws once it has taken those.
-    var narrow = new Mapping(COLLECTION.mapping().fields().subList(0, 2), 1.2f, 0.75f);
-    PreparedChange odd = PreparedChange.of(put("odd"), new DocumentAnalyzer(narrow));
+    PreparedChange sound = preparer.prepare(put("odd"));
+    var odd =
+        new PreparedChange(
+            sound.key(),
+            sound.version(),
+            sound.content(),
+            BrokenDocuments.failingAtThirdField(sound.document()));
 
     preparer.addPrepared(
         List.of(preparer.prepare(put("before")), odd, preparer.prepare(put("after"))),
