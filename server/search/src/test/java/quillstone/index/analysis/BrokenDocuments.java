@@ -1,6 +1,5 @@
 package quillstone.index.analysis;
 
-import quillstone.index.analysis.AnalyzedDocument;
 /** Analyzed documents that no analyzer makes. */
 public final class BrokenDocuments {
   private BrokenDocuments() {}

@@ -1,12 +1,5 @@
 package quillstone.store.state;
 
-import quillstone.store.state.IndexSnapshot;
-import quillstone.store.state.BufferLimits;
-import quillstone.store.state.PreparedChange;
-import quillstone.store.state.Unindexed;
-import quillstone.store.state.Preparer;
-import quillstone.store.state.Catalog;
-import quillstone.store.state.IndexState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
