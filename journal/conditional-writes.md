@@ -39,14 +39,34 @@ The simulation demands an answer to every write while one node misbehaves. These
 | Keeping 256, for 4 s | 4 of 20,000 | 6 of 20,000 |
 | Waiting for the third replica when the first two disagree, and claiming again after a slow settling; one case excused | 0 of 20,000 | 1 of 20,000, which was that case, unrecognized |
 
-The case that is excused: the write's mark is late, one of the two good replicas loses its seat to a move, and another write replaces it, all before it is answered.
-Only one replica then remembers it. The old confirmations cannot count, since one may be from a disk that was wiped since. A put with an external version used to be acknowledged there.
+The case that was excused: one of the two good replicas loses its seat to a move, and another write replaces this one, both before it is answered. Only one member then remembers it.
+The old confirmations cannot count, since one may be from a disk that was wiped since. But the check was right: a put with an external version used to be acknowledged there, and the node that left still knows.
+
+So the excuse is gone. A new member that is asked to renew an older ballot asks the member that it replaced, which answers once it knows that it has left. It is then *seats* that confirm, and any majority of any view shares one with them.
+No write waits for that answer unless it is in doubt.
+
+| after | `CONDITIONS` seeds with one bad node that got a 500 |
+| --- | --- |
+| The check restored | 5 of about 2,000 |
+| Asking the former member, and counting no claim as a rival if its writer was told of the version | 4 of 9,927 |
+| Nor counting a ballot that was only stored at a replica, and never promised there | 0 of 9,927, and 0 of 5,933 of `SMALL` |
 
 ## External versions
 
 Writers of different numbers are no rivals, so promises are kept for each id and number. A new number takes one fixed stamp. With a stamp of its own, storing it again under
 a new ballot would either leave it below a stray rival, or lift it over a plain put that had taken on its number. It needs no clock raised either.
 `external_gte` is a plain write with a number. A conditional write learns the number in its first round, and so pays one more on a document that has one.
+
+They add no message and no wait. These are 30,000 simulated versioned puts, at 6,000 a second on six data nodes:
+
+| | `78e2706b` | with ballots | `78e2706b`, a node paused for 3 s | with ballots, the same |
+| --- | --- | --- | --- | --- |
+| Surveys and stores | 114,324 | 114,090 | 113,739 | 114,564 |
+| Changes sent to be logged | 89,808 | 89,757 | 89,784 | 90,375 |
+| MB a second at a data node | 5.24 | 5.35 | 5.23 | 5.37 |
+| Median and 99th percentile, ms | 11.6, 15.7 | 11.7, 15.9 | 12.6, 21.3 | 12.6, 22.6 |
+
+Timed by itself on a busy machine, a replica's promise takes 0.5 to 0.7 µs a put. It took 0.7 to 0.8 before a contest kept hold of its shard's memory, which is within the noise.
 
 ## Promises cannot all be kept
 
@@ -87,9 +107,8 @@ Seconds in the third round beside OpenSearch 3.9.0, by turns, each with three no
 | 5 updates of 1 MB | 2.16 | 0.87 |
 | 320 updates of one document by 8 clients, before they took turns | 1.95, with 6 conflicts | 3.26, with none |
 
-## What is given up
+## Open bugs
 
-- A plain write that got a 500 can still replace a later conditional write. Shutting it out needs a stamp above it, which is the first broken design.
-- When all three replicas show a version and remember no rival, it counts as decided. A rival on a disk that was taken out, and put back after the node had run on another, could still replace it.
-  Both must have got a 500, and every replica that promised the rival must have restarted. The alternative is to store each such document again at its first read after any restart. No seed has met it.
-- With one replica away and another restarted since the write, the first `GET` of such a version stores it again, which needs room on the disks.
+- [A put that got 500 replaces a later update](bugs/a-put-that-got-500-replaces-a-later-update.md).
+- [A rival on a disk that comes back replaces what a `GET` showed](bugs/a-rival-on-a-returned-disk-replaces-what-a-get-showed.md).
+- [A `GET` that must store a document again fails on full disks](bugs/a-get-that-must-store-again-fails-on-full-disks.md).

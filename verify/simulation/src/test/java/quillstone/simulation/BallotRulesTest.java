@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.A;
 import static quillstone.simulation.Script.B;
 import static quillstone.simulation.Script.C;
+import static quillstone.simulation.Script.D;
 import static quillstone.simulation.Script.X;
 import static quillstone.simulation.Script.Y;
 import static quillstone.simulation.Script.any;
@@ -18,11 +19,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Condition;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
+import quillstone.testkit.KnownBug;
+import quillstone.testkit.world.Drive;
 import quillstone.testkit.world.Fabric;
 
 class BallotRulesTest {
@@ -141,6 +145,101 @@ class BallotRulesTest {
     assertThat(script.get().version().external()).isEqualTo(7);
 
     assertThat(stores.count()).isZero();
+  }
+
+  @ParameterizedTest(name = "replaced before the move: {0}")
+  @ValueSource(booleans = {false, true})
+  void aWriteIsAcknowledgedThoughOneReplicaIsDownAndAnotherLosesItsSeat(boolean replacedBefore) {
+    script.crash(A);
+    Fabric.Rule unheard = fabric.drop(any(Reply.Stored.class).and(to(X)));
+    var answer = script.client(X).write(List.of(script.put(7)), 10 * SECONDS);
+    script.await(() -> unheard.count() == 2);
+    Fabric.Rule unasked = fabric.drop(any(Request.ReadVersions.class).and(sentBy(X)));
+    if (replacedBefore) {
+      update();
+    }
+    move(B, D);
+    update();
+
+    List.of(unheard, unasked).forEach(Fabric.Rule::lift);
+
+    assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Written.class);
+  }
+
+  @Test
+  void aNewMemberDoesNotConfirmAWriteWhoseRivalItsPredecessorPromised() {
+    Write slow = script.put(7);
+    Fabric.Rule lost = fabric.drop(carrying(slow));
+    var answer = script.client(X).write(List.of(slow), 10 * SECONDS);
+    script.await(() -> lost.count() > 0);
+    Fabric.Rule unasked = fabric.drop(any(Request.ReadVersions.class).and(sentBy(X)));
+    fabric.drop(sentBy(Y).and(to(C)));
+    assertThat(script.world.await(script.begin(Y, script.put(7))))
+        .isInstanceOf(Outcome.Written.class);
+    move(B, D);
+
+    List.of(lost, unasked).forEach(Fabric.Rule::lift);
+
+    assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  @KnownBug("a-put-that-got-500-replaces-a-later-update")
+  void aPutThatGot500DoesNotReplaceALaterUpdate() {
+    Condition unchanged = putAndRead();
+    script.strandOn(A, script.put());
+    script.crash(A);
+    Write update = script.put().onCondition(unchanged);
+    script.acknowledge(update);
+
+    script.healAndRecover();
+
+    assertThat(script.get().body()).as("the acknowledged update").isEqualTo(update.body());
+  }
+
+  @Test
+  @KnownBug("a-rival-on-a-returned-disk-replaces-what-a-get-showed")
+  void aRivalOnADiskThatComesBackCannotReplaceWhatAGetShowed() {
+    Condition unchanged = putAndRead();
+    Write shown = script.put().onCondition(unchanged);
+    script.strandOn(A, shown);
+    fabric.drop(any(Request.ReadVersions.class).and(to(A)));
+    script.strandOn(C, script.put().onCondition(unchanged));
+    Drive.Snapshot takenOut = script.drive(C).snapshot();
+    script.restartEmpty(C);
+    script.restart(B);
+    script.healAndRecover();
+    assertThat(script.get().body()).isEqualTo(shown.body());
+
+    script.restart(C, () -> script.drive(C).restore(takenOut));
+    script.healAndRecover();
+
+    assertThat(script.get().body()).isEqualTo(shown.body());
+  }
+
+  @Test
+  @KnownBug("a-get-that-must-store-again-fails-on-full-disks")
+  void aGetNeedsNoRoomWhileOneReplicaIsDownAndAnotherHasRestarted() {
+    script.acknowledge(script.put(7));
+    script.restart(B);
+    script.healAndRecover();
+    script.crash(A);
+    List.of(B, C).forEach(node -> script.drive(node).fillUp(1 << 20));
+    script.world.runFor(5 * SECONDS);
+
+    var answer = script.client(Y).get(List.of(Script.ID), 2 * SECONDS);
+
+    assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Found.class);
+  }
+
+  private void update() {
+    Write update = script.put().onCondition(Condition.Unchanged.since(script.get().version()));
+    assertThat(script.world.await(script.begin(Y, update))).isInstanceOf(Outcome.Written.class);
+  }
+
+  private void move(NodeId from, NodeId to) {
+    script.beginMove(from, to);
+    script.await(() -> script.serves(to));
   }
 
   private Condition putAndRead() {

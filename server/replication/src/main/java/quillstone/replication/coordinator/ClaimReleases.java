@@ -49,7 +49,7 @@ final class ClaimReleases {
             .claims()
             .add(
                 new Claim(
-                    release.keys().size(), unused.claim.external(), unused.claim.ballot(), false));
+                    release.keys().size(), unused.claim.external(), unused.claim.ballot(), null));
         release.keys().add(unused.key);
       }
     }

@@ -81,9 +81,9 @@ final class Proposer {
     release();
     if (sent != null && renewsNext) {
       Version version = sent.version();
-      claim = new Claim(place, version.external(), requireNonNull(version.ballot()), true);
+      claim = new Claim(place, version.external(), requireNonNull(version.ballot()), version);
     } else if (needsClaim) {
-      claim = new Claim(place, external, new Stamp(view, clock, writeId), false);
+      claim = new Claim(place, external, new Stamp(view, clock, writeId), null);
     }
     renewsNext = !renewsNext;
     return claim;

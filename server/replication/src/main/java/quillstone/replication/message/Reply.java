@@ -53,6 +53,10 @@ public sealed interface Reply {
     CONFIRMED
   }
 
+  /** Those renewals of a {@link Request.Recall} that had no rival at the former member. */
+  @Tag(21)
+  record Recalled(List<Request.Claim> unrivalled) implements Reply {}
+
   /** Answers a {@link Request.Raise} or a {@link Request.Hello}. */
   @Tag(2)
   record Done() implements Reply {}

@@ -3,10 +3,12 @@ package quillstone.replication.message;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.store.ShardExport;
 import quillstone.model.wire.Added;
@@ -34,12 +36,16 @@ public sealed interface Request {
    * Asks for a promise to confirm no lower ballot among one id's versions of one external number.
    *
    * @param place that of the id among the request's keys
-   * @param renewal whether a change has been sent under this ballot, perhaps in an earlier view. It
-   *     is granted if that change would be confirmed.
+   * @param sent the version that has been sent under this ballot, perhaps in an earlier view, if
+   *     any. Such a <em>renewal</em> is granted if that version would be confirmed.
    */
-  record Claim(int place, long external, Stamp ballot, boolean renewal) {
+  record Claim(int place, long external, Stamp ballot, @Nullable Version sent) {
     /** For how long a claim that was granted keeps others out, unless its change arrives. */
     public static final long LEASE_NANOS = MILLISECONDS.toNanos(500);
+
+    public boolean renewal() {
+      return sent != null;
+    }
   }
 
   /** Reads the keys' versions and clocks, after raising the clocks and judging the claims. */
@@ -50,6 +56,14 @@ public sealed interface Request {
   /** Takes back claims under which nothing was sent, or ever will be. It gets no reply. */
   @Tag(20)
   record Release(List<Key> keys, List<Claim> claims) implements FromCoordinator {}
+
+  /**
+   * Asks a former member which of these renewals it would grant, by the promises that it made.
+   *
+   * @param leftBy a view in which the sender had taken its seat
+   */
+  @Tag(21)
+  record Recall(List<Key> keys, List<Claim> renewals, long leftBy) implements FromPeer {}
 
   /** Raises the keys' clocks, after a version round whose guess was too low. */
   @Tag(2)

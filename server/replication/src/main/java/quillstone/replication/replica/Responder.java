@@ -1,11 +1,11 @@
 package quillstone.replication.replica;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +36,7 @@ final class Responder {
   private final ReplicaContext local;
   private final Clocks clocks;
   private final Promises promises;
+  private final Predecessors predecessors;
   private final Exports exports;
   private final Lookups lookups;
   private final Ports<Return> ports;
@@ -43,6 +44,7 @@ final class Responder {
   Responder(ReplicaContext local) {
     this.local = local;
     this.promises = local.intake.promises();
+    this.predecessors = new Predecessors(local);
     this.exports = new Exports(local);
     this.lookups = new Lookups(local.loop, local.settings.intakeBytes());
     local.meters.gauge("quillstone.replica.lookup.bytes", lookups, Lookups::heldBytes);
@@ -80,6 +82,10 @@ final class Responder {
         return;
       }
       local.placement.catchUpWith(call.scope().view());
+      if (call.request() instanceof Request.Recall recall) {
+        send(predecessors.answer(recall, call.scope()));
+        return;
+      }
       Obstacle obstacle = unfit();
       if (obstacle != null) {
         decline(obstacle);
@@ -91,7 +97,7 @@ final class Responder {
           var _ = clocks.raise(keys, clock);
           reply(new Reply.Done());
         }
-        case Request.Release _ -> {}
+        case Request.Release _, Request.Recall _ -> {}
         case Request.Store store when store.onlyRemoves() -> remove(store.changes());
         case Request.Store store -> screen(store);
         case Request.Read(List<Key> keys) -> readBodies(keys);
@@ -132,7 +138,9 @@ final class Responder {
         declineAsBusy();
       } else if (mayLookUp(Lookups.shareOf(readVersions.intent(), readVersions.keys()))) {
         long before = clocks.raise(readVersions.keys(), readVersions.clock());
-        List<Boolean> granted = grant(readVersions);
+        Function<List<Head>, List<Boolean>> grants =
+            promises.grant(readVersions.keys(), readVersions.claims(), call.scope().view());
+        predecessors.ask(readVersions.keys(), readVersions.claims(), call.scope());
         long askedAt = promises.moment();
         Consumer<List<Head>> then =
             heads ->
@@ -142,7 +150,7 @@ final class Responder {
                         before,
                         clocks.highest(),
                         everywhere(heads),
-                        granted,
+                        grants.apply(heads),
                         standings(heads, readVersions.claims(), askedAt)));
         if (readVersions.intent() == Intent.PUT) {
           local.screen.readVersions(readVersions.keys(), then, () -> decline(Obstacle.NOT_READY));
@@ -150,14 +158,6 @@ final class Responder {
           await(local.store.heads(readVersions.keys()), then);
         }
       }
-    }
-
-    private List<Boolean> grant(Request.ReadVersions request) {
-      var granted = new ArrayList<Boolean>();
-      for (Claim claim : request.claims()) {
-        granted.add(promises.grant(request.keys().get(claim.place()), claim, call.scope().view()));
-      }
-      return granted;
     }
 
     private List<Reply.Standing> standings(List<Head> heads, List<Claim> claims, long askedAt) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quillstone.model.document.Change;
+import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
@@ -62,7 +63,10 @@ class PromisesTest {
   }
 
   private boolean grant(Key key, long clock) {
-    return promises.grant(key, new Claim(0, 0, ballot(clock), false), VIEW);
+    return promises
+        .grant(List.of(key), List.of(new Claim(0, 0, ballot(clock), null)), VIEW)
+        .apply(List.of(Head.absent(key)))
+        .getFirst();
   }
 
   private static Change change(long clock) {

@@ -7,7 +7,6 @@ import static quillstone.testkit.world.Delay.SECONDS;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -126,27 +125,9 @@ public final class Workload {
     }
   }
 
-  /**
-   * An exclusive write learns its outcome from two replicas that remember it. Beside the bad node
-   * there are not two, if a good one loses its seat meanwhile.
-   */
   private CompletableFuture<List<Outcome>> send(Client client, List<Write> writes) {
-    long beganNanos = cluster.world().nanos();
-    BiPredicate<Write, Outcome> excused =
-        (write, outcome) ->
-            write.isExclusive()
-                && outcome instanceof Outcome.Unknown
-                && cluster.register().unseatedSince(beganNanos).anyMatch(mustServe);
     var answered = client.write(writes, timeoutNanos(client));
-    demand(
-        client,
-        answered,
-        outcomes ->
-            IntStream.range(0, writes.size())
-                .allMatch(
-                    i ->
-                        served(List.of(outcomes.get(i)))
-                            || excused.test(writes.get(i), outcomes.get(i))));
+    demand(client, answered, Workload::served);
     return answered;
   }
 

@@ -8,19 +8,15 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Consensus;
 import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
 import quillstone.control.server.LedgerMachine;
-import quillstone.control.shards.Groups;
 import quillstone.control.state.Ledger;
 import quillstone.model.cluster.NodeId;
-import quillstone.model.cluster.ShardSet;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.SimLoop;
 import quillstone.testkit.world.World;
@@ -36,7 +32,6 @@ public final class Register {
   private record Entry(Position position, byte[] bytes) {}
 
   private final World world;
-  private final Map<NodeId, Long> unseatedNanos = new TreeMap<>();
   private final int majority;
   private final Predicate<NodeId> isConnected;
   private final List<Entry> log = new ArrayList<>();
@@ -151,32 +146,10 @@ public final class Register {
     Ledger after = ledger;
     if (after != null && (before == null || !before.groups().equals(after.groups()))) {
       world.trace(() -> "committed " + after.groups());
-      if (before != null) {
-        noteLostSeats(before.groups(), after.groups());
-      }
       onCommit.accept(after);
     }
     quorum.forEach(Voter::hear);
     voters.values().forEach(Voter::catchUpLater);
-  }
-
-  private void noteLostSeats(Groups before, Groups after) {
-    Map<NodeId, ShardSet> seated = after.shardsByNode();
-    before
-        .shardsByNode()
-        .forEach(
-            (node, shards) -> {
-              if (!seated.getOrDefault(node, ShardSet.EMPTY).containsAll(shards)) {
-                unseatedNanos.put(node, world.nanos());
-              }
-            });
-  }
-
-  /** The nodes that have lost a seat since that time. */
-  public Stream<NodeId> unseatedSince(long nanos) {
-    return unseatedNanos.entrySet().stream()
-        .filter(lost -> lost.getValue() >= nanos)
-        .map(Map.Entry::getKey);
   }
 
   private final class Voter implements Consensus {

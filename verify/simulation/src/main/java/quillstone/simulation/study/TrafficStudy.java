@@ -33,8 +33,8 @@ import quillstone.testkit.world.Fabric;
 import quillstone.testkit.world.World;
 
 /**
- * Counts what each role sends and receives while 6,000 single writes a second arrive at a dozen
- * coordinators, and no queries. Raft's own messages are not simulated.
+ * Counts what each role sends and receives while 6,000 single versioned writes a second arrive at a
+ * dozen coordinators, and no queries. Raft's own messages are not simulated.
  */
 public final class TrafficStudy {
   private static final int SHARDS = 1000;
@@ -148,7 +148,7 @@ public final class TrafficStudy {
     List<Client> clients = Client.all(cluster);
     for (long end = world.nanos() + nanos; world.nanos() < end; ) {
       long began = world.nanos();
-      var write = new Write(Action.PUT, "d" + random.nextInt(IDS), 0, body(began));
+      var write = new Write(Action.PUT, "d" + random.nextInt(IDS), began, body(began));
       var _ =
           clients
               .get(random.nextInt(clients.size()))

@@ -1,0 +1,53 @@
+package quillstone.replication.storage;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
+
+/**
+ * The views in which this process has had a shard's seat without a break, and so knows its
+ * promises.
+ */
+public final class Tenure {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** The last member to serve in the seat before, and a view in which it had left. */
+  public record Predecessor(NodeId node, long leftBy) {}
+
+  private long sinceView = NEVER;
+  private @Nullable Predecessor predecessor;
+  private boolean served;
+  private boolean ended;
+
+  /** The seat is this node's, and does not count yet. */
+  void await(@Nullable Predecessor former) {
+    sinceView = former == null ? NEVER : former.leftBy;
+    predecessor = former;
+    served = false;
+    ended = false;
+  }
+
+  void serve(long view) {
+    if (ended) {
+      await(null);
+    }
+    sinceView = Math.min(sinceView, view);
+    served = true;
+  }
+
+  /** What it knows of earlier views stays true until it serves again. */
+  void end() {
+    ended = served;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  boolean beganBy(long view) {
+    return sinceView <= view;
+  }
+
+  @Nullable Predecessor predecessor() {
+    return predecessor;
+  }
+}
