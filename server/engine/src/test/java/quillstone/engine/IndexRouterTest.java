@@ -40,6 +40,7 @@ import quillstone.model.search.Task;
 import quillstone.model.store.ShardSearcher;
 import quillstone.store.StoreSettings;
 import quillstone.store.state.FieldsUnknownException;
+import quillstone.testkit.KnownBug;
 
 class IndexRouterTest {
   private static final CollectionSpec FIRST = new CollectionSpec("opinions", 2, Mapping.DEFAULT);
@@ -107,9 +108,11 @@ class IndexRouterTest {
     index.checkpoint().join();
     assertThatThrownBy(() -> index.apply(List.of(late)).join())
         .hasRootCauseInstanceOf(FieldsUnknownException.class);
+    assertThat(index.problems()).singleElement().asString().contains("lacks 1 of the fields");
 
     catalog = catalogOf(ShardSet.EMPTY, List.of(FIRST.with(grown), LATE));
     index.apply(List.of(late, put(FIRST, "replaced", "habeas"))).join();
+    assertThat(index.problems()).isEmpty();
     assertThat(index.erase(FIRST.shards(), MINUTES.toNanos(1)).join()).isEmpty();
     index.checkpoint().join();
 
@@ -138,6 +141,26 @@ class IndexRouterTest {
     assertThatThrownBy(() -> hits(again, FIRST)).hasMessageContaining("declined");
     assertThat(again.problems()).singleElement().asString().contains("lost fields");
     assertThat(hits(again, LATE)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("lost-fields-hold-up-a-nodes-whole-log")
+  void aPutIsReplayedAfterTheControllersHaveLostItsFields() throws IOException {
+    List<Change> logged =
+        List.of(
+            new Change(
+                FIRST.keyOf("1"),
+                new Version(false, 0, 0, new Stamp(2, 1, 0), null, 1),
+                "{}".getBytes(UTF_8)));
+    catalog = catalogWith();
+    IndexRouter index = start();
+    index.checkpoint().join();
+    catalog = catalogWith("a");
+    index.apply(logged).join();
+
+    catalog = catalogWith();
+
+    assertThat(start().apply(logged)).succeedsWithin(Duration.ofMinutes(1));
   }
 
   private static CollectionCatalog catalogWith(String... added) {

@@ -369,6 +369,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   public List<HealthProblem> problems() {
     List<String> unreadable = upkeep.inspector().unreadable();
     var problems = new ArrayList<>(unindexed.problems());
+    problems.addAll(preparer.problems());
     if (!unreadable.isEmpty()) {
       problems.add(
           HealthProblem.yellow(

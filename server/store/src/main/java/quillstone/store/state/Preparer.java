@@ -10,11 +10,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.index.analysis.AnalyzedDocument;
 import quillstone.index.analysis.DocumentAnalyzer;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
@@ -64,12 +66,15 @@ public final class Preparer {
   private final Unindexed unindexed;
 
   private final Object large = new Object();
+  private final Supplier<Mapping> latest;
+  private final AtomicInteger mostFieldsAsked = new AtomicInteger();
 
   /**
    * Any call throws {@link FieldsUnknownException} for a put that is ahead of the latest mapping.
    */
   public Preparer(Supplier<Mapping> latest, Unindexed unindexed) {
     this.unindexed = unindexed;
+    this.latest = latest;
     stages =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -78,6 +83,7 @@ public final class Preparer {
                 count -> {
                   Mapping mapping = latest.get();
                   if (count > mapping.added().size()) {
+                    mostFieldsAsked.accumulateAndGet(count, Math::max);
                     throw new FieldsUnknownException();
                   }
                   return new Stage(mapping.asOf(count));
@@ -86,6 +92,17 @@ public final class Preparer {
 
   public Unindexed unindexed() {
     return unindexed;
+  }
+
+  /** Says so while a put waits for the mapping to gain fields. */
+  public List<HealthProblem> problems() {
+    int lacking = mostFieldsAsked.get() - latest.get().added().size();
+    return lacking <= 0
+        ? List.of()
+        : List.of(
+            HealthProblem.yellow(
+                "the mapping lacks %d of the fields that a put was written with, and the node's other writes wait behind it. If `accept-loss` gave them up, add them again in the same order, with PUT /{index}/_mapping"
+                    .formatted(lacking)));
   }
 
   /** The most bytes of text that its fields and sub-fields can have between them. */
