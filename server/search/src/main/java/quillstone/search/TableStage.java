@@ -77,6 +77,7 @@ record TableStage(
         TableRanker.of(task.search().query(), mapping, task.statistics(), view.table);
     if (ranker == null
         || (ranker.mostMatches() > MAX_TIES
+            && !ranker.hasPrefix()
             && ConstantScores.holdFor(task.search().query(), mapping))) {
       return false;
     }

@@ -37,6 +37,9 @@ public final class TableRanker {
   /** A few tenths of a millisecond. */
   private static final int MAX_WORK = 40_000;
 
+  /** A longer query is dearer in the segments too. */
+  private static final int MAX_COUNTED_NODES = 32;
+
   private final QueryProgram program = new QueryProgram();
   private final ProgramScorer scorer = new ProgramScorer(program);
   private final BoundProgram lists = new BoundProgram(program);
@@ -94,6 +97,16 @@ public final class TableRanker {
   /** No more documents match. */
   public int mostMatches() {
     return lists.count[0];
+  }
+
+  /** The segments would have to read all the terms that fit one. */
+  public boolean hasPrefix() {
+    for (int n = 0; n < program.nodes; n++) {
+      if (program.kind[n] == QueryProgram.PREFIX) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void start(int capacity) {
@@ -177,7 +190,7 @@ public final class TableRanker {
           batch.docs[count++] = doc;
         }
       }
-      hits.work += (long) count * program.nodes;
+      hits.work += (long) count * Math.min(program.nodes, MAX_COUNTED_NODES);
       search.account().poll((long) count * program.nodes);
       for (leaves.exact = false; count > 0; leaves.exact = true) {
         count = offer(leaves, count, search, hits);
