@@ -39,7 +39,21 @@ On real text 70 of 6,000 answers differ from `f9b1651`'s, whose default analyzer
 With no floor, a quarter of the time is exact scoring, and the rest is spread over cache misses that none of these changes removes.
 
 Analysis, buffering, a flush and a merge of a standard document took 88 µs together in place of 77, and of a real passage 68 to 80 in place of 58, in a run so short that compiling is part of it.
-Passages take 554 bytes in place of 410. We did not measure a cluster's load, or a node that is short of memory.
+Passages take 554 bytes in place of 410. We did not measure a cluster's load.
+
+## Short of memory
+
+**A node that is far short of memory is slower than before, which misses a goal.** One build searched *nine*'s four large segments in each format, from an empty pool, and the last 1,500 of 5,000 queries were timed, once.
+
+| pool | format | misses a query | KB read | µs |
+| --- | --- | --- | --- | --- |
+| 1,400 MB | former, of 1.8 GB | 3.0 | 57 | 250 |
+| | present, of 2.6 GB | 3.8 | 84 | 167 |
+| 700 MB | former | 8.2 | 116 | 927 |
+| | present | 11.4 | 199 | 1,308 |
+
+The larger pool never filled, and its first row's time includes compiling. A list is read whole when it is opened, and flat ones are nearly twice as long.
+Putting that off until the list is first read gave 10.7 misses and 174 KB, too little to keep (the commit "Load a long list only when it is first read"). Reading only the blocks that a search touches is untried.
 
 ## The order
 

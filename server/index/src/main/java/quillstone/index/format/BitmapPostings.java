@@ -23,14 +23,12 @@ final class BitmapPostings extends ImpactArrayPostings {
 
   @Override
   public int rank(int doc) {
-    load();
     long upToDoc = word(doc >> 6) << ~doc;
     return upToDoc < 0 ? rankOfWord(doc >> 6) + Long.bitCount(upToDoc) - 1 : -1;
   }
 
   @Override
   public int find(int[] docs, int count, int[] indexes, int[] found) {
-    load();
     int present = sift(bitmap, 0, docs, count, indexes);
     for (int i = 0; i < present; i++) {
       int doc = docs[indexes[i]];
@@ -41,7 +39,6 @@ final class BitmapPostings extends ImpactArrayPostings {
 
   @Override
   public void collect(DocWindow among, int minImpact, DocWindow found) {
-    load();
     long[] bits = found.bits();
     int first = found.firstWord();
     int count = found.words();
@@ -59,7 +56,6 @@ final class BitmapPostings extends ImpactArrayPostings {
 
   @Override
   public int read(int from, int to, int minImpact, PostingBatch batch) {
-    load();
     return minImpact <= ImpactScale.MIN
         ? readAll(from, to, batch)
         : readBest(from, to, minImpact, batch);
@@ -67,7 +63,6 @@ final class BitmapPostings extends ImpactArrayPostings {
 
   @Override
   public void addTo(ScoreSums sums) {
-    load();
     int first = sums.from() / Long.SIZE;
     int rank = rankOfWord(first);
     int count = seek(sums.to()) - rank;
@@ -81,7 +76,6 @@ final class BitmapPostings extends ImpactArrayPostings {
 
   @Override
   public void readDocs(int[] docs) {
-    load();
     for (int i = 0, rank = 0; i < words; i++) {
       rank = DocWindow.appendDocs(word(i), i, docs, rank);
     }

@@ -49,7 +49,6 @@ final class BucketPostings extends ImpactArrayPostings {
 
   @Override
   public int rank(int doc) {
-    load();
     int first = startOf(doc >> width);
     int count = sizeOf(doc >> width, first);
     int index = EliasFano.indexOf(section, lows + (long) first * width, width, count, lowOf(doc));
@@ -58,7 +57,6 @@ final class BucketPostings extends ImpactArrayPostings {
 
   @Override
   public int find(int[] docs, int count, int[] indexes, int[] ranks) {
-    load();
     return lookUp(docs, count, indexes, ranks);
   }
 
@@ -93,7 +91,6 @@ final class BucketPostings extends ImpactArrayPostings {
 
   @Override
   public void collect(DocWindow among, int minImpact, DocWindow found) {
-    load();
     long[] bits = found.bits();
     int firstWord = found.firstWord();
     int end = seek(found.to());
@@ -114,7 +111,6 @@ final class BucketPostings extends ImpactArrayPostings {
 
   @Override
   public int read(int from, int to, int minImpact, PostingBatch batch) {
-    load();
     int rank = seek(from);
     int end = seek(to);
     int bit = rank + (from >> width);
@@ -144,7 +140,6 @@ final class BucketPostings extends ImpactArrayPostings {
   /** Shards are by hash, so each stretch of documents has about its share of each array. */
   @Override
   public void prefetch(Prefetcher prefetcher, int from, int to) {
-    load();
     double start = from / (double) documents;
     double end = Math.min(1, to / (double) documents);
     prefetcher.add(section, groups, highs / Byte.SIZE, start, end);
@@ -155,7 +150,6 @@ final class BucketPostings extends ImpactArrayPostings {
 
   @Override
   public void readDocs(int[] docs) {
-    load();
     for (int rank = 0, bit = 0; rank < size(); bit = afterLoad(bit)) {
       for (long rest = highsAt(bit, size() - rank); rest != 0; rest &= rest - 1) {
         docs[rank] = doc(rank++, bit + Long.numberOfTrailingZeros(rest));

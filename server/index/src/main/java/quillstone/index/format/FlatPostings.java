@@ -64,7 +64,6 @@ final class FlatPostings extends ImpactArrayPostings {
 
   @Override
   public int rank(int doc) {
-    load();
     int rank = seek(doc);
     return rank < start((doc >> shift >> 6) + 1) && low(rank) == (char) doc ? rank : -1;
   }
@@ -72,7 +71,6 @@ final class FlatPostings extends ImpactArrayPostings {
   /** Each loop is short and has no branch on what it loads, so that its cache misses overlap. */
   @Override
   public int find(int[] docs, int count, int[] indexes, int[] ranks) {
-    load();
     int likely = sift(presence, shift, docs, count, indexes);
     for (int i = 0; i < likely; i++) {
       ranks[i] = start(docs[indexes[i]] >> shift >> 6);
@@ -116,7 +114,6 @@ final class FlatPostings extends ImpactArrayPostings {
 
   @Override
   public void collect(DocWindow among, int minImpact, DocWindow found) {
-    load();
     int end = seek(found.to());
     for (int rank = seek(found.from()), base = found.from() & -BLOCK_DOCS;
         rank < end;
@@ -149,7 +146,6 @@ final class FlatPostings extends ImpactArrayPostings {
 
   @Override
   public int read(int from, int to, int minImpact, PostingBatch batch) {
-    load();
     int end = seek(to);
     for (int rank = seek(from), base = from & -BLOCK_DOCS; rank < end; base += BLOCK_DOCS) {
       int stop = Math.min(end, endOfBlock(base));
@@ -198,7 +194,6 @@ final class FlatPostings extends ImpactArrayPostings {
 
   @Override
   public void addTo(ScoreSums sums) {
-    load();
     int end = seek(sums.to());
     for (int rank = seek(sums.from()), base = sums.from() & -BLOCK_DOCS;
         rank < end;
@@ -213,7 +208,6 @@ final class FlatPostings extends ImpactArrayPostings {
 
   @Override
   public void prefetch(Prefetcher prefetcher, int from, int to) {
-    load();
     int first = start(from >> shift >> 6);
     int end = start(Math.min(groups, groupCount(shift, to)));
     if (first < end) {
@@ -225,7 +219,6 @@ final class FlatPostings extends ImpactArrayPostings {
 
   @Override
   public void readDocs(int[] docs) {
-    load();
     for (int rank = 0, base = 0; rank < size(); base += BLOCK_DOCS) {
       for (int stop = endOfBlock(base); rank < stop; rank++) {
         docs[rank] = base + low(rank);

@@ -24,7 +24,6 @@ abstract class ImpactArrayPostings implements WrittenPostings {
   private final FieldData field;
   private final TermEntry term;
   final long impacts;
- private boolean isLoaded;
 
   /** So many bytes tell the postings' documents. */
   ImpactArrayPostings(FieldData field, TermEntry term, long docBytes) {
@@ -32,20 +31,7 @@ abstract class ImpactArrayPostings implements WrittenPostings {
     this.term = term;
     section = field.section();
     impacts = term.postingsOffset() + docBytes;
-    if (impacts + term.size() - term.postingsOffset() <= MAX_PREFETCHED_BYTES) {
-      load();
-    }
-  }
-
-  /**
-   * Must come before any read of the list. A long one is not brought into memory sooner, since many
-   * searches need only its tiers or its pairs.
-   */
-  final void load() {
-    if (!isLoaded) {
-      section.check(term.postingsOffset(), impacts + term.size());
-      isLoaded = true;
-    }
+    section.check(term.postingsOffset(), impacts + term.size());
   }
 
   @Override
@@ -77,7 +63,6 @@ abstract class ImpactArrayPostings implements WrittenPostings {
 
   @Override
   public final void toImpacts(int[] ranks, int count) {
- load();
     for (int i = 0; i < count; i++) {
       ranks[i] = impact(ranks[i]);
     }
