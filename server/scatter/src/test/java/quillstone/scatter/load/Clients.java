@@ -5,6 +5,7 @@ import static quillstone.testkit.world.Delay.MILLIS;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ final class Clients {
 
   private static final long QUIET_NANOS = 50 * MILLIS;
   private static final double VOCABULARY = 1_000_000;
+  private static final boolean PILOTS = Boolean.getBoolean("pilots");
   private static final float HUGE_COST = 10_000;
 
   /** What one query came to. It is a miss until it is answered. */
@@ -112,7 +114,14 @@ final class Clients {
     float cost = (float) Math.min(15, StrictMath.exp(random.nextGaussian() - 0.5));
     var any = new Query.Bool(List.of(), words, List.of(), List.of(), 0);
     Search search = Search.top(new Query.Boost(any, huge ? HUGE_COST : cost), 20, Fetch.NOTHING);
-    return calls.size() % surveyedOneIn == 0 ? search : search.scoredOn(Statistics.NONE);
+    return calls.size() % surveyedOneIn == 0 ? search : search.scoredOn(statistics(words));
+  }
+
+  /** Words that no document holds need no floor, and so no pilot. */
+  private static Statistics statistics(List<Query> words) {
+    return PILOTS
+        ? new Statistics(Map.of(), Map.of((Query.Term) words.getFirst(), 1_000_000L))
+        : Statistics.NONE;
   }
 
   private void send(Call call, Search search) {

@@ -76,7 +76,10 @@ final class ModelCluster {
     dataNodes.put(id, node);
     networks.add(network);
     SearchLeaf.start(boot.loop(), network, node, node, meters);
-    SearchRelay.start(boot.loop(), network, () -> map, shape.settings(), meters);
+    // Even an unused relay probes every leaf, and hundreds of them would be most of the load.
+    if (shape.relayed() || shape.nodes() < 100) {
+      SearchRelay.start(boot.loop(), network, () -> map, shape.settings(), meters);
+    }
   }
 
   private void startCoordinator(NodeId id, Boot boot) {

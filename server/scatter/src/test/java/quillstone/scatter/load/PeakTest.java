@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import quillstone.model.cluster.NodeId;
 import quillstone.scatter.ScatterSettings;
 import quillstone.scatter.load.Clients.Call;
 
@@ -25,6 +27,22 @@ class PeakTest {
     assertThat(peak.share(Call::good)).isBetween(0.75, 0.99);
     assertThat(peak.share(call -> !call.good() && !call.shed)).isLessThan(0.01);
     assertThat(peak.lastMissNanos()).isLessThan(1_100 * MILLIS);
+  }
+
+  @Test
+  void aSurvivorThatIsBehindDoesNotGetAMessageAtEveryTick() {
+    var cluster = new ModelCluster(leavesOf(3_000), 1);
+    NodeId survivor = cluster.map.copysets().getFirst().nodes().getLast();
+    var clients = new Clients(cluster, 4_000);
+    clients.setSurveyed(false);
+    PeakFault.SURVIVOR.inflict(cluster, clients, 0);
+    cluster.world.runFor(200 * MILLIS);
+    var received = new AtomicInteger();
+    cluster.world.fabric().watch(sent -> received.addAndGet(sent.to().equals(survivor) ? 1 : 0));
+
+    cluster.world.runFor(500 * MILLIS);
+
+    assertThat(received.get()).as("of 340 ticks").isBetween(100, 170);
   }
 
   private static Shape leavesOf(long shardNanos) {
