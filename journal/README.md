@@ -46,6 +46,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [The query path on ticks](ticks.md)
 - [Pace batches by the cost of messages](batches-and-relays.md)
 - [Hedge a shard against its own query, and keep rerouting apart](hedging.md)
+- [Route by one estimate of the wait, and spare a leaf that is behind](routing.md)
 - [What slow shards cost one machine](slow-shards.md)
 - [Hedging in the client](client-hedging.md)
 - [Guess a floor from a twentieth of the shards](pilot.md)
