@@ -82,3 +82,14 @@ The coordinator's part was not measured: a run of the *pages* mix overloaded bot
 
 - A column held each document's different values, so a number that one array repeats was summed once. Brute force showed it, and was at first made to do the same. It is [fixed](bugs/a-repeated-number-is-summed-once.md).
 - With no `query`, OpenSearch scores inner hits 0. Here they score 1, as their group does.
+
+## A tester's comparison
+
+A model that wrote none of this compared random pages on real clusters with a plain model in a script: filters, metrics and buckets within one another, `post_filter`, `collapse` with `inner_hits`, and score functions. It asked through one index, two, and filtered aliases.
+
+| what | result |
+| --- | --- |
+| 2,766 pages | None differed. |
+| 273 pages in 250 ms, with 30% of shards' searches late | 130 were partial, and each had the counts of just its covered shards. 49 more got a 429, since their inner hits covered other shards than their groups. |
+| 10,234 pages with inner hits, racing with puts, deletes and takedowns | No hit was older than an acknowledged write, and none was missed. |
+| Up to 12 very large pages at once, on heaps of 700 MB | Each got an answer, a 400 or a 429, and no node stopped. |
