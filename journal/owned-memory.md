@@ -45,7 +45,7 @@ One node with 300,000 standard documents, whose index and rows take 340 MB, on o
 | 60 MB | without | 17.0 | 1,140 |
 
 So batches gain nothing while misses come singly, and a third once they do not. A miss costs 36 to 55 µs here, with its eviction.
-[The store's page](../docs/performance-store.md#memory) and [the main one](../docs/performance.md#what-safety-costs) have the figures of whole clusters.
+[The store's page](../docs/performance-store.md#memory) and [the last section](#whole-clusters) have the figures of whole clusters.
 
 ## Loads from unchecked blocks
 
@@ -68,3 +68,44 @@ and the bits just before a block of positions. The first now tests the block's b
 
 [A later entry](index-larger-than-memory.md) replaces the clock, the merges' copies and the margin, and bounds the pinned parts.
 A search that needs more blocks than the whole pool has is declined by every replica. A bit that flips in memory can spoil answers until the scrubber's round reaches it.
+
+## Whole clusters
+
+**The driver [gave these searches ten seconds](bugs/the-driver-gave-every-search-ten-seconds.md),** so the clusters shed almost nothing.
+
+`f9b1651` searched mapped files, and trusted a block once it had passed. `63d50fd7` searches only [memory that it has filled and verified](../docs/storage.md#memory).
+They ran by turns, three times each, on one quiet 32-core machine, with 6 nodes, 1,000 shards, 300,000 standard documents and the *unique* mix. The table has medians and ranges.
+
+| | `f9b1651` | `63d50fd7` |
+| --- | --- | --- |
+| Goodput, held for 10 s | 22,793 (all three) | 22,166 (21,916 to 22,536) |
+| At 5,000 a second: servers' CPU for a query | 1.66 ms (1.59 to 1.67) | 1.70 ms (1.68 to 1.73) |
+
+A load of a million documents on the same cluster ran at 52,900 a second (46,600 to 57,000) with `9de7ed18`, and at 49,000 (48,600 to 55,800) with `6880e6d3`.
+
+```sh
+bin/quillstone cluster up --dir D --nodes 6 --shards 1000 --heap 4g
+bin/quillstone bench load --dir D --docs 300000
+bin/quillstone bench run --dir D --rate 4000 --warm-up 24s --duration 1s --audit 0
+bin/quillstone bench run --dir D --rate 5000 --warm-up 2s --duration 12s --audit 0
+bin/quillstone bench goodput --dir D --from 12000 --warm-up 3s --duration 3s --hold 10s --max-holds 3 --precision 4 --budget 55s --audit 0
+perf/scripts/load-speed --docs 1000000
+```
+
+With faults the later code costs more. These runs took turns too, on a million documents and the *busy* mix. No answer was wrong.
+
+| | `f9b1651` | `da8f02bc` |
+| --- | --- | --- |
+| At 10,000 a second: servers' CPU for a query | 1.46 ms (1.42 to 1.51) | 1.49 ms (1.48 to 1.50) |
+| At 8,000 with slow shards and pauses: CPU | 2.11 ms (2.09 to 2.14) | 2.34 ms (2.26 to 2.35) |
+| the same: p99 | 37 ms (36 to 39) | 110 ms (71 to 132) |
+| the same: good answers | 100% in all three | 99.996% (99.969 to 100) |
+| the same: p99 of writes | 198 ms (39 to 279) | 136 ms (113 to 204) |
+
+```sh
+bin/quillstone cluster up --dir D --nodes 6 --shards 1000 --heap 4g --faults
+bin/quillstone bench load --dir D --docs 1000000 --batch 2000
+bin/quillstone bench run --dir D --mix busy --rate 5000 --warm-up 15s --duration 15s --audit 0
+bin/quillstone bench run --dir D --mix busy --rate 10000 --warm-up 15s --duration 20s --audit 10
+bin/quillstone bench run --dir D --mix busy --rate 8000 --warm-up 5s --duration 25s --audit 0 --fault slow-shards,pauses
+```

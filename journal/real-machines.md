@@ -101,7 +101,7 @@ and the rehearsal is still to be done, with a longer warm-up or fewer processes 
 
 ## Thirty machines, before and after the work on costs
 
-This was the first rehearsal of `benchmarks/many-hosts`. [The manual](../docs/performance-faults.md#30-machines-of-one-core) has the layout and the rows.
+This was the first rehearsal of `benchmarks/many-hosts`. [The last section](#30-machines-of-one-core) has the layout and the rows.
 `509da8f` then went through the same steps on the same machines, once. Between the two lie the changes to [leaves](leaf-overhead.md), [searches](cost-of-a-search.md), [writes](cost-of-a-write.md) and [compiling](compiling.md), which were not timed apart here.
 
 | offered | `509da8f` | `b912da3` |
@@ -136,3 +136,45 @@ The cluster came back green. None of 72,913 answers was stale, and 129 agreed wi
 
 It was repeated at `b912da3`, with today's segments. All data nodes and controllers lost power together, once at rest and once under 1,000 writes a second. None of 27,524 answers was stale, and 193 agreed with exhaustive search, 100 of them at rest afterwards.
 Searches were answered again 30 s after the loss, and all were complete after 53 s.
+
+## The figures of those one-core clusters
+
+### 300 machines of one core
+
+Commit `0f4d42a` with `--copysets 1`, in 10 racks. Beside the data nodes are 16 relays and 10 coordinators of 4 cores, with `--cell-leaves 25`, 3 controllers of 2 cores, and 2 drivers of 6.
+They were green 15 s after their start, and loaded 120,000 documents a second. Percentiles are the worse driver's.
+
+| fault | queries a second | complete in time | must | p50 and p99, ms | slowest, ms | write p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| none, with no relays, 15 s | 100 | 100% | | **20.5**, 40 | 48 | 25 |
+| none, 12 s | 8,000 | 100% | 99.9% | 43, 84 | 141 | 38 |
+| none | 11,000 | **99.56%** | 99.9% | 52, 167 | **264** | 48 |
+| slow shards and pauses | 6,000 | 99.90% | 99.9% | 55, 168 | 241 | 46 |
+| | 8,000 | **95.1%** | 99.9% | 69, 228 | **332** | 67 |
+| one node at a time | 5,400 | 100% | 99.9% | 38, 73 | 135 | 30 |
+| rack | 5,400 | 100% | 99.5% | 40, 107 | 246 | 44 |
+| rack and pauses | 5,400 | 99.87% | 98% | 42, 195 | **393** | 176 |
+
+The first two rows are from one of the two drivers. The rows at 5,400 are for an assumed goodput of 9,000, which was not tried. In the second in which the rack stopped, shard searches rose by **13%**, against a limit of 10%.
+Offered 27,000 a second for 30 s, the cluster served 14,500, with 0.15% partial and the slowest after **346 ms**.
+
+With no relays, 8,000 a second was met for 12 s only with ticks of 20 ms, which are now the default at this size.
+
+### 30 machines of one core
+
+Commit `b912da3`, run by [`perf/scripts/many-hosts`](../docs/bench.md#many-hosts) with `--copysets 1` and 500,000 documents, in 10 racks. Beside the data nodes are 4 coordinators of 4 cores, 3 controllers of 2, and 2 drivers of 5.
+A data node has the documents that it has among 300, but ten times the shards, so slow shards cost it far more. Each row is one run, and its figures are the first driver's.
+
+| fault | queries a second | writes per 100 | seconds | complete in time | must | p50 and p99, ms | slowest, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| none | 10,000 | 2.4 | 12 | 100% | 99.9% | 26, 94 | 216 |
+| | 12,000 | 2.4 | 12 | **98.9%** | 99.9% | 39, 170 | 244 |
+| slow shards and pauses | 6,000 | 2.4 | 40 | **91.5%**; 99.98% after the first 12 s | 99.9% | 35, 171 | **255** |
+| | 6,000, later | 2.4 | 60 | **97.2%** | 99.9% | 34, 194 | 240 |
+| rack | 4,000 | 24 | 30 | 100% | 99.5% | 18, 58 | 103 |
+| lag | 4,000 | 24 | 42 | 100% | 99.9% | 17, 58 | 185 |
+| stalls and cuts | 4,000 | 24 | 60 | **99.5%** | 99.9% | 18, 92 | **254** |
+| two killed, by the second driver | 4,000 | 24 | 60 | **85.7%** | 99.9% | 22, 212 | 238 |
+
+**No rate that was tried held under slow shards and pauses,** down to 4,000, which ran just after two nodes of one copyset had restarted. No answer was stale, and the 311 that were audited were exact.
+After a restart of the whole cluster, answers were partial for over 20 s.

@@ -36,3 +36,28 @@ And we had expected the objects that each job makes to be worth removing. Decodi
 **The question.** Thirty machines say that 25,000 will not hold yet, but cannot say what does, or what fails first. Only a hundred copysets give a leaf its true floors and its true share of pilots,
 and only they load a coordinator's network with every copyset at every tick beside 6,000 writes a second. Is the limit then the survivor, the coordinators' network, or the many small stalls of 300 machines?
 The answer decides whether further work goes into the ranker, relays or hedging.
+
+**No rate that was tried held 99.9%.** [The manual](../docs/performance-faults.md#300-machines-of-one-core) has the layout and the rows. These machines were a generation older than the thirty, and their hosts busier.
+Each cell is one step of 25 or 30 s with slow shards and pauses, over all drivers.
+
+| | 8,000 a second | 11,000 or 12,000 | 15,000 | 20,000 or 25,000 | median, ms |
+| --- | --- | --- | --- | --- | --- |
+| 12 coordinators that ask the leaves, with ticks of 20 ms | 83.5% | 71.0% | 58.1% | 43.3% | 82 to 103 |
+| 20 relays in four cells, ticks of 8 to 10 ms, and fewer messages to a leaf that is behind | 99.82% | 99.64% | 82.6% | 65.1% | 73 to 97 |
+
+The second row's changes were not tried apart, and its leaves had been compiling for nine minutes longer. An earlier build, on other machines, completed 95.1% of 8,000 and held 6,000.
+
+**The askers and the stalls come before the survivor.**
+
+- Without relays a coordinator's loop took about 500 µs a query, where the simulation, which has no sockets, gives 60 to 90. It sent 5,500 requests a second. Work was taken from a silent leaf 400 times a second, while the leaves were half idle.
+  From reading the code, the window then narrows because the worst of a hundred copysets always shows a wait, and answers take half of their time for other reasons.
+- A query takes too many turns: a tick, the marks, the pilot, the ranking, a hedge, and for one in ten a second hedge. With relays the median was 60 ms without slow shards and 80 with them, so one stalled machine on the way leaves little time.
+  At 8,000 and 11,000 the misses were a few in most seconds, and not episodes.
+- A leaf's search took 42 µs, at about 4,500 a second, and its loop 18. Scoring survivors was 23% of that search, sifting 20%, compiling and binding 16%, and fetching 6%.
+  By [the model](routing.md), 25,000 needs 24 µs. A lone survivor completed 99.7% of 10,000 a second.
+- A relay's loop was 43% busy at 15,000, and its profile is flat.
+
+**Wrong guesses.** That the better floors of a wide cluster would bring a search down to 25 µs. That 300 machines need no relays. And that one driver speaks for all: the first saw 99.94% at 8,000, and all eight 99.82%.
+
+**Next,** in this order: take the pilot and the marks off the query's path, or run them side by side; send a hedge without waiting for a long tick; admit by a signal that a hundred copysets' noise does not trip; and only then the leaf's fixed cost.
+Leaves of two cores were not tried.
