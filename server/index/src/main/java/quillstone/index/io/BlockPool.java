@@ -19,7 +19,10 @@ import quillstone.index.io.ByteSource.Route;
  * ended. A block that was freed under a reader would read as zeros, in silence.
  */
 public final class BlockPool {
-  /** What is left for blocks that come and go, however many are pinned. */
+  /** What it keeps of blocks that come and go, even if the pinned ones take all its budget. */
+  private static final long MIN_KEPT_BYTES = 8 << 20;
+
+  /** What readers may have in use then. */
   private static final long MIN_ROOM_BYTES = 32 << 20;
 
   /** Old leases may keep it this far over its budget, or a 64th, until they are recalled. */
@@ -77,7 +80,7 @@ public final class BlockPool {
   private long periodEndsAtMisses;
 
   public BlockPool(long budgetBytes) {
-    this(budgetBytes, MIN_ROOM_BYTES, new AnonymousPages());
+    this(budgetBytes, MIN_KEPT_BYTES, new AnonymousPages());
   }
 
   public BlockPool(long budgetBytes, long minRoomBytes, Pages pages) {

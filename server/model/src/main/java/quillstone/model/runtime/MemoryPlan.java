@@ -22,7 +22,7 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
   private static final MemoryGroups GROUPS = new MemoryGroups(Path.of("/"));
 
   /** What others may take between two looks at the memory, and room for files' unwritten pages. */
-  private static final long MIN_MARGIN_BYTES = 64L << 20;
+  private static final long MIN_MARGIN_BYTES = 96L << 20;
 
   /** This part of a large memory is left to the system's cache, through which sources are read. */
   private static final int CACHE_PART = 16;
