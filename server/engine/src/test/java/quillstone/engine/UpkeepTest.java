@@ -76,8 +76,8 @@ class UpkeepTest {
             largeMerge.pass();
           }
         };
-    // A large merge takes some 20 of the segments below, and a small one 3.
-    var store = new StoreSettings(2, 2, 1, 0.8, ROOMY, 100 << 10, Duration.ofDays(1));
+    // A large merge takes some 27 of the segments below, and a small one 3.
+    var store = new StoreSettings(2, 2, 1, 0.8, ROOMY, 56 << 10, Duration.ofDays(1));
     try (var index =
         new TestIndex(folder, changes.collection, new IndexSettings(1, 1, store), gate)) {
       Space roomy = index.space;
