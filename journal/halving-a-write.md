@@ -58,3 +58,10 @@ We had blamed owned memory, which reads each new segment back twice. That is 3% 
 
 With 50,000 documents, 60 writes and 5,000 searches a second on a busy machine, one profile gave the log 1.7% of the core, puts 1.3, look-ups 0.5, merges 0.6, flushes and commits 0.3, and the scrubber 0.3.
 Each write there has an fsync and three wake-ups of its own, and finds the caches cold. Only a beat of tens of milliseconds would share those, so nothing was changed for it.
+
+## What came of it
+
+On 32 quiet cores, with segment format 6, a write took 284 and 256 µs, and three loads ran at 45,500, 54,100 and 56,100 a second against `f9b1651`'s 49,900, 56,400 and 60,200.
+
+**We were wrong that segments alone caused the refusals after a load.** A new cluster's first node now had 5 files 10 s after it, in place of 26, and still only 55% of queries were good. Its code was cold.
+A cluster that had served before got 74%, mostly by late answers. That cause was not found: the driver was new too, and the second merge was running.

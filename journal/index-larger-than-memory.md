@@ -53,3 +53,10 @@ The disk then served about 38,000 reads a second with half of the cores idle, so
 Three nodes of 150,000 documents on three busy cores, at 300 queries and 72 writes a second. One node's reads and writes stalled for 12 s, or `strace` failed every `pread` of the segments that it then had.
 Each was done three times with ample memory, and three times with a budget of about 750 bytes a document. In all twelve every query was complete and in time, the driver's checks found nothing wrong, and the node stayed up.
 Up to 18 writes of a run were late, and one failed. Batches of direct reads were not failed, and no higher rate was tried.
+
+## A limit with no room
+
+Later the kernel killed one of three small nodes whose limit left 66 MB beside the JVM's planned share, while 79 MB were pinned. The pool kept 32 MB of blocks beyond that whatever its budget.
+It now keeps 8, and the margin is 96 MB in place of 64. One repeat of that script lost no node. It sets its limit from what the processes take, so the limit was not the same.
+
+Segment format 6 is larger by about 400 bytes a document, which [moves the whole curve](../docs/performance-store.md#memory).
