@@ -162,4 +162,4 @@ and [the layout](layout.md) lists those that have changed since.
 - [Search features beside OpenSearch](features-of-the-first-index.md)
 - [Long runs and backups with the first index](figures-of-the-first-index.md)
 - [The new index and ticks on real machines](real-machines.md)
-- [The brief's test on one-core machines](the-briefs-test.md)
+- [The peak on one-core machines](one-core-machines.md)

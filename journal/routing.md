@@ -30,7 +30,7 @@ Four changes came from reading the code, and were not timed apart:
 
 ## Messages are what a survivor lacks time for
 
-[On real machines](the-briefs-test.md) a message costs a leaf about 200 µs, ahead of any search. A survivor got a call at every asker's every tick, and a probe with every other one.
+[On real machines](one-core-machines.md) a message costs a leaf about 200 µs, ahead of any search. A survivor got a call at every asker's every tick, and a probe with every other one.
 The model has 30 such leaves, 12 coordinators and ticks of 17.6 ms. Each second two replicas of one copyset pause for 300 ms. Cells are the share of good answers.
 
 | | 20,000 a second, jobs of 45 µs | 25,000, jobs of 55 µs |

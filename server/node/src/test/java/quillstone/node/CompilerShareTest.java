@@ -29,11 +29,14 @@ class CompilerShareTest {
   @Test
   void itFallsBackOnceItsBacklogIsDone() {
     millisASecondBeside(10);
-    assertThat(niceness).isNegative();
+    int raised = niceness;
+    assertThat(raised).isNegative();
 
     IntStream.range(0, 4).forEach(_ -> pass(20, 200));
 
-    assertThat(niceness).isNotNegative();
+    assertThat(niceness).isNotNegative().isEqualTo(raised + 8);
+    IntStream.range(0, 10).forEach(_ -> pass(20, 200));
+    assertThat(niceness).isEqualTo(10);
   }
 
   @Test

@@ -1,4 +1,4 @@
-# The brief's test on one-core machines
+# The peak on one-core machines
 
 The target is 25,000 queries and 6,000 writes a second on 300 machines, with slow shards and pauses. [Earlier runs](real-machines.md) held 6,000.
 
