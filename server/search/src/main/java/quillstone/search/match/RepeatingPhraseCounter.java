@@ -1,6 +1,7 @@
 package quillstone.search.match;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import org.apache.lucene.index.PostingsEnum;
@@ -34,13 +35,14 @@ final class RepeatingPhraseCounter extends PhraseCounter {
   private final int[] originals;
   private final Starts[] starts;
   private final SloppyPhraseMatcher matcher;
+  private boolean repeatsKnown;
 
   RepeatingPhraseCounter(SearchAccount account, PhraseTerms phrase, PhraseWord[] words) {
     this.account = account;
     this.words = words;
     originals = phrase.originals();
     starts = new Starts[words.length];
-    Arrays.setAll(starts, i -> new Starts(words[i], phrase.offsets()[i]));
+    Arrays.setAll(starts, i -> new Starts(words[i], phrase.offsets()[i], originals[i]));
     var postings = new PostingsAndFreq[words.length];
     Arrays.setAll(
         postings,
@@ -50,6 +52,20 @@ final class RepeatingPhraseCounter extends PhraseCounter {
     matcher =
         new SloppyPhraseMatcher(
             postings, phrase.slop(), ScoreMode.COMPLETE, UNUSED_SCORER, 0, false);
+    teachRepeats();
+  }
+
+  /**
+   * The matcher takes repeated words for the same if they start at one position in the first
+   * document that it sees, as synonyms may. So it first sees one that has each word once, apart.
+   */
+  private void teachRepeats() {
+    try {
+      matcher.resetPositions();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    repeatsKnown = true;
   }
 
   @Override
@@ -88,23 +104,25 @@ final class RepeatingPhraseCounter extends PhraseCounter {
   private final class Starts extends PostingsEnum {
     private final PhraseWord word;
     private final int offset;
+    private final int original;
     private int next;
 
-    Starts(PhraseWord word, int offset) {
+    Starts(PhraseWord word, int offset, int original) {
       this.word = word;
       this.offset = offset;
+      this.original = original;
     }
 
     @Override
     public int freq() {
-      return word.frequency();
+      return repeatsKnown ? word.frequency() : 1;
     }
 
     /** The matcher may compare each position with that of every other word. */
     @Override
     public int nextPosition() {
       account.poll(words.length);
-      return word.start(next++) + offset;
+      return repeatsKnown ? word.start(next++) + offset : original;
     }
 
     @Override

@@ -2,8 +2,10 @@ package quillstone.search.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -34,6 +37,7 @@ import quillstone.search.match.ScoredDoc;
 import quillstone.search.sieve.TableRanker;
 import quillstone.search.sieve.TableSearch;
 import quillstone.testkit.search.BruteForce;
+import quillstone.testkit.search.PlainIndex;
 import quillstone.testkit.search.RandomCorpus;
 import quillstone.testkit.search.RandomQueries;
 
@@ -132,6 +136,34 @@ class TableRankingTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void severalTermsAtOnePosition(int seed) {
+    startWithStackedTerms(seed, 0.75f);
+    Supplier<String> word = () -> List.of("a", "á", "e", "é", "i").get(random.nextInt(5));
+    checkAll(texts(200, 6, word), 40, () -> combined(() -> phrase(word)));
+  }
+
+  /** Lucene loses the text that holds the phrase, unless it first sees the two words apart. */
+  @Test
+  void repeatedWordsThatStartAtOnePositionStayTwoWords() throws IOException {
+    // Lengths must not count, for Lucene leaves stacked terms out of them.
+    startWithStackedTerms(0, 0);
+    var phrase = new Query.Phrase("body", List.of("á", "a", "á", "a"), List.of(0, 1, 2, 3), 1);
+    List<Change> stacked =
+        IntStream.range(1, 60).mapToObj(i -> text(i, List.of("á a á a"))).toList();
+    List<Change> apartFirst =
+        Stream.concat(Stream.of(text(0, List.of("a á"))), stacked.stream()).toList();
+    assertThat(new PlainIndex(mapping, stacked).scores(phrase)).isEmpty();
+    var rank =
+        new Task.Rank(
+            Search.top(phrase, 100, Fetch.NOTHING),
+            bruteForce.statistics(phrase, apartFirst),
+            ScoreFloor.NONE);
+    assertThat(bruteForce.rank(rank, stacked).hits().stream().collect(toMap(Hit::id, Hit::score)))
+        .hasSameSizeAs(stacked)
+        .isEqualTo(new PlainIndex(mapping, apartFirst).scores(phrase));
+    checkAll(stacked, 10, () -> phrase);
+  }
+
+  private void startWithStackedTerms(int seed, float b) {
     var folding =
         new AnalyzerSpec(
             "folding",
@@ -142,15 +174,7 @@ class TableRankingTest {
     start(
         seed,
         new Mapping(
-            List.of(Mapping.Field.of("body", Mapping.Type.TEXT).withAnalyzer(folding)),
-            1.2f,
-            0.75f));
-    Supplier<String> word = () -> List.of("a", "á", "e", "é", "i").get(random.nextInt(5));
-    // Lucene takes two repeated words for one if they first occur at the same position.
-    checkAll(
-        texts(200, 6, word),
-        40,
-        () -> combined(() -> phrase(some(1, 4, word).stream().distinct().toList())));
+            List.of(Mapping.Field.of("body", Mapping.Type.TEXT).withAnalyzer(folding)), 1.2f, b));
   }
 
   private void start(int seed, Mapping chosen) {
@@ -180,17 +204,18 @@ class TableRankingTest {
     for (int i = 0; i < count; i++) {
       List<String> values =
           some(1, 2, () -> String.join(" ", some(1, 2 << random.nextInt(power), word)));
-      byte[] source = "{\"body\":[\"%s\"]}".formatted(String.join("\",\"", values)).getBytes(UTF_8);
-      documents.add(new Change(Key.of("filing-" + i, SHARDS), Version.NONE, source));
+      documents.add(text(i, values));
     }
     return documents;
   }
 
-  private Query phrase(Supplier<String> word) {
-    return phrase(some(1, random.nextInt(1, 6), word));
+  private static Change text(int number, List<String> values) {
+    byte[] source = "{\"body\":[\"%s\"]}".formatted(String.join("\",\"", values)).getBytes(UTF_8);
+    return new Change(Key.of("filing-" + number, SHARDS), Version.NONE, source);
   }
 
-  private Query phrase(List<String> words) {
+  private Query phrase(Supplier<String> word) {
+    List<String> words = some(1, random.nextInt(1, 6), word);
     List<Integer> positions =
         random.ints(0, words.size() + 1).distinct().limit(words.size()).sorted().boxed().toList();
     return words.size() == 1

@@ -1,5 +1,8 @@
 package quillstone.testkit.search;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -7,12 +10,19 @@ import java.util.stream.IntStream;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.memory.MemoryIndex;
 import org.apache.lucene.search.CollectionStatistics;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.similarities.Similarity;
+import org.apache.lucene.store.ByteBuffersDirectory;
 import quillstone.model.search.Query;
 
 /** How often a phrase occurs in a field. */
@@ -62,16 +72,50 @@ final class Phrases {
 
   /** A sloppy frequency has no definition but what Lucene's matcher counts, so this asks it. */
   private static float sloppy(Query.Phrase phrase, ParsedDocument.Content content) {
-    Iterator<Map.Entry<Integer, String>> tokens =
-        phrase.terms().stream()
-            .distinct()
-            .flatMap(term -> content.positions(term).stream().map(at -> Map.entry(at, term)))
-            .sorted(Map.Entry.comparingByKey())
-            .iterator();
+    List<String> words = phrase.terms().stream().distinct().toList();
+    var text =
+        new Replay(
+            words.stream()
+                .flatMap(term -> content.positions(term).stream().map(at -> Map.entry(at, term)))
+                .sorted(Map.Entry.comparingByKey())
+                .iterator());
+    if (repeatedWordsStartTogether(phrase, content)) {
+      var apart = words.stream().map(word -> Map.entry(words.indexOf(word), word));
+      return inSecondText(phrase, new Replay(apart.iterator()), text);
+    }
     var index = new MemoryIndex();
     index.setSimilarity(SCORE_IS_FREQUENCY);
-    index.addField(phrase.field(), new Replay(tokens));
+    index.addField(phrase.field(), text);
     return index.search(toLucene(phrase));
+  }
+
+  /** Lucene takes such words for one, if the document is the first that its matcher sees. */
+  private static boolean repeatedWordsStartTogether(
+      Query.Phrase phrase, ParsedDocument.Content content) {
+    List<Integer> starts =
+        phrase.terms().stream()
+            .distinct()
+            .filter(word -> Collections.frequency(phrase.terms(), word) > 1)
+            .map(word -> Collections.min(content.positions(word)))
+            .toList();
+    return starts.stream().distinct().count() < starts.size();
+  }
+
+  private static float inSecondText(Query.Phrase phrase, TokenStream first, TokenStream second) {
+    try (var directory = new ByteBuffersDirectory();
+        var writer = new IndexWriter(directory, new IndexWriterConfig().setCommitOnClose(false))) {
+      writer.addDocument(List.of(new TextField(phrase.field(), first)));
+      writer.addDocument(List.of(new TextField(phrase.field(), second)));
+      try (var reader = DirectoryReader.open(writer)) {
+        var searcher = new IndexSearcher(reader);
+        searcher.setSimilarity(SCORE_IS_FREQUENCY);
+        // The first text has no word twice, so it is no hit.
+        ScoreDoc[] hits = searcher.search(toLucene(phrase), 1).scoreDocs;
+        return hits.length == 0 ? 0 : hits[0].score;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static final class Replay extends TokenStream {
