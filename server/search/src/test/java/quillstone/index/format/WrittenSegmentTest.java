@@ -126,9 +126,25 @@ class WrittenSegmentTest {
     assertThat(TestSegments.write(Mapping.DEFAULT, List.of(buffer, empty)).mismatch(flushed))
         .as("from the buffer's lists")
         .isEqualTo(-1);
-    assertThat(TestSegments.write(Mapping.DEFAULT, List.of(written)).mismatch(flushed))
+    assertThat(TestSegments.write(Mapping.DEFAULT, List.of(written, empty)).mismatch(flushed))
         .as("from a written segment's lists and positions")
         .isEqualTo(-1);
+
+    // Alone it is only renumbered, and keeps its scale of impacts and its choice of pairs.
+    MemorySegment renumbered = TestSegments.write(Mapping.DEFAULT, List.of(written));
+    List<SegmentView> again = List.of(open(COLLECTION, renumbered), empty);
+    assertThat(TestSegments.write(Mapping.DEFAULT, again).mismatch(flushed))
+        .as("from renumbered lists and positions")
+        .isEqualTo(-1);
+    int hits = 0;
+    var queries = new RandomQueries(random, corpus);
+    for (int i = 0; i < 400; i++) {
+      Query query = queries.any();
+      List<String> expected = rank(COLLECTION, query, flushed);
+      assertThat(rank(COLLECTION, query, renumbered)).as("%s", query).isEqualTo(expected);
+      hits += expected.size();
+    }
+    assertThat(hits).isGreaterThan(400);
   }
 
   @Test
