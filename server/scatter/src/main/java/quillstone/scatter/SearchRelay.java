@@ -75,6 +75,10 @@ public final class SearchRelay implements RequestServer.Worker {
     private final Task task;
     private final Gather gather;
     private PartMerger held;
+
+    /** Its asker's floor, or the bar of the best part that it has passed on. */
+    private ScoreFloor passedBar;
+
     private boolean holding = true;
     private Loop.Timer holdTime = () -> {};
 
@@ -82,6 +86,7 @@ public final class SearchRelay implements RequestServer.Worker {
       this.job = job;
       task = job.task().task();
       held = new PartMerger(task, job.shards());
+      passedBar = job.floor();
       boolean urgent = task instanceof Task.Measure;
       gather =
           new Gather(job.task(), job.shards(), () -> evidence, job.cutoffNanos(), urgent, this);
@@ -103,7 +108,7 @@ public final class SearchRelay implements RequestServer.Worker {
 
     @Override
     public ScoreFloor floor() {
-      return job.floor().max(held.bar());
+      return passedBar.max(held.bar());
     }
 
     @Override
@@ -120,6 +125,7 @@ public final class SearchRelay implements RequestServer.Worker {
 
     private void release() {
       holding = false;
+      passedBar = floor();
       job.answer(held.merged());
       held = new PartMerger(task, job.shards());
     }
