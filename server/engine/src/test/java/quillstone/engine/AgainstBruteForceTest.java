@@ -72,6 +72,24 @@ class AgainstBruteForceTest {
     checkHistory(seed, new Mapping(fields, 1.2f, 0.75f));
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("oddSeeds")
+  void spansAndIntervalsAreLucenesInSegmentsAndInTheBuffer(int seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    var collection = new CollectionSpec("a", 1 + seed % 3, RandomCorpus.RICH_MAPPING);
+    var corpus = new RandomCorpus(random, collection.mapping(), collection.shardCount());
+    var queries = new RandomQueries(random, corpus);
+    try (var index = new TestIndex(folder, collection, TestIndex.ROOMY)) {
+      index.apply(corpus.churn(900));
+      index.checkpoint();
+      index.apply(corpus.churn(100));
+      for (int i = 0; i < 80; i++) {
+        checkSearch(
+            index, corpus.documents(), index.all, queries.search(queries.proximity()), random);
+      }
+    }
+  }
+
   private void checkHistory(int seed, Mapping mapping) throws IOException {
     var random = new SplittableRandom(seed);
     var collection = new CollectionSpec("a", 1 + random.nextInt(6), mapping);

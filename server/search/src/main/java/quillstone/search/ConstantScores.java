@@ -21,7 +21,7 @@ final class ConstantScores {
         Mapping.Field field = mapping.field(term.field());
         yield field != null && field.type() == Mapping.Type.KEYWORD;
       }
-      case Query.Phrase _, Query.DisMax _, Query.Draft _ -> false;
+      case Query.Phrase _, Query.Proximity _, Query.DisMax _, Query.Draft _ -> false;
       case Query.Boost boost -> isConstant(boost.query(), mapping);
       case Query.Bool bool ->
           bool.should().isEmpty()
@@ -30,6 +30,7 @@ final class ConstantScores {
           Query.Terms _,
           Query.TermRange _,
           Query.Wildcard _,
+          Query.Regexp _,
           Query.Range _,
           Query.Ids _,
           Query.Ranges _,
@@ -43,7 +44,7 @@ final class ConstantScores {
   /** In clauses. A phrase reads positions, so it counts as too many. */
   private static int cost(Query query) {
     return switch (query) {
-      case Query.Phrase _ -> MAX_CLAUSES + 1;
+      case Query.Phrase _, Query.Proximity _ -> MAX_CLAUSES + 1;
       case Query.Terms terms -> Math.min(terms.texts().size(), MAX_CLAUSES / 2);
       case Query.Boost(Query inner, _) -> cost(inner);
       case Query.ConstantScore(Query inner) -> cost(inner);

@@ -3,6 +3,7 @@ package quillstone.search;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
+import quillstone.model.search.ProximityRule;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.Task;
@@ -92,7 +93,12 @@ record SearchKind(int features, int terms, int shards, int patience) {
             add(phrase.terms().size(), phrase.slop() > 0 ? SLOP : POSITIONS);
         case Query.Terms any -> add(any.texts().size(), 0);
         case Query.Ids ids -> add(ids.ids().size(), 0);
-        case Query.Wildcard _, Query.TermRange _, Query.Ranges _, Query.Draft _ -> add(1, EXPANDS);
+        case Query.Proximity near -> {
+          add(0, POSITIONS | SLOP);
+          count(ProximityRule.wordsOf(near.rule()));
+        }
+        case Query.Wildcard _, Query.Regexp _, Query.TermRange _, Query.Ranges _, Query.Draft _ ->
+            add(1, EXPANDS);
       }
     }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.http.ApiException;
 import quillstone.http.Values;
 import quillstone.model.search.LuceneRewrite;
+import quillstone.model.search.ProximityRule;
 import quillstone.model.search.Query;
 import quillstone.model.search.QueryDraft;
 
@@ -106,11 +107,14 @@ final class QueryLimits {
       throw ApiException.badRequest("boosts may multiply to at most " + MAX_TOTAL_BOOST);
     }
     if (query instanceof Query.Wildcard
+        || query instanceof Query.Regexp
         || query instanceof Query.TermRange
         || query instanceof Query.Ranges) {
       countWildcard();
     }
     switch (query) {
+      case Query.Proximity near -> checkAll(ProximityRule.wordsOf(near.rule()), depth, boost);
+      case Query.Draft(QueryDraft.OpenProximity(Query.Proximity near)) -> check(near, depth, boost);
       case Query.Draft(QueryDraft draft) -> checkDraft(draft);
       case Query.Bool bool -> {
         checkAll(bool.must(), depth, boost);
@@ -135,7 +139,7 @@ final class QueryLimits {
   }
 
   private void checkDraft(QueryDraft draft) {
-    if (QueryDraft.patternOf(draft) != null) {
+    if (!QueryDraft.patternsOf(draft).isEmpty()) {
       countWildcard();
     }
     draftTerms += QueryDraft.sizeOf(draft);

@@ -9,6 +9,7 @@ import java.util.List;
 import quillstone.http.ApiException;
 import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Query;
+import quillstone.model.search.QueryDraft;
 import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
@@ -94,8 +95,8 @@ final class ScoreCursor {
   private static List<Query.Term> terms(Search search) {
     var terms = new ArrayList<>(ScoredTerms.of(search));
     if (ScoredTerms.hasScores(search)) {
-      DraftResolver.patternsOf(DraftResolver.draftsOf(search.query()))
-          .forEach(pattern -> terms.add(pattern.blended()));
+      DraftResolver.draftsOf(search.query())
+          .forEach(draft -> terms.addAll(QueryDraft.weightsOf(draft)));
     }
     return terms.stream()
         .sorted(Comparator.comparing(Query.Term::field).thenComparing(Query.Term::text))

@@ -2,10 +2,11 @@ package quillstone.model.search;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import quillstone.model.search.WordPattern.Variant;
@@ -18,6 +19,9 @@ import quillstone.model.search.WordPattern.Variant;
  * and so has the same scores.
  */
 public final class DraftResolver {
+  /** The units in an idf of 1, where statistics hold a sum of those. */
+  private static final double IDF_UNITS = 1L << 32;
+
   private final Statistics found;
   private final Statistics statistics;
   private final Map<WordPattern, Long> cuts = new HashMap<>();
@@ -51,7 +55,10 @@ public final class DraftResolver {
   }
 
   public static List<WordPattern> patternsOf(List<QueryDraft> drafts) {
-    return drafts.stream().map(QueryDraft::patternOf).filter(Objects::nonNull).distinct().toList();
+    return drafts.stream()
+        .flatMap(draft -> QueryDraft.patternsOf(draft).stream())
+        .distinct()
+        .toList();
   }
 
   private static void collect(List<Query> clauses, List<QueryDraft> drafts) {
@@ -108,6 +115,7 @@ public final class DraftResolver {
       case Query.Draft(QueryDraft.Variants(WordPattern pattern)) -> anyVariant(pattern);
       case Query.Draft(QueryDraft.OpenPhrase open) -> anyEnding(open);
       case Query.Draft(QueryDraft.AcrossFields across) -> bestField(across);
+      case Query.Draft(QueryDraft.OpenProximity(Query.Proximity open)) -> weighed(open);
       default -> query;
     };
   }
@@ -155,17 +163,60 @@ public final class DraftResolver {
     return clauses.size() <= 1 ? onlyOrNone(clauses) : new Query.DisMax(clauses, 0);
   }
 
+  private Query weighed(Query.Proximity open) {
+    var counted = new HashSet<Query.Term>();
+    double idf = 0;
+    for (WordPattern pattern : ProximityTerms.patterns(open)) {
+      List<Query.Term> terms =
+          textsOf(pattern).stream().map(text -> new Query.Term(open.field(), text)).toList();
+      long units = Math.round(IDF_UNITS * idfOfUncounted(terms, found, counted));
+      idf +=
+          statistics.documentFrequencies().computeIfAbsent(pattern.summed(), _ -> units)
+              / IDF_UNITS;
+    }
+    idf += idfOfUncounted(ProximityTerms.named(open), statistics, counted);
+    ProximityRule rule =
+        ProximityRule.withWords(
+            open.rule(),
+            word ->
+                word instanceof Query.Draft(QueryDraft.Variants(WordPattern fuzzy))
+                    ? new Query.Terms(open.field(), textsOf(fuzzy))
+                    : word);
+    return new Query.Proximity(open.field(), rule, open.spans(), open.spans() ? (float) idf : 0);
+  }
+
+  /** As in Lucene's spans, a term that no document holds weighs nothing. */
+  private double idfOfUncounted(
+      List<Query.Term> terms, Statistics counts, Set<Query.Term> counted) {
+    double idf = 0;
+    for (Query.Term term : terms) {
+      if (count(counts, term) > 0 && counted.add(term)) {
+        idf += statistics.idf(term.field(), count(counts, term));
+      }
+    }
+    return idf;
+  }
+
+  private List<String> textsOf(WordPattern pattern) {
+    return chosen(pattern).stream().map(Variant::text).toList();
+  }
+
+  private List<Variant> chosen(WordPattern pattern) {
+    List<Variant> chosen = pattern.choose(found.documentFrequencies().keySet());
+    if (chosen.size() == pattern.limit()) {
+      cuts.put(pattern, digest(pattern, chosen));
+    }
+    return chosen;
+  }
+
   /** The pattern's terms, all of which the statistics then have. */
   private List<Variant> variants(WordPattern pattern) {
-    List<Variant> variants = pattern.choose(found.documentFrequencies().keySet());
+    List<Variant> variants = chosen(pattern);
     List<Query.Term> terms =
         variants.stream().map(each -> new Query.Term(pattern.field(), each.text())).toList();
     long most = terms.stream().mapToLong(term -> count(found, term)).max().orElse(0);
     long blended = statistics.documentFrequencies().computeIfAbsent(pattern.blended(), _ -> most);
     terms.forEach(term -> statistics.documentFrequencies().putIfAbsent(term, blended));
-    if (variants.size() == pattern.limit()) {
-      cuts.put(pattern, digest(pattern, variants));
-    }
     return variants;
   }
 

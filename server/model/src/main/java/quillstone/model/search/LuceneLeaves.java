@@ -5,6 +5,9 @@ import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.RegExp;
 
 /** Lucene's forms of the queries that name their terms outright. */
 public final class LuceneLeaves {
@@ -26,5 +29,12 @@ public final class LuceneLeaves {
 
   public static TermInSetQuery anyOf(Query.Terms terms) {
     return new TermInSetQuery(terms.field(), terms.texts().stream().map(BytesRef::new).toList());
+  }
+
+  /** Deterministic, over code points. Lucene throws if the pattern is bad or too complex. */
+  public static Automaton automaton(Query.Regexp regexp) {
+    return Operations.determinize(
+        new RegExp(regexp.pattern(), regexp.syntaxFlags(), regexp.matchFlags()).toAutomaton(),
+        Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
   }
 }

@@ -58,6 +58,8 @@ final class PlainRewrite {
           Query.Ids _,
           Query.Draft _,
           Query.Ranges _,
+          Query.Proximity _,
+          Query.Regexp _,
           Query.Exists _ ->
           leaves.size() < MAX_LEAVES && leaves.add(query) ? query : null;
       case Query.Bool _,

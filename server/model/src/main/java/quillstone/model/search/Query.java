@@ -80,4 +80,17 @@ public sealed interface Query {
   /** A date or number in any of these ranges, which ascend and do not overlap. */
   @Tag(16)
   record Ranges(String field, List<Long> mins, List<Long> maxes) implements Query {}
+
+  /**
+   * Words of a text field that stand as a rule says.
+   *
+   * @param spans whether it matches and scores as Lucene's spans do, and not as its intervals
+   * @param idf the weight in BM25 of spans, which a {@link QueryDraft.OpenProximity} works out
+   */
+  @Tag(17)
+  record Proximity(String field, ProximityRule rule, boolean spans, float idf) implements Query {}
+
+  /** A term that one of Lucene's regular expressions matches, with its flags of both kinds. */
+  @Tag(18)
+  record Regexp(String field, String pattern, int syntaxFlags, int matchFlags) implements Query {}
 }

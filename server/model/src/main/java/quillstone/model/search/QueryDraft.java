@@ -1,7 +1,6 @@
 package quillstone.model.search;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import quillstone.model.wire.Tag;
 
 /**
@@ -22,6 +21,10 @@ public sealed interface QueryDraft {
   record AcrossFields(List<Query.Term> terms, List<Float> boosts, float tieBreaker)
       implements QueryDraft {}
 
+  /** Spans, which are weighed by all their terms together, or intervals with a fuzzy word. */
+  @Tag(4)
+  record OpenProximity(Query.Proximity query) implements QueryDraft {}
+
   /** The terms that it names outright. */
   static List<Query.Term> termsOf(QueryDraft draft) {
     return switch (draft) {
@@ -31,21 +34,36 @@ public sealed interface QueryDraft {
               .map(text -> new Query.Term(phrase.field(), text))
               .toList();
       case AcrossFields across -> across.terms;
+      case OpenProximity open -> ProximityTerms.named(open.query);
     };
   }
 
-  static @Nullable WordPattern patternOf(QueryDraft draft) {
+  static List<WordPattern> patternsOf(QueryDraft draft) {
     return switch (draft) {
-      case Variants variants -> variants.pattern;
-      case OpenPhrase open -> open.pattern;
-      case AcrossFields _ -> null;
+      case Variants variants -> List.of(variants.pattern);
+      case OpenPhrase open -> List.of(open.pattern);
+      case AcrossFields _ -> List.of();
+      case OpenProximity open -> ProximityTerms.patterns(open.query);
     };
+  }
+
+  /** The names under which statistics hold what its patterns are scored by. */
+  static List<Query.Term> weightsOf(QueryDraft draft) {
+    return patternsOf(draft).stream()
+        .map(draft instanceof OpenProximity ? WordPattern::summed : WordPattern::blended)
+        .toList();
   }
 
   /** The most terms that it comes to. */
   static int sizeOf(QueryDraft draft) {
-    WordPattern pattern = patternOf(draft);
-    int named = termsOf(draft).size();
-    return pattern == null ? named : pattern.limit() * (named + 1);
+    return switch (draft) {
+      case Variants variants -> variants.pattern.limit();
+      case OpenPhrase open -> open.pattern.limit() * open.phrase.terms().size();
+      case AcrossFields across -> across.terms.size();
+      case OpenProximity open ->
+          ProximityRule.wordsOf(open.query.rule()).stream()
+              .mapToInt(word -> word instanceof Query.Draft(QueryDraft inner) ? sizeOf(inner) : 1)
+              .sum();
+    };
   }
 }

@@ -45,6 +45,8 @@ public final class ScoredTerms {
       case Query.Draft(QueryDraft draft) -> terms.addAll(QueryDraft.termsOf(draft));
       case Query.ConstantScore _,
           Query.Ranges _,
+          Query.Proximity _,
+          Query.Regexp _,
           Query.Terms _,
           Query.Range _,
           Query.TermRange _,

@@ -39,8 +39,11 @@ public final class SearchWeight {
       case Query.Terms terms -> CLAUSE_BYTES + VALUE_BYTES * terms.texts().size();
       case Query.Ids ids -> CLAUSE_BYTES + VALUE_BYTES * ids.ids().size();
       case Query.Ranges ranges -> CLAUSE_BYTES + VALUE_BYTES * ranges.mins().size();
+      case Query.Draft(QueryDraft.OpenProximity open) -> of(open.query());
       case Query.Draft(QueryDraft draft) -> CLAUSE_BYTES * QueryDraft.sizeOf(draft);
+      case Query.Proximity near -> of(near.rule());
       case Query.Term _,
+          Query.Regexp _,
           Query.Range _,
           Query.TermRange _,
           Query.Wildcard _,
@@ -57,5 +60,11 @@ public final class SearchWeight {
       bytes += of(clause);
     }
     return bytes;
+  }
+
+  private static long of(ProximityRule rule) {
+    return rule instanceof ProximityRule.Word(Query terms)
+        ? of(terms)
+        : VALUE_BYTES + ProximityRule.partsOf(rule).stream().mapToLong(SearchWeight::of).sum();
   }
 }

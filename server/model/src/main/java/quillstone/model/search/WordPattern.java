@@ -66,6 +66,11 @@ public record WordPattern(
         field, text + '\0' + edits + ' ' + fixedChars + ' ' + transposes + ' ' + limit);
   }
 
+  /** The name under which they hold the sum of its terms' idfs, as a fixed-point number. */
+  public Query.Term summed() {
+    return new Query.Term(field, blended().text() + " sum");
+  }
+
   /** The edit distance of what follows a shared start. Above {@link #edits} it may be too high. */
   private int distance(int[] a, int[] b, int start) {
     int[][] rows = new int[3][b.length + 2];

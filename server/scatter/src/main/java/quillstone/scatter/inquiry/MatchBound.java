@@ -51,6 +51,8 @@ final class MatchBound {
           Query.TermRange _,
           Query.Wildcard _,
           Query.Ranges _,
+          Query.Proximity _,
+          Query.Regexp _,
           Query.Draft _,
           Query.Exists _,
           Query.MatchAll _ ->

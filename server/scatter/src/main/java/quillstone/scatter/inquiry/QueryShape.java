@@ -23,6 +23,8 @@ final class QueryShape {
       case Query.Wildcard wildcard -> "wildcard(" + wildcard.field() + ")";
       case Query.Ids ids -> "ids(" + ids.ids().size() + ")";
       case Query.Ranges ranges -> "ranges(" + ranges.field() + ", " + ranges.mins().size() + ")";
+      case Query.Regexp regexp -> "regexp(" + regexp.field() + ")";
+      case Query.Proximity near -> (near.spans() ? "spans(" : "intervals(") + near.field() + ")";
       case Query.Draft _ -> "draft";
       case Query.Exists _ -> "exists";
       case Query.MatchAll _ -> "match_all";

@@ -77,6 +77,8 @@ final class ScoredQueryFormat {
             Query.Wildcard _,
             Query.Ids _,
             Query.Ranges _,
+            Query.Proximity _,
+            Query.Regexp _,
             Query.Draft _,
             Query.Exists _,
             Query.MatchAll _,

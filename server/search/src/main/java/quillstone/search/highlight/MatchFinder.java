@@ -1,19 +1,11 @@
 package quillstone.search.highlight;
 
 import static quillstone.search.highlight.FieldText.BETWEEN_VALUES;
-import static quillstone.search.highlight.FieldText.isPlain;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.standard.StandardAnalyzer;
-import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
-import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
-import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
-import quillstone.model.schema.Analyzers;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Mapping;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.highlight.SnippetCutter.Span;
@@ -25,13 +17,10 @@ import quillstone.search.highlight.SnippetCutter.Span;
  * custom analyzer may join anything, so there a stretch is a whole value.
  */
 final class MatchFinder {
-  /** For each char of a stretch, its string and the chars that this is made from. */
-  private static final int STRETCH_BYTES = 4;
-
   private final SearchAccount account;
   private final FieldText text;
   private final int limit;
-  private final Mapping.Field field;
+  private final StretchAnalyzer analyzer;
   private final Matches matches;
 
   /** Empty if every stretch must be analyzed. */
@@ -43,19 +32,17 @@ final class MatchFinder {
   /** Where such a char was last found. */
   private int irregular;
 
-  private int nextPosition;
-
   private MatchFinder(
       SoughtTerms sought, FieldText text, int limit, int enough, SearchAccount account) {
     this.account = account;
     this.text = text;
     this.limit = limit;
-    field = sought.field();
     matches = new Matches(sought, enough, account);
+    analyzer = new StretchAnalyzer(sought.field(), text, limit, this::add, account);
     openings = sought.openings();
     found = new int[openings.size()];
     Arrays.fill(found, -1);
-    irregular = field.analysis() == Mapping.Analysis.FOLDED ? -1 : limit;
+    irregular = sought.field().analysis() == Mapping.Analysis.FOLDED ? -1 : limit;
   }
 
   /**
@@ -67,9 +54,8 @@ final class MatchFinder {
       SoughtTerms sought, FieldText text, Span part, int enough, SearchAccount account) {
     var finder = new MatchFinder(sought, text, part.end(), enough, account);
     for (int at = finder.skip(part.start()); at < part.end(); ) {
-      int next = finder.analyzeStretch(at);
-      account.poll(next - at + finder.found.length);
-      at = finder.skip(next);
+      account.poll(finder.found.length);
+      at = finder.skip(finder.analyzer.analyze(at));
     }
     return finder.matches;
   }
@@ -80,7 +66,7 @@ final class MatchFinder {
 
   /** The start of the next stretch that must be analyzed. */
   private int skip(int from) {
-    if (matches.awaits(nextPosition)) {
+    if (matches.awaits(analyzer.nextPosition())) {
       return from;
     }
     if (matches.haveEnough()) {
@@ -106,75 +92,11 @@ final class MatchFinder {
     return next;
   }
 
-  /** Returns the start of the next stretch. */
-  private int analyzeStretch(int start) {
-    int end = start;
-    if (field.type() == Mapping.Type.KEYWORD) {
-      end = Math.min(text.valueEnd(start), limit);
-      matches.add(
-          Analyzers.exactForm(field, text.substring(start, end)), start, end, nextPosition++);
-    } else {
-      end =
-          field.analysis() == Mapping.Analysis.CUSTOM ? Math.min(text.valueEnd(start), limit) : end;
-      while (end < limit && !endsStretch(text.bytes()[end])) {
-        end++;
-      }
-      if (!field.analysis().keepsPlainWords() || !addIfOnePlainWord(start, end)) {
-        account.charge((long) STRETCH_BYTES * (end - start));
-        analyzeWithLucene(start, end);
-        account.refund((long) STRETCH_BYTES * (end - start));
-      }
-    }
-    if (end < limit && text.isBetweenValues(end)) {
-      nextPosition += Analyzers.POSITION_GAP;
-    }
-    return end + 1;
-  }
-
-  private boolean addIfOnePlainWord(int from, int to) {
-    int start = afterPunctuation(from, to);
-    int end = start;
-    while (end < to && isPlain(text.bytes()[end])) {
-      end++;
-    }
-    if (afterPunctuation(end, to) < to || end - start > StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH) {
-      return false;
-    }
-    if (start < end) {
-      matches.add(text.substring(start, end).toLowerCase(Locale.ROOT), start, end, nextPosition++);
-    }
-    return true;
-  }
-
-  private int afterPunctuation(int from, int to) {
-    int at = from;
-    while (at < to
-        && text.charAt(at) < 0x80
-        && text.charAt(at) != '_'
-        && !isPlain(text.charAt(at))) {
-      at++;
-    }
-    return at;
-  }
-
-  private void analyzeWithLucene(int start, int end) {
-    try (TokenStream stream = Analyzers.of(field).tokenStream("", text.substring(start, end))) {
-      var term = stream.addAttribute(CharTermAttribute.class);
-      var offsets = stream.addAttribute(OffsetAttribute.class);
-      var step = stream.addAttribute(PositionIncrementAttribute.class);
-      stream.reset();
-      while (stream.incrementToken()) {
-        nextPosition += step.getPositionIncrement();
-        matches.add(
-            term.toString(),
-            Math.min(start + offsets.startOffset(), end),
-            Math.min(start + offsets.endOffset(), end),
-            nextPosition - 1);
-      }
-      stream.end();
-      nextPosition += step.getPositionIncrement();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private void add(@Nullable String term, int start, int end, int position) {
+    matches.add(
+        term == null ? text.substring(start, end).toLowerCase(Locale.ROOT) : term,
+        start,
+        end,
+        position);
   }
 }

@@ -19,6 +19,7 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
 import quillstone.search.account.SearchAccount;
+import quillstone.search.highlight.StoredPassages;
 
 /** A query with its weights, ready for any segment. Owned by one thread at a time. */
 public final class QueryPlan {
@@ -43,6 +44,7 @@ public final class QueryPlan {
 
   private final CollectionSpec collection;
   private final Statistics statistics;
+  private final StoredPassages.Documents documents;
   private final SearchAccount account;
   private final Workspace space;
   private final BooleanSupplier turnIsOver;
@@ -69,10 +71,12 @@ public final class QueryPlan {
       CollectionSpec collection,
       Query query,
       Statistics statistics,
+      StoredPassages.Documents documents,
       SearchAccount account,
       BooleanSupplier turnIsOver) {
     this.collection = collection;
     this.statistics = statistics;
+    this.documents = documents;
     this.account = account;
     this.turnIsOver = turnIsOver;
     space = new Workspace(account);
@@ -80,9 +84,19 @@ public final class QueryPlan {
     root = compile(query, 1);
   }
 
-  /** A plan for a search that has the process to itself. */
+  /** For a search that needs no stored text. */
+  public QueryPlan(
+      CollectionSpec collection,
+      Query query,
+      Statistics statistics,
+      SearchAccount account,
+      BooleanSupplier turnIsOver) {
+    this(collection, query, statistics, (_, _) -> List.of(), account, turnIsOver);
+  }
+
+  /** A plan for a search that has the process to itself, and needs no stored text. */
   public QueryPlan(CollectionSpec collection, Query query, Statistics statistics) {
-    this(collection, query, statistics, SearchAccount.alone(), () -> false);
+    this(collection, query, statistics, (_, _) -> List.of(), SearchAccount.alone(), () -> false);
   }
 
   /** Whether a document may cost more than a look at its postings. */
@@ -114,6 +128,7 @@ public final class QueryPlan {
     return switch (query) {
       case Query.Term term -> term(term, boost);
       case Query.Phrase phrase -> phrase(phrase, boost);
+      case Query.Proximity near -> proximity(near, boost);
       case Query.Bool bool -> bool(bool, boost);
       case Query.DisMax disMax -> disMax(disMax, boost);
       case Query.Boost(Query inner, float factor) -> compile(inner, factor * boost);
@@ -123,6 +138,7 @@ public final class QueryPlan {
       case Query.Terms terms -> termSet(terms.field(), TermSetClause.expand(terms, account), boost);
       case Query.TermRange range -> termSet(range.field(), TermSetClause.expand(range), boost);
       case Query.Wildcard like -> termSet(like.field(), TermSetClause.expand(like, account), boost);
+      case Query.Regexp like -> termSet(like.field(), TermSetClause.expand(like, account), boost);
       case Query.Range range -> range(range, boost);
       case Query.Ranges ranges -> ranges(ranges, boost);
       case Query.Draft _ -> throw new IllegalArgumentException("a draft was not resolved");
@@ -185,6 +201,17 @@ public final class QueryPlan {
             : ProximityMatcher.of(space, field, phrase, words, weight);
       }
     };
+  }
+
+  private Clause proximity(Query.Proximity query, float boost) {
+    Field known = field(query.field());
+    if (known.type != Mapping.Type.TEXT) {
+      return Clause.none();
+    }
+    hasPhrases = true;
+    sets++;
+    Bm25.Weight weight = weight(known, query.spans() ? boost * query.idf() : boost);
+    return new RuleClause(query, collection.mapping(), weight, documents, space, turnIsOver);
   }
 
   private Clause bool(Query.Bool bool, float boost) {

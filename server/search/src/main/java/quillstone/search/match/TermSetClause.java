@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import quillstone.index.segment.HashedTerm;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.Postings;
 import quillstone.index.segment.TermCursor;
+import quillstone.model.search.LuceneLeaves;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
 
@@ -101,6 +103,18 @@ final class TermSetClause extends LeafClause.OnField {
         term -> endsWith(term, suffix) && automaton.run(term.bytes, term.offset, term.length));
   }
 
+  static Expansion expand(Query.Regexp query, SearchAccount account) {
+    account.poll();
+    Automaton pattern = Operations.removeDeadStates(LuceneLeaves.automaton(query));
+    var automaton = new ByteRunAutomaton(pattern);
+    account.charge(automaton.ramBytesUsed());
+    var prefix = new BytesRef(Operations.getCommonPrefix(pattern));
+    return between(
+        prefix,
+        append(prefix, AFTER_ALL),
+        term -> automaton.run(term.bytes, term.offset, term.length));
+  }
+
   private static boolean endsWith(BytesRef term, BytesRef suffix) {
     int left = suffix.length;
     int shift = term.offset + term.length - suffix.length;
@@ -119,7 +133,7 @@ final class TermSetClause extends LeafClause.OnField {
     if (union == null || field != lastField || !union.covers(scope)) {
       lastUnion = null;
       union = new Union(scope);
-      expansion.forEach(field, this::poll, union);
+      expansion.forEach(field, () -> poll(space, turnIsOver), union);
       lastField = field;
       lastUnion = union;
     } else if (union.set != null) {
@@ -130,7 +144,7 @@ final class TermSetClause extends LeafClause.OnField {
         : new DocSetMatcher.OfSet(union.set, union.postings, (float) ceiling);
   }
 
-  private void poll() {
+  static void poll(Workspace space, BooleanSupplier turnIsOver) {
     space.account.poll();
     if (turnIsOver.getAsBoolean()) {
       throw new CancellationException();

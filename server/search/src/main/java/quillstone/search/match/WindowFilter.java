@@ -10,6 +10,7 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
 import quillstone.search.account.SearchAccount;
+import quillstone.search.highlight.StoredPassages;
 
 /**
  * A further query of one search, which cuts that search's windows down to its own matches. Owned by
@@ -19,7 +20,20 @@ import quillstone.search.account.SearchAccount;
 public final class WindowFilter {
   /** Makes the filters of a search of these shards in these segments. */
   public record Factory(
-      CollectionSpec collection, List<SegmentView> views, ShardSet shards, SearchAccount account) {
+      CollectionSpec collection,
+      List<SegmentView> views,
+      StoredPassages.Documents documents,
+      ShardSet shards,
+      SearchAccount account) {
+    /** For a search that needs no stored text. */
+    public Factory(
+        CollectionSpec collection,
+        List<SegmentView> views,
+        ShardSet shards,
+        SearchAccount account) {
+      this(collection, views, (_, _) -> List.of(), shards, account);
+    }
+
     public WindowFilter of(Query query) {
       return new WindowFilter(this, query);
     }
@@ -37,6 +51,7 @@ public final class WindowFilter {
             search.collection,
             new Query.ConstantScore(query),
             Statistics.NONE,
+            search.documents,
             search.account,
             () -> false);
   }

@@ -81,7 +81,14 @@ public final class ProgramCompiler {
       case Query.Terms terms -> close(open(CONSTANT, boost), anyOf(terms));
       case Query.MatchNone _ -> nothing();
       case Query.MatchAll _ -> close(open(EVERY, boost), true);
-      case Query.Exists _, Query.Ids _, Query.TermRange _, Query.Ranges _, Query.Draft _ -> false;
+      case Query.Exists _,
+          Query.Ids _,
+          Query.TermRange _,
+          Query.Ranges _,
+          Query.Proximity _,
+          Query.Regexp _,
+          Query.Draft _ ->
+          false;
     };
   }
 

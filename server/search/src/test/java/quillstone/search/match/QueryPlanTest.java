@@ -46,7 +46,9 @@ class QueryPlanTest {
     List<Query> clauses = IntStream.range(0, 1000).mapToObj(clause).toList();
     var query = new Query.Bool(List.of(), clauses, List.of(), List.of(), 0);
     try (var account = new SearchAccount(new SearchHeap(8 << 20), () -> false)) {
-      var plan = new QueryPlan(COLLECTION, query, Statistics.NONE, account, () -> false);
+      var plan =
+          new QueryPlan(
+              COLLECTION, query, Statistics.NONE, (_, _) -> List.of(), account, () -> false);
       return new SegmentSearch(plan, segments.views().getFirst(), ShardSet.of(0)).count();
     }
   }

@@ -27,7 +27,7 @@ import quillstone.model.search.Query;
 
 /** How often a phrase occurs in a field. */
 final class Phrases {
-  private static final Similarity SCORE_IS_FREQUENCY =
+  static final Similarity SCORE_IS_FREQUENCY =
       new Similarity() {
         @Override
         public SimScorer scorer(float boost, CollectionStatistics field, TermStatistics... terms) {
@@ -118,7 +118,7 @@ final class Phrases {
     }
   }
 
-  private static final class Replay extends TokenStream {
+  static final class Replay extends TokenStream {
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
     private final PositionIncrementAttribute step = addAttribute(PositionIncrementAttribute.class);
     private final Iterator<Map.Entry<Integer, String>> tokens;

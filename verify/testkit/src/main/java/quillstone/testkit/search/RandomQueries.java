@@ -19,6 +19,7 @@ import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
 import quillstone.model.search.NumberSummary;
+import quillstone.model.search.ProximityRule;
 import quillstone.model.search.Query;
 import quillstone.model.search.QueryDraft;
 import quillstone.model.search.Refinement;
@@ -214,6 +215,36 @@ public final class RandomQueries {
                   0.3f);
           default -> new QueryDraft.Variants(pattern());
         });
+  }
+
+  /** Spans or intervals, alone or beside other clauses. */
+  public Query proximity() {
+    Mapping.Field field = field(TEXT);
+    boolean spans = random.nextBoolean();
+    Supplier<Query> word =
+        () ->
+            switch (random.nextInt(12)) {
+              case 0, 1 -> new Query.Wildcard(field.name(), corpus.pick(PATTERNS));
+              case 2 -> regexp(field);
+              default -> term(field);
+            };
+    ProximityRule rule = new RandomRules(random, word, spans).rule(random.nextInt(1, 4));
+    Query near = new Query.Proximity(field.name(), rule, spans, spans ? 2.5f : 0);
+    return switch (random.nextInt(10)) {
+      case 0 -> new Query.Bool(List.of(near, term(field)), List.of(), List.of(), List.of(), 0);
+      case 1 ->
+          new Query.Bool(
+              List.of(), List.of(near, term(field), regexp(field)), List.of(), List.of(), 0);
+      case 2 -> new Query.Bool(List.of(term(field)), List.of(), List.of(near), List.of(), 0);
+      case 3 -> new Query.Bool(List.of(term(field)), List.of(), List.of(), List.of(near), 0);
+      case 4 -> new Query.DisMax(List.of(new Query.Boost(near, 3), term(field)), 0);
+      default -> near;
+    };
+  }
+
+  private Query regexp(Mapping.Field field) {
+    return new Query.Regexp(
+        field.name(), corpus.pick(List.of("w[1-3]+", ".*t", "fil.*|the")), 0, 0);
   }
 
   /** A few numbers of one field, and short runs of them. */

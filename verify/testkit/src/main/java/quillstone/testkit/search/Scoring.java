@@ -4,15 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.util.SmallFloat;
+import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.HitOrder;
+import quillstone.model.search.LuceneLeaves;
 import quillstone.model.search.NumberSummary;
 import quillstone.model.search.Query;
 import quillstone.model.search.Rescoring;
@@ -41,6 +44,7 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
               phrase.field(),
               boost * idf(phrase),
               Phrases.frequency(phrase, document.field(phrase.field())));
+      case Query.Proximity near -> proximity(near, boost);
       case Query.Bool bool -> bool(bool, boost);
       case Query.DisMax disMax -> disMax(disMax, boost);
       case Query.Boost(Query inner, float factor) -> score(inner, factor * boost);
@@ -54,8 +58,9 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
                   .anyMatch(i -> inRange(new Query.Range(field, mins.get(i), maxes.get(i)))),
               boost);
       case Query.Draft _ -> throw new IllegalArgumentException("a draft was not resolved");
-      case Query.TermRange range -> constant(inRange(range), boost);
-      case Query.Wildcard wildcard -> constant(fits(wildcard), boost);
+      case Query.TermRange range -> constant(hasTerm(range.field(), range), boost);
+      case Query.Wildcard like -> constant(hasTerm(like.field(), like), boost);
+      case Query.Regexp like -> constant(hasTerm(like.field(), like), boost);
       case Query.Ids(List<String> ids) -> constant(ids.contains(document.id()), boost);
       case Query.Exists(String field) -> constant(!document.field(field).values.isEmpty(), boost);
       case Query.MatchAll _ -> constant(true, boost);
@@ -159,22 +164,40 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
         .anyMatch(v -> v instanceof Value.Numeric(long n) && range.min() <= n && n <= range.max());
   }
 
-  private boolean inRange(Query.TermRange range) {
-    return document.field(range.field()).terms().stream()
-        .filter(term -> inOrder(range.from(), term, range.fromIncluded()))
-        .anyMatch(term -> inOrder(term, range.to(), range.toIncluded()));
+  private OptionalDouble proximity(Query.Proximity query, float boost) {
+    float frequency = Proximities.frequency(query, document.field(query.field()));
+    return query.spans()
+        ? bm25(query.field(), boost * query.idf(), frequency)
+        : constant(frequency > 0, boost * (1 - 1 / (1 + frequency)));
+  }
+
+  private boolean hasTerm(String field, Query terms) {
+    return document.field(field).terms().stream().anyMatch(fitting(terms));
+  }
+
+  /** Tells the terms that a query of terms stands for. */
+  static Predicate<String> fitting(Query terms) {
+    return switch (terms) {
+      case Query.Term term -> term.text()::equals;
+      case Query.Terms any -> any.texts()::contains;
+      case Query.TermRange range ->
+          term ->
+              inOrder(range.from(), term, range.fromIncluded())
+                  && inOrder(term, range.to(), range.toIncluded());
+      case Query.Wildcard(String field, String pattern) ->
+          acceptedBy(
+              WildcardQuery.toAutomaton(
+                  new Term(field, pattern), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+      case Query.Regexp regexp -> acceptedBy(LuceneLeaves.automaton(regexp));
+      default -> throw new IllegalArgumentException("not a query of terms: " + terms);
+    };
+  }
+
+  private static Predicate<String> acceptedBy(Automaton automaton) {
+    return term -> Operations.run(automaton, term);
   }
 
   private static boolean inOrder(@Nullable String a, @Nullable String b, boolean mayEqual) {
     return a == null || b == null || HitOrder.compareText(a, b) < (mayEqual ? 1 : 0);
-  }
-
-  private boolean fits(Query.Wildcard wildcard) {
-    var automaton =
-        WildcardQuery.toAutomaton(
-            new Term(wildcard.field(), wildcard.pattern()),
-            Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
-    return document.field(wildcard.field()).terms().stream()
-        .anyMatch(term -> Operations.run(automaton, term));
   }
 }
