@@ -8,13 +8,11 @@ import static quillstone.engine.TestIndex.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,7 +89,7 @@ class CopyTest {
     }
 
     assertThat(to.ids(SEALED)).containsExactly("folded", "recent");
-    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> to.segmentFiles().size() == 1);
+    assertThat(to.segmentFiles()).hasSize(1);
   }
 
   @Test
@@ -119,7 +117,7 @@ class CopyTest {
       }
     }
 
-    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> to.segmentFiles().size() == 1);
+    assertThat(to.segmentFiles()).hasSize(1);
   }
 
   @ParameterizedTest

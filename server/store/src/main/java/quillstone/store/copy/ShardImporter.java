@@ -40,7 +40,7 @@ public final class ShardImporter implements ShardImport {
 
     /** Completes once every import that was aborted has let go of its files. */
     public CompletableFuture<Void> settled() {
-      return importer.run(() -> {}).thenCompose(_ -> checkers.run(() -> {}));
+      return importer.run(() -> {});
     }
 
     @Override
@@ -180,16 +180,23 @@ public final class ShardImporter implements ShardImport {
     fail(new IOException("the import of shards " + shards + " is over"));
   }
 
+  /** Nothing of the import is in the folder once this returns. */
   private void fail(IOException cause) {
     failure = failure == null ? cause : failure;
     builder.discard();
     for (CompletableFuture<SegmentFile> file : received) {
-      var _ = file.thenAccept(SegmentFile::release);
+      // One that could not be read back has been released already.
+      var _ = file.thenCompose(ShardImporter::remove).exceptionally(_ -> null).join();
     }
     received.clear();
     if (arriving != null) {
       arriving.abandon();
       arriving = null;
     }
+  }
+
+  private static CompletableFuture<Void> remove(SegmentFile file) {
+    file.release();
+    return file.removed();
   }
 }

@@ -50,9 +50,10 @@ public final class SegmentBuilder {
     return built;
   }
 
-  /** Removes all that has not been finished. */
+  /** Removes all that has not been finished, and waits until it has left the folder. */
   public void discard() {
     files.forEach(SegmentFile::release);
+    files.forEach(file -> file.removed().join());
     files.clear();
     buffer = new VersionBuffer(folder.mapping(), null, true);
   }
