@@ -79,7 +79,8 @@ class ChangedBlockTest {
   void aSearchOfABlockThatComesBackChangedIsDeclined() throws IOException {
     index.apply(changes.puts(5000, "sealed ".repeat(100)));
     index.checkpoint();
-    // A merge that had read the file before it changed would put a sound one in its place.
+    // A slow machine flushes two segments of a size. Their merge would hold the sound block in
+    // memory, and the search would rightly answer from that.
     await(index.node.tidy());
     assertThat(index.ids(SEALED)).hasSize(5000);
     while (!ChurningPool.SHARED.shrink()) {}

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -147,11 +148,46 @@ class WrittenSegmentTest {
     assertThat(hits).isGreaterThan(400);
   }
 
+  /**
+   * Each dropped document is as long as a kept one and has most of its words, so the scale and the
+   * common words that a renumbering keeps are those that a flush chooses.
+   */
+  @Test
+  void aRenumberedSegmentHasTheBytesOfOneThatNeverHadTheDroppedDocuments() {
+    var innocent = new TestSegments(Mapping.DEFAULT);
+    for (int i = 0; i < 1500; i++) {
+      var words = new ArrayList<String>();
+      random.doubles(10 + i % 90).forEach(each -> words.add("w" + (int) Math.pow(3000, each)));
+      List<Change> kept = List.of(put("d" + i, sourceOf(words, "public", 2001)));
+      innocent.apply(kept);
+      segments.apply(kept);
+      words.set(0, "sealed");
+      words.set(words.size() - 1, "minor" + i);
+      segments.apply(List.of(put("d" + i + "x", sourceOf(words.reversed(), "juvenile", 1999))));
+    }
+    SegmentView all = open(COLLECTION, TestSegments.write(Mapping.DEFAULT, segments.views()));
+    for (int doc = 0; doc < all.segment().size(); doc++) {
+      all = new String(all.segment().id(doc), UTF_8).endsWith("x") ? all.without(doc) : all;
+    }
+
+    MemorySegment renumbered = TestSegments.write(Mapping.DEFAULT, List.of(all));
+
+    // The directory keeps the old estimate of a rewrite's heap, which shows that it was renumbered.
+    MemorySegment flushed = TestSegments.write(Mapping.DEFAULT, innocent.views());
+    assertThat(renumbered.mismatch(flushed)).isGreaterThan(Section.of(flushed).root());
+    assertThat(renumbered.byteSize()).isEqualTo(flushed.byteSize());
+  }
+
   @Test
   void aSegmentMayBeEmpty() {
     MemorySegment memory = TestSegments.write(Mapping.DEFAULT, segments.views());
 
     assertThat(rank(COLLECTION, new Query.MatchAll(), memory)).isEmpty();
+  }
+
+  private static String sourceOf(List<String> words, String kind, int year) {
+    return "{\"title\":\"%s\",\"body\":\"%s\",\"kind\":\"%s\",\"published\":\"%d-01-01\"}"
+        .formatted(String.join(" ", words.subList(0, 5)), String.join(" ", words), kind, year);
   }
 
   private static Change put(String id, String source) {
