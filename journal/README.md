@@ -83,6 +83,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [What an ordinary ranked search costs](cost-of-a-search.md)
 - [The sieve's ideas, one segment at a time, do not pay](unpacked-segments.md)
 - [One table over the young segments](young-table.md)
+- [Remembering the rankings of repeated queries](remembered-rankings.md)
 - [What a search costs between the dispatcher and the ranker](leaf-overhead.md)
 - [Hunting for the worst queries](query-hunt.md)
 - [Split a long search only on a quiet node](splitting-long-searches.md)

@@ -154,7 +154,7 @@ final class JobExecution implements ScheduledWork {
     }
     var parts = new ArrayList<ScheduledWork>(most);
     for (ShardSet some : shards.cut(most)) {
-      var part = new JobExecution(context, job, some, snapshot.pinAgain());
+      var part = new JobExecution(context.forgetful(), job, some, snapshot.pinAgain());
       part.isPart = true;
       parts.add(part);
     }

@@ -5,6 +5,7 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.search.account.SearchHeap;
 import quillstone.search.facet.BucketTables;
+import quillstone.search.remember.RankingMemory;
 import quillstone.search.table.YoungTier;
 import quillstone.store.IndexFollower;
 import quillstone.store.SnapshotSource;
@@ -15,14 +16,17 @@ record SearchContext(
     SnapshotSource source,
     SearchHeap heap,
     BucketTables bucketTables,
+    @Nullable RankingMemory rankings,
     @Nullable YoungTier youngTier) {
   /** Starts the source's young tier, if it can have one. */
   SearchContext(
       CollectionSpec collection,
       SnapshotSource source,
       SearchHeap heap,
-      BucketTables bucketTables) {
-    this(collection, source, heap, bucketTables, follow(collection, source.feed()));
+      BucketTables bucketTables,
+      RankingMemory rankings) {
+    this(collection, source, heap, bucketTables, rankings, follow(collection, source.feed()));
+    source.afterErasure(rankings::clear);
   }
 
   /** The same for a mapping that continues the last. */
@@ -30,7 +34,13 @@ record SearchContext(
     if (youngTier != null) {
       youngTier.extend(later);
     }
-    return new SearchContext(collection.with(later), source, heap, bucketTables, youngTier);
+    return new SearchContext(
+        collection.with(later), source, heap, bucketTables, rankings, youngTier);
+  }
+
+  /** The same for searches that neither remember nor recall. */
+  SearchContext forgetful() {
+    return new SearchContext(collection, source, heap, bucketTables, null, youngTier);
   }
 
   private static @Nullable YoungTier follow(

@@ -2,10 +2,16 @@ package quillstone.search;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import quillstone.search.facet.BucketTables;
+import quillstone.search.remember.RankingMemory;
 
-/** The threads and the cache that the searches of all of a node's collections share. */
+/** The threads and the caches that the searches of all of a node's collections share. */
 public final class SearchThreads implements AutoCloseable {
+  /** About 100,000 rankings of 20 hits, or a 128th of a heap under 4 GB. */
+  private static final int RANKING_BYTES =
+      (int) Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 128);
+
   final SearchScheduler scheduler;
+  final RankingMemory rankings;
   final BucketTables bucketTables = new BucketTables();
 
   /**
@@ -15,6 +21,7 @@ public final class SearchThreads implements AutoCloseable {
    */
   public SearchThreads(int threads, double costlyCores, MeterRegistry meters) {
     scheduler = new SearchScheduler(threads, costlyCores, meters);
+    rankings = new RankingMemory(RANKING_BYTES, meters);
   }
 
   public int count() {

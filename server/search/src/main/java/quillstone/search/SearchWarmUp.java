@@ -2,6 +2,7 @@ package quillstone.search;
 
 import static java.util.Objects.requireNonNull;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import quillstone.model.search.Vocabulary;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.account.SearchHeap;
 import quillstone.search.facet.BucketTables;
+import quillstone.search.remember.RankingMemory;
 import quillstone.search.table.YoungTier;
 
 /**
@@ -34,6 +36,8 @@ public final class SearchWarmUp implements AutoCloseable {
 
   private static final int MAX_SEARCHES = 20_000;
   private static final int SEARCHES_PER_CENSUS = 50;
+  private static final int SEARCHES_PER_REPEAT = 4;
+  private static final int RANKING_BYTES = 1 << 18;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final WarmUpWorkload workload = new WarmUpWorkload(random);
@@ -41,12 +45,20 @@ public final class SearchWarmUp implements AutoCloseable {
   private final SearchContext context;
   private final SearchContext withoutTable;
   private final YoungTier tier;
+  private Search last = workload.search();
 
   private SearchWarmUp() throws IOException {
     snapshot = new WarmUpSnapshot(COLLECTION, workload::source);
-    context = new SearchContext(COLLECTION, snapshot, SearchHeap.ofProcess(), new BucketTables());
+    context =
+        new SearchContext(
+            COLLECTION,
+            snapshot,
+            SearchHeap.ofProcess(),
+            new BucketTables(),
+            new RankingMemory(RANKING_BYTES, new SimpleMeterRegistry()));
     withoutTable =
-        new SearchContext(COLLECTION, snapshot, context.heap(), context.bucketTables(), null);
+        new SearchContext(
+            COLLECTION, snapshot, context.heap(), context.bucketTables(), context.rankings(), null);
     tier = requireNonNull(context.youngTier());
     tier.rebuild();
   }
@@ -92,7 +104,8 @@ public final class SearchWarmUp implements AutoCloseable {
           case 1 -> snapshot.held().minus(few);
           default -> snapshot.held();
         };
-    Search search = workload.search();
+    Search search = random.nextInt(SEARCHES_PER_REPEAT) == 0 ? last : workload.search();
+    last = search;
     SearchContext chosen = random.nextBoolean() ? context : withoutTable;
     var survey =
         new TermSurvey(COLLECTION.mapping(), List.copyOf(ScoredTerms.of(search)), snapshot, shards);

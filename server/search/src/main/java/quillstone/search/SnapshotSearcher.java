@@ -21,7 +21,8 @@ public final class SnapshotSearcher implements ShardSearcher {
             collection,
             source,
             SearchHeap.ofProcess(),
-            threads.bucketTables.forAnotherCollection());
+            threads.bucketTables.forAnotherCollection(),
+            threads.rankings);
     scheduler = threads.scheduler;
   }
 

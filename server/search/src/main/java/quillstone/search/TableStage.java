@@ -2,6 +2,7 @@ package quillstone.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.SegmentView;
@@ -9,70 +10,84 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Search;
 import quillstone.model.search.Task;
-import quillstone.search.account.SearchAccount;
 import quillstone.search.match.ScoredDoc;
 import quillstone.search.match.TopScores;
 import quillstone.search.sieve.TableRanker;
 import quillstone.search.sieve.TableSearch;
 import quillstone.search.table.TableView;
 import quillstone.search.table.YoungTier;
-import quillstone.store.Snapshot;
 
 /**
  * The part of a ranking that the young table does. It comes after the large segments, whose hits
  * give it a high bar.
  */
 record TableStage(
-    YoungTier tier, Mapping mapping, Task.Rank task, Snapshot snapshot, ShardSet shards) {
+    YoungTier tier,
+    SearchSetting setting,
+    Task.Rank task,
+    List<SegmentView> wanted,
+    ShardSet shards) {
   /** More matches that all tie are sooner read from the segments, in order of id. */
   private static final int MAX_TIES = 1 << 9;
 
+  /** Tells the young tier of a search, if a table could serve it. */
+  static void count(SearchContext context, Task.Rank task) {
+    YoungTier tier = context.youngTier();
+    if (tier != null && suits(task.search())) {
+      tier.countSearch(task.statistics());
+    }
+  }
+
   /** Null unless the search wants just a few of the best hits by score. */
   static @Nullable TableStage of(
-      SearchContext context, Task.Rank task, Snapshot snapshot, ShardSet shards) {
-    Search search = task.search();
-    YoungTier tier = context.youngTier();
-    if (tier == null
-        || snapshot.views().isEmpty()
-        || !search.ranksOnly()
-        || search.refinement() != null
-        || search.limit() < 1
-        || search.limit() > TableRanker.MAX_HITS) {
-      return null;
-    }
-    tier.countSearch(task.statistics());
-    return new TableStage(tier, context.collection().mapping(), task, snapshot, shards);
+      SearchSetting setting, Task.Rank task, List<SegmentView> wanted, ShardSet shards) {
+    YoungTier tier = setting.context.youngTier();
+    return tier == null || wanted.isEmpty() || !suits(task.search())
+        ? null
+        : new TableStage(tier, setting, task, wanted, shards);
+  }
+
+  /** Whether the table seems to have even the largest segment. */
+  static boolean coversAll(SearchSetting setting) {
+    YoungTier tier = setting.context.youngTier();
+    List<SegmentView> views = setting.snapshot.views();
+    return views.isEmpty()
+        || (tier != null && tier.coveredDocuments() >= views.getFirst().liveCount());
+  }
+
+  private static boolean suits(Search search) {
+    return search.ranksOnly() && search.limit() >= 1 && search.limit() <= TableRanker.MAX_HITS;
   }
 
   /**
-   * Ranks all views at once if the table covers them. Returns those to search without it, before
-   * {@link #finish}.
+   * Ranks all the views at once if the table covers them. Returns those to search without it,
+   * before {@link #finish}.
    */
-  List<SegmentView> start(TopScores top, SearchAccount account) {
-    try (TableView view = tier.open(snapshot.views())) {
+  List<SegmentView> start(TopScores top) {
+    try (TableView view = tier.open(setting.snapshot.views())) {
       if (view == null) {
-        return snapshot.views();
+        return wanted;
       }
-      List<SegmentView> others = view.uncovered();
-      return !others.isEmpty() || rank(view, top, account) ? others : snapshot.views();
+      List<SegmentView> others = view.narrowTo(wanted);
+      return !others.isEmpty() || rank(view, top) ? others : wanted;
     }
   }
 
   /** Ranks the views that have not been searched. Returns those that it cannot, after all. */
-  List<SegmentView> finish(List<SegmentView> searched, TopScores top, SearchAccount account) {
-    List<SegmentView> left = snapshot.views();
-    try (TableView view = tier.open(left)) {
-      if (view != null) {
-        view.leaveOut(searched);
-        left = rank(view, top, account) ? view.uncovered() : left;
+  List<SegmentView> finish(List<SegmentView> searched, TopScores top) {
+    var left = new ArrayList<>(wanted);
+    left.removeIf(view -> TableView.isAmong(view, searched));
+    try (TableView view = tier.open(setting.snapshot.views())) {
+      if (view == null) {
+        return left;
       }
+      List<SegmentView> others = view.narrowTo(left);
+      return rank(view, top) ? others : left;
     }
-    return left.size() == searched.size()
-        ? List.of()
-        : left.stream().filter(view -> !TableView.isAmong(view, searched)).toList();
   }
 
-  private boolean rank(TableView view, TopScores top, SearchAccount account) {
+  private boolean rank(TableView view, TopScores top) {
+    Mapping mapping = setting.context.collection().mapping();
     TableRanker ranker =
         TableRanker.of(task.search().query(), mapping, task.statistics(), view.table);
     if (ranker == null
@@ -89,7 +104,8 @@ record TableStage(
             ? earlier.getLast().id()
             : floorId == null ? null : floorId.getBytes(UTF_8);
     var search =
-        new TableSearch(view, shards.containsAll(snapshot.present()) ? null : shards, account);
+        new TableSearch(
+            view, shards.containsAll(setting.snapshot.present()) ? null : shards, setting.account);
     List<ScoredDoc> hits = ranker.rank(search, limit, top.barScore(), barId);
     if (hits != null && !hits.isEmpty()) {
       top.settle(hits);

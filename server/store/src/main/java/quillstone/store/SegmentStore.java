@@ -71,6 +71,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   private final ChangeApplier applier;
   private final Salvager salvager;
   private final StoreFeed feed;
+  private volatile Runnable afterErasure = () -> {};
   private final Workers janitor = new Workers("index-remove", 1);
   private final Workers readers = new Workers("index-read", READ_THREADS);
 
@@ -317,8 +318,14 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
         imports
             .settled()
             .thenCompose(_ -> upkeep.eraser().erase(shards, spareNanos))
-            .thenCombine(feed.forgetDead(), (left, _) -> left),
+            .thenCombine(feed.forgetDead(), (left, _) -> left)
+            .whenComplete((_, _) -> afterErasure.run()),
         () -> shards);
+  }
+
+  @Override
+  public void afterErasure(Runnable action) {
+    afterErasure = action;
   }
 
   @Override

@@ -29,6 +29,9 @@ public interface SnapshotSource {
     return null;
   }
 
+  /** Names the one action that ends each pass of erasure. No search then reads what was erased. */
+  default void afterErasure(Runnable action) {}
+
   /** Has these shards' files verified soon, after a failure that damage could have caused. */
   void suspect(ShardSet shards);
 

@@ -84,16 +84,6 @@ public final class QueryPlan {
     root = compile(query, 1);
   }
 
-  /** For a search that needs no stored text. */
-  public QueryPlan(
-      CollectionSpec collection,
-      Query query,
-      Statistics statistics,
-      SearchAccount account,
-      BooleanSupplier turnIsOver) {
-    this(collection, query, statistics, (_, _) -> List.of(), account, turnIsOver);
-  }
-
   /** A plan for a search that has the process to itself, and needs no stored text. */
   public QueryPlan(CollectionSpec collection, Query query, Statistics statistics) {
     this(collection, query, statistics, (_, _) -> List.of(), SearchAccount.alone(), () -> false);
@@ -102,6 +92,11 @@ public final class QueryPlan {
   /** Whether a document may cost more than a look at its postings. */
   public boolean hasPhrases() {
     return hasPhrases;
+  }
+
+  /** No document scores more. */
+  public double ceiling() {
+    return root.ceiling;
   }
 
   /** Makes the searches of these segments, which are about to begin, a little quicker. */

@@ -25,15 +25,6 @@ public final class WindowFilter {
       StoredPassages.Documents documents,
       ShardSet shards,
       SearchAccount account) {
-    /** For a search that needs no stored text. */
-    public Factory(
-        CollectionSpec collection,
-        List<SegmentView> views,
-        ShardSet shards,
-        SearchAccount account) {
-      this(collection, views, (_, _) -> List.of(), shards, account);
-    }
-
     public WindowFilter of(Query query) {
       return new WindowFilter(this, query);
     }

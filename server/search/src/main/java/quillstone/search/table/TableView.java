@@ -47,24 +47,17 @@ public final class TableView implements AutoCloseable {
     return false;
   }
 
-  /** Stops answering for some views. */
-  public void leaveOut(List<SegmentView> some) {
-    for (int i = 0; i < views.size(); i++) {
-      if (covered[i + 1] != null && isAmong(views.get(i), some)) {
-        covered[i + 1] = null;
-        coveredCount--;
-      }
-    }
-  }
-
-  /** The snapshot's views that have to be searched without the table. */
-  public List<SegmentView> uncovered() {
-    if (coveredCount == views.size()) {
+  /** Stops answering for all but these views. Returns those of them that it does not cover. */
+  public List<SegmentView> narrowTo(List<SegmentView> wanted) {
+    if (coveredCount == views.size() && wanted.size() == views.size()) {
       return List.of();
     }
     var others = new ArrayList<SegmentView>();
     for (int i = 0; i < views.size(); i++) {
-      if (covered[i + 1] == null) {
+      if (!isAmong(views.get(i), wanted)) {
+        coveredCount -= covered[i + 1] == null ? 0 : 1;
+        covered[i + 1] = null;
+      } else if (covered[i + 1] == null) {
         others.add(views.get(i));
       }
     }

@@ -262,7 +262,7 @@ class TableRankingTest {
             query, random.nextBoolean() ? documents : documents.stream().limit(5).toList());
     try (TableView view = requireNonNull(feed.tier.open(views));
         SearchAccount account = SearchAccount.alone()) {
-      assertThat(view.uncovered()).isEmpty();
+      assertThat(view.narrowTo(views)).isEmpty();
       asked++;
       TableRanker ranker = TableRanker.of(query, mapping, statistics, view.table);
       if (ranker == null) {

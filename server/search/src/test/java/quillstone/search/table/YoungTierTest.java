@@ -111,7 +111,7 @@ class YoungTierTest {
 
     assertThat(uncovered()).isEmpty();
     try (TableView view = requireNonNull(feed.tier.open(older))) {
-      assertThat(view.uncovered()).containsExactly(older.getFirst());
+      assertThat(view.narrowTo(older)).containsExactly(older.getFirst());
     }
   }
 
@@ -164,8 +164,9 @@ class YoungTierTest {
   }
 
   private List<SegmentView> uncovered() {
-    try (TableView view = requireNonNull(feed.tier.open(feed.segments.views()))) {
-      return view.uncovered();
+    List<SegmentView> views = feed.segments.views();
+    try (TableView view = requireNonNull(feed.tier.open(views))) {
+      return view.narrowTo(views);
     }
   }
 

@@ -1,0 +1,56 @@
+package quillstone.search;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Task;
+import quillstone.search.account.SearchAccount;
+import quillstone.search.match.QueryPlan;
+import quillstone.store.Snapshot;
+
+/** What the parts of one search share. Owned by one thread at a time. */
+final class SearchSetting {
+  final SearchContext context;
+  final Snapshot snapshot;
+  final SearchAccount account;
+  final CpuBudget budget;
+
+  /** Whether a binding that outlasts the turn is to throw, since its caller will try again. */
+  boolean mayInterruptBinding;
+
+  private final Task.Rank task;
+
+  /** A search that the table answers alone needs none. */
+  private @Nullable QueryPlan plan;
+
+  SearchSetting(
+      SearchContext context,
+      Task.Rank task,
+      Snapshot snapshot,
+      SearchAccount account,
+      CpuBudget budget) {
+    this.context = context;
+    this.task = task;
+    this.snapshot = snapshot;
+    this.account = account;
+    this.budget = budget;
+  }
+
+  QueryPlan plan() {
+    if (plan == null) {
+      plan =
+          new QueryPlan(
+              context.collection(),
+              ScoreCollector.scoredQuery(context.collection().mapping(), task.search()),
+              task.statistics(),
+              snapshot::documents,
+              account,
+              () -> mayInterruptBinding && budget.isSpent());
+    }
+    return plan;
+  }
+
+  /** Of all the collection's shards. */
+  double shareOf(ShardSet shards) {
+    return (double) shards.size() / context.collection().shardCount();
+  }
+}
