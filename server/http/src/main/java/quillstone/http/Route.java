@@ -29,6 +29,8 @@ public record Route(
     Lane lane,
     @Nullable Timeout timeout) {
 
+  private static final String ANY_PARAMETER = "*";
+
   /** The time that a request has, unless its body names another. */
   public interface Timeout {
     Duration of(Parameters url, long elapsedMillis);
@@ -66,6 +68,15 @@ public record Route(
   public Route taking(String names) {
     var all = Set.copyOf(Stream.concat(parameters.stream(), Stream.of(names.split(" "))).toList());
     return new Route(methods, paths, access, handler, all, maxBodyBytes, early, lane, timeout);
+  }
+
+  /** For a web page, whose address holds its own state and whatever a link to it has added. */
+  public Route takingAnyParameter() {
+    return taking(ANY_PARAMETER);
+  }
+
+  boolean takes(String parameter) {
+    return parameters.contains(parameter) || parameters.contains(ANY_PARAMETER);
   }
 
   /** Also admits callers with this access. */

@@ -61,7 +61,7 @@ final class RouteTable {
         throw Target.unescapedSlash(target.path());
       }
       for (String name : target.query().keySet()) {
-        if (!route.parameters().contains(name) && !ALWAYS_ACCEPTED.contains(name)) {
+        if (!route.takes(name) && !ALWAYS_ACCEPTED.contains(name)) {
           throw ApiException.badRequest(
               "request [" + target.path() + "] contains unsupported parameter: [" + name + "]");
         }
