@@ -1,30 +1,31 @@
-// Calls the node that served the page. The API key lives only as long as the page.
+// Calls the node that served the page, under whatever path a proxy has put it.
 
+import { key } from "./key.js";
+
+const ROOT = location.origin + location.pathname.replace(/[^/]+\/?$/, "");
 const PATIENCE_MS = 10_000;
-let key = "";
 
-export function useKey(secret) {
-  key = secret.trim();
-}
-
-export const hasKey = () => key !== "";
+/** The `timeout` of a request that is worth waiting for. */
+export const PATIENT = "8s";
 
 /** A failure has a `status` only if the cluster itself gave it, and not a proxy or the network. */
-export function clusterFailure(status, error) {
-  return Object.assign(new Error(`${error.reason} (status ${status})`), { status });
+export function clusterFailure(status, { reason, type }) {
+  return Object.assign(new Error(reason), { status, type });
 }
 
-/** A body that is a string is sent as it is. */
+/** A body that is a string is sent as it is. An id that is not found is an answer, and no failure. */
 export async function fetchText(path, body) {
   if (/[^!-~]/.test(key)) {
     throw clusterFailure(401, { reason: "an API key has no such characters" });
   }
   const { response, text } = await exchange(path, body).catch(() => {
-    throw new Error("the cluster did not answer");
+    throw new Error("the server did not answer");
   });
   if (!response.ok) {
-    const { error } = parse(text, response.status);
-    throw error?.reason ? clusterFailure(response.status, error) : foreign(response.status);
+    const { error, found } = parse(text, response.status);
+    if (found !== false) {
+      throw error?.reason ? clusterFailure(response.status, error) : foreign(response.status);
+    }
   }
   return text;
 }
@@ -33,8 +34,10 @@ export async function fetchJson(path, body) {
   return parse(await fetchText(path, body), 200);
 }
 
+export const fetchFrom = (index, path, body) => fetchJson(`${encodeURIComponent(index)}/${path}`, body);
+
 async function exchange(path, body) {
-  const response = await fetch(path, {
+  const response = await fetch(ROOT + path, {
     method: body ? "POST" : "GET",
     body: typeof body === "object" ? JSON.stringify(body) : body,
     headers: { "Content-Type": "application/json", ...(key && { Authorization: `ApiKey ${key}` }) },
@@ -45,34 +48,16 @@ async function exchange(path, body) {
   return { response, text: await response.text() };
 }
 
-const foreign = (status) => new Error(`an answer with status ${status} was not the cluster's, but perhaps a proxy's`);
+const foreign = (status) => new Error(`a proxy answered in the server's place, with status ${status}`);
+
+/** A whole number that JavaScript would round stays as it was spelled. */
+const unrounded = (_, value, context) =>
+  Number.isInteger(value) && !Number.isSafeInteger(value) ? context?.source ?? value : value;
 
 function parse(text, status) {
   try {
-    return JSON.parse(text) ?? {};
+    return JSON.parse(text, unrounded) ?? {};
   } catch {
     throw foreign(status);
   }
-}
-
-/**
- * The index that the address names, or else the default or the first, with its fields and the names of all.
- * The `source` of a sub-field is its parent's path.
- */
-export async function fetchCollection() {
-  const indices = await fetchJson("/_mapping");
-  const names = Object.keys(indices);
-  const name = new URLSearchParams(location.search).get("index") ?? (names.includes("archive") ? "archive" : names[0]);
-  if (!names.includes(name)) {
-    throw new Error(name === undefined ? "there is no index yet" : `there is no index ${name}`);
-  }
-  return { name, names, fields: fieldsIn(indices[name].mappings.properties, "") };
-}
-
-function fieldsIn(properties = {}, prefix, parent) {
-  return Object.entries(properties).flatMap(([name, { type, index, properties: inner, fields }]) => {
-    const path = prefix + name;
-    const own = String(index) === "false" ? [] : [{ path, type, source: parent ?? path }];
-    return [...own, ...fieldsIn(inner, `${path}.`), ...fieldsIn(fields, `${path}.`, path)];
-  });
 }

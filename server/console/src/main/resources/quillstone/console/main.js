@@ -1,63 +1,70 @@
-// Starts the page, and refreshes its view of the cluster every second.
+// Starts the page, and once a second lets it catch up with the cluster.
 
-import { fetchCollection, fetchJson, hasKey, useKey } from "./api.js";
-import { byId, warn } from "./dom.js";
-import { refreshPlots } from "./plots.js";
-import { refreshRacks } from "./racks.js";
-import { startSearch } from "./search.js";
+import { address, followAddress } from "./address.js";
+import { collection, enter, fetchCollection } from "./collection.js";
+import { warn } from "./dom.js";
+import { explain } from "./failures.js";
+import { refreshHealth, refreshPanel } from "./health.js";
+import { askForKey, followKey } from "./key.js";
+import { Loader } from "./loader.js";
+import { searchView } from "./search-view.js";
+import { closeTakedown, followTakedowns, refreshOpenReceipt } from "./takedown.js";
+import { hideView, showView, view } from "./views.js";
 
-// Each of these is asked for until it is known, so that a page opened in an outage recovers.
-let self;
-let faults;
-let collection;
+const TICK_MS = 1000;
 
-byId("key-form").onsubmit = (event) => {
-  event.preventDefault();
-  useKey(byId("key").value);
-};
+const opening = new Loader(fetchCollection, (opened) => {
+  warn("trouble", "");
+  enter(opened);
+  showView();
+  watchCluster();
+}, (failure) => report("The archive cannot be opened", failure));
 
-async function identify() {
-  if (!collection) {
-    collection = await fetchCollection();
-    startSearch(collection);
-    offerIndices(collection);
+function close() {
+  closeTakedown();
+  hideView();
+  enter(undefined);
+}
+
+function open() {
+  close();
+  opening.load();
+}
+
+function report(what, failure) {
+  warn("trouble", failure ? explain(what, failure) : "");
+  if (failure?.status === 401) {
+    close();
+    askForKey();
   }
-  faults ??= (await fetchJson("/_console/settings")).faults;
-  // This is refused while the node cannot serve, for reasons that health gives.
-  self ??= (await fetchJson("/").catch(() => ({}))).name;
-  byId("identity").textContent = self ? `${collection.name}, through ${self}` : collection.name;
 }
 
-/** Choosing another loads the page anew, so that no hit of one index can be taken down in another. */
-function offerIndices({ name, names }) {
-  const choice = byId("index");
-  choice.replaceChildren(...names.map((each) => new Option(each, each, false, each === name)));
-  choice.hidden = names.length < 2;
-  choice.onchange = () => location.assign(`?${new URLSearchParams({ index: choice.value })}`);
-}
-
-async function refreshHealth() {
-  const { status, warnings } = await fetchJson("/_cluster/health");
-  Object.assign(byId("health"), { hidden: false, textContent: status, className: `badge ${status}` });
-  warn("health-warnings", warnings.join("\n"));
-}
-
-function explain(failure) {
-  if (failure.status !== 401) {
-    return `This view is out of date: ${failure.message}`;
+async function watchCluster() {
+  const watched = collection;
+  const [failure] = await Promise.all([refreshHealth(), view === searchView && refreshPanel(watched.caller.faults)]);
+  if (watched === collection) {
+    report("This page may be out of date", failure);
   }
-  byId("key-form").hidden = false;
-  return hasKey() ? "That API key is not valid." : "Enter an API key.";
 }
 
+function tick() {
+  opening.retry();
+  view?.tick();
+  refreshOpenReceipt();
+}
+
+followKey(open);
+followAddress((before) => {
+  closeTakedown();
+  collection && before.index === address.index ? showView(before) : open();
+});
+followTakedowns(() => view?.afterTakedown(), () => view?.focus());
+open();
+
+setInterval(() => document.hidden || tick(), TICK_MS);
 for (;;) {
-  const [health, ...others] =
-    await Promise.allSettled([refreshHealth(), identify().then(() => refreshRacks(self, faults && self)), refreshPlots()]);
-  if (health.reason) {
-    byId("health").hidden = true;
-    warn("health-warnings", "");
+  await new Promise((wake) => setTimeout(wake, TICK_MS));
+  if (collection && !document.hidden) {
+    await watchCluster();
   }
-  const failure = [health, ...others].find(({ reason }) => reason)?.reason;
-  warn("trouble", failure ? explain(failure) : "");
-  await new Promise((wake) => setTimeout(wake, 1000));
 }

@@ -10,7 +10,7 @@ const MARGIN = 16;
 let readings = [];
 
 export async function refreshPlots() {
-  const lines = (await fetchText("/metrics")).split("\n");
+  const lines = (await fetchText("metrics")).split("\n");
   const sum = (name, label = "") => lines
     .filter((line) => line.startsWith(`quillstone_search_${name}`) && line.includes(label))
     .reduce((total, line) => total + Number(line.slice(line.lastIndexOf(" "))), 0);

@@ -8,9 +8,9 @@ const MANY_REPLICAS = 100;
 let drawn = "";
 
 export async function refreshRacks(self, faults) {
-  const [nodes, replicas] = await Promise.all([fetchJson("/_cat/nodes?format=json"), fetchJson("/_cat/shards?format=json")]);
+  const [nodes, replicas] = await Promise.all([fetchJson("_cat/nodes?format=json"), fetchJson("_cat/shards?format=json")]);
   // Drawing again would take a button from under the pointer, so only a change is drawn.
-  const state = JSON.stringify([nodes, replicas, self]);
+  const state = JSON.stringify([nodes, replicas, self, faults]);
   if (state === drawn) {
     return;
   }
@@ -40,7 +40,7 @@ function pauseButton(rack) {
   const onclick = () => {
     byId("repeat").checked = true;
     warn("pause-warning", "");
-    fetchJson("/_faults/rack", { rack, ms: PAUSE_SECONDS * 1000 })
+    fetchJson("_faults/rack", { rack, ms: PAUSE_SECONDS * 1000 })
       .catch((failure) => warn("pause-warning", `The pause of rack ${rack} failed: ${failure.message}`));
   };
   return element("button", { className: "small", onclick }, `Pause for ${PAUSE_SECONDS} s`);

@@ -1,24 +1,47 @@
 // The dialog that takes a document down. Each document has its own outcome, which shows only under
-// its own id: in the dialog while that is open for it, and otherwise in a notice above the hits.
+// its own id: in the dialog while that is open for it, and otherwise in a notice.
 
-import { clusterFailure, fetchJson } from "./api.js";
-import { byId, element, warn } from "./dom.js";
+import { TO_HITS, linkTo } from "./address.js";
+import { PATIENT, clusterFailure, fetchFrom } from "./api.js";
+import { collection, homeOf, placeOf } from "./collection.js";
+import { byId, element, redraw, say, warn } from "./dom.js";
+import { cause, mayPass } from "./failures.js";
+import { followErasure, receiptRows } from "./receipt.js";
 
 /** After these, the cluster has written nothing and never will. */
 const REFUSALS = [400, 401, 403, 409, 410, 413, 429, 503];
 
-/** By id: `title`, `reason`, `state` (new, pending, done, refused or unknown) and `seen`. */
+/** By `keyOf`: `home`, `id`, `title`, `link`, `reason`, `state` (new, pending, done, refused or unknown) and `seen`. */
 const takedowns = new Map();
-let collection;
 let onOutcome;
 let current;
 
-export const isTakenDown = (id) => takedowns.get(id)?.state === "done";
+const keyOf = (hit) => `${hit._index} ${hit._id}`;
 
-export function startTakedowns(name, afterEach) {
-  collection = name;
+export const isTakenDown = (hit) => takedowns.get(keyOf(hit))?.state === "done";
+export const closeTakedown = () => byId("takedown").close();
+
+/** A list of the button, or of none if the visitor's key takes nothing down. */
+export function takedownButton(hit, title) {
+  const properties = { key: keyOf(hit), className: "small take-down", ariaLabel: `Take down ${title}`, onclick: () => offer(hit, title) };
+  return collection.caller.takedown ? [element("button", properties, "Take down")] : [];
+}
+
+export function refreshOpenReceipt() {
+  if (byId("takedown").open && current.state === "done") {
+    followErasure(current.home, current.receipt, draw);
+  }
+}
+
+/** `placeFocus` is called if the dialog closes when the button that opened it has gone. */
+export function followTakedowns(afterEach, placeFocus) {
   onOutcome = afterEach;
-  byId("takedown").onclose = draw;
+  byId("takedown").onclose = () => {
+    draw();
+    if (!byId("takedown").open && !document.activeElement.closest("header, main")) {
+      placeFocus();
+    }
+  };
   byId("takedown-form").onsubmit = (event) => {
     event.preventDefault();
     const reason = byId("reason").value.trim();
@@ -28,11 +51,17 @@ export function startTakedowns(name, afterEach) {
   };
 }
 
-export function offerTakedown(id, title) {
-  if (!takedowns.has(id)) {
-    takedowns.set(id, { id, title, reason: "", state: "new", seen: true });
+function offer(hit, title) {
+  const key = keyOf(hit);
+  if (!takedowns.has(key)) {
+    takedowns.set(key, { key, id: hit._id, reason: "", state: "new", seen: true });
   }
-  current = takedowns.get(id);
+  const link = linkTo({ ...TO_HITS, receipt: hit._id, ...placeOf(hit._index) });
+  openDialog(Object.assign(takedowns.get(key), { home: homeOf(hit._index), title, link }));
+}
+
+function openDialog(takedown) {
+  current = takedown;
   byId("reason").value = current.reason;
   // The browser gives the focus to the first control that is visible as the dialog opens.
   drawDialog(current);
@@ -45,11 +74,11 @@ async function takeDown(takedown, reason) {
   Object.assign(takedown, { reason, state: "pending" });
   draw();
   try {
-    Object.assign(takedown, { receipt: await send(takedown.id, reason), state: "done" });
+    Object.assign(takedown, { receipt: await send(takedown), state: "done" });
   } catch (failure) {
     // A refusal of this try says nothing of an earlier one.
     const refused = REFUSALS.includes(failure.status) && !inDoubt;
-    Object.assign(takedown, { problem: failure.message, state: refused ? "refused" : "unknown" });
+    Object.assign(takedown, { failure, state: refused ? "refused" : "unknown" });
   }
   takedown.seen = false;
   draw();
@@ -57,21 +86,22 @@ async function takeDown(takedown, reason) {
 }
 
 /** As a bulk, since a browser would resolve the ids "." and ".." in a path. */
-async function send(id, reason) {
+async function send({ home, id, reason }) {
   const { error, status, items } =
-    await fetchJson(`/${collection}/_bulk?timeout=8s`, `${JSON.stringify({ takedown: { _id: id, reason } })}\n`);
+    await fetchFrom(home, `_bulk?timeout=${PATIENT}`, `${JSON.stringify({ takedown: { _id: id, reason } })}\n`);
   const result = items?.[0]?.takedown ?? { error, status };
   if (!result.receipt) {
     throw result.error ? clusterFailure(result.status, result.error) : new Error("the answer had no receipt");
   }
-  return result.receipt;
+  return { _index: result._index, _id: id, ...result.receipt };
 }
 
-function outcome({ id, state, problem, reason, receipt }) {
+function outcome({ id, state, failure, reason, receipt }) {
   switch (state) {
     case "pending": return `Taking ${id} down…`;
-    case "refused": return `${id} was not taken down: ${problem}.`;
-    case "unknown": return `It is not known whether ${id} was taken down: ${problem}. It is safe to try again.`;
+    case "refused": return `${id} was not taken down: ${cause(failure)}. `
+      + (mayPass(failure) ? "Try again in a moment." : "If you cannot mend that, ask whoever runs this archive.");
+    case "unknown": return `It is not known whether ${id} was taken down: ${cause(failure)}. It is safe to try again.`;
     case "done": return receipt.reason === reason ? `${id} is taken down.`
       : `${id} had already been taken down. Its first receipt stands, and your reason was not recorded.`;
     default: return "";
@@ -85,21 +115,18 @@ function draw() {
     drawDialog(current);
   }
   const unsettled = ({ state, seen }) => !seen || state === "pending" || state === "unknown";
-  const notices = [...takedowns.values()].filter((each) => each !== open && unsettled(each)).map(notice);
-  // A button that is replaced loses the focus, and any click that is under way.
-  if (notices.map((each) => each.textContent).join("") !== byId("notices").textContent) {
-    byId("notices").replaceChildren(...notices);
-  }
+  redraw(byId("notices"), [...takedowns.values()].filter((each) => each !== open && unsettled(each)).map(notice));
 }
 
 function notice(takedown) {
   return element("p", { className: "warning" },
-    element("button", { className: "small", onclick: () => offerTakedown(takedown.id, takedown.title) }, "Show"),
+    element("button", { key: takedown.key, className: "small", onclick: () => openDialog(takedown) }, "Show"),
     outcome(takedown));
 }
 
 function drawDialog(takedown) {
-  const { id, title, state, receipt } = takedown;
+  const { id, title, link, state, receipt } = takedown;
+  const justDone = state === "done" && byId("receipt").hidden;
   byId("takedown-id").textContent = id;
   byId("takedown-title").textContent = title;
   byId("takedown-form").hidden = state === "done";
@@ -107,16 +134,11 @@ function drawDialog(takedown) {
   warn("takedown-warning", state === "done" ? "" : outcome(takedown));
   byId("receipt").hidden = state !== "done";
   if (state === "done") {
-    byId("receipt-outcome").textContent = outcome(takedown);
-    const fields = {
-      Id: id,
-      Title: title,
-      Time: receipt.time,
-      Reason: receipt.reason,
-      "Asked by": receipt.by,
-      "Erased from disk": receipt.erased ?? "not yet",
-    };
-    byId("receipt-fields").replaceChildren(
-      ...Object.entries(fields).flatMap(([name, value]) => [element("dt", {}, name), element("dd", {}, String(value))]));
+    say("receipt-outcome", `${outcome(takedown)} Its title was “${title}”.`);
+    redraw(byId("receipt-fields"), receiptRows(receipt));
+    byId("receipt-link").href = link;
+  }
+  if (justDone) {
+    byId("receipt").focus();
   }
 }

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -23,7 +25,9 @@ import quillstone.system.harness.FaultyProxy;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.RunningCluster;
 
-/** The console behind a proxy, with replies that are slow, lost or not the cluster's. */
+/**
+ * The console under a path behind a proxy, with replies that are slow, lost or not the cluster's.
+ */
 class ConsoleFaultsTest extends InBrowser {
   private static final String SEARCH = "/archive/_search";
   private static final String TAKEDOWN = "/archive/_bulk";
@@ -62,14 +66,14 @@ class ConsoleFaultsTest extends InBrowser {
 
   @BeforeEach
   void open() throws IOException {
-    proxy = new FaultyProxy(api);
+    proxy = new FaultyProxy(api, "/search");
     browser.get(proxy.url() + "/_console");
     await(() -> text("#summary").contains("found"));
   }
 
   @Test
-  void warnsPlainlyOfAPartialAnswer() throws IOException {
-    store("p", "{'title': 'Partial plover'}");
+  void warnsPlainlyOfAPartialAnswerUntilItHasAWholeOne() throws IOException {
+    store("p", "{'title': 'Partial plover', 'k2': 'wader'}");
     proxy.edit(
         SEARCH,
         whole ->
@@ -77,10 +81,90 @@ class ConsoleFaultsTest extends InBrowser {
                 .replace("\"failed\":0", "\"failed\":1")
                 .replace("\"partial\":false", "\"partial\":true")
                 .replace("\"missing\":\"\"", "\"missing\":\"2\""));
-    find("plover", 1);
+    search("plover");
+    await(
+        () ->
+            text("#summary").startsWith("1 found so far")
+                && text("#facets").contains("may be too low"));
 
     assertThat(text("#search-warning")).startsWith("This answer is partial: 1 of").contains("(2)");
     screenshot("partial");
+
+    proxy.heal();
+    awaitFound(1);
+    await(() -> !text("#facets").contains("may be too low"));
+    assertThat(text("#search-warning")).isEmpty();
+  }
+
+  @Test
+  void hitsAndDocumentsReturnAfterAnOutage() throws IOException {
+    store("q/../1", "{'title': 'Quiet quail', 'k2': 'game'}");
+    proxy.set(SEARCH, _ -> BAD_GATEWAY);
+    search("quail");
+    await(() -> text("#search-warning").contains("This page keeps trying"));
+    assertThat(text("#search-view section")).doesNotContain("found", "Nothing matches");
+    screenshot("outage");
+    proxy.heal();
+    await(() -> texts("#facets .values button").equals(List.of("game1")));
+    awaitFound(1);
+
+    proxy.set(
+        SEARCH,
+        _ -> new Http.Reply(200, "{\"hits\":{\"hits\":[]},\"coverage\":{\"partial\":true}}"));
+    follow("Quiet quail");
+    await(() -> text("#document-warning").startsWith("The document cannot be shown"));
+    proxy.heal();
+
+    await(() -> text("#document-title").equals("Quiet quail"));
+    assertThat(text("#document-warning")).isEmpty();
+  }
+
+  @Test
+  void aReceiptIsFoundAgainAndComesToShowTheErasure() throws IOException {
+    String lookUp = "/archive/_takedown";
+    UnaryOperator<String> erase =
+        text -> text.replace("\"erased\":null", "\"erased\":\"2031-02-03T04:05:06.007Z\"");
+    String erased = "Yes, by 2031-02-03 04:05:06 UTC";
+    store("r/../<i>&", "{'title': 'Rho rook'}");
+    find("rook", 1);
+    confirm("Rho rook", "<b>sealed</b>");
+    await(() -> text("#receipt").contains("Not yet"));
+    proxy.edit(lookUp, erase);
+    await(() -> text("#receipt").contains(erased));
+
+    proxy.heal();
+    browser.navigate().refresh();
+    awaitFound(0);
+    follow("Receipts");
+    await(() -> !texts("#receipts li").isEmpty());
+    assertThat(texts("#receipts li").getFirst()).contains("r/../<i>&", "<b>sealed</b>", "Not yet");
+    proxy.edit(lookUp, erase);
+    await(() -> texts("#receipts li").getFirst().contains(erased));
+    screenshot("receipts");
+
+    proxy.heal();
+    one("#receipt-id").sendKeys(" r/../<i>& ", Keys.ENTER);
+    await(() -> text("#found-receipt").contains("Not yet"));
+    proxy.edit(lookUp, erase);
+    await(() -> text("#found-receipt").contains(erased));
+    assertThat(text("#found-receipt")).contains("<b>sealed</b>");
+
+    browser.get(proxy.url() + "/_console/?receipt=absent");
+    await(() -> text("#receipt-warning").contains("has not been taken down"));
+  }
+
+  @Test
+  void everyBadgeHasEnoughContrast() {
+    for (String colour : List.of("red", "yellow", "green")) {
+      proxy.edit("/_cluster/health", _ -> "{\"status\":\"" + colour + "\"}");
+      await(() -> !texts("#health." + colour).isEmpty());
+
+      double ink = luminance(one("#health").getCssValue("color"));
+      double ground = luminance(one("#health").getCssValue("background-color"));
+      assertThat((Math.max(ink, ground) + 0.05) / (Math.min(ink, ground) + 0.05))
+          .as(colour)
+          .isGreaterThan(4.5);
+    }
   }
 
   @Test
@@ -121,7 +205,7 @@ class ConsoleFaultsTest extends InBrowser {
     var forbidden = new Http.Reply(403, "{\"error\":{\"reason\":\"not yours\"},\"status\":403}");
     proxy.set(TAKEDOWN, _ -> forbidden);
     confirm("Gamma ibis", "first");
-    await(() -> text("#takedown-warning").equals("c was not taken down: not yours (status 403)."));
+    await(() -> text("#takedown-warning").startsWith("c was not taken down: not yours. "));
 
     proxy.set(TAKEDOWN, forward -> forward.get().status() == 200 ? BAD_GATEWAY : forbidden);
     one("#confirm").click();
@@ -170,29 +254,37 @@ class ConsoleFaultsTest extends InBrowser {
     search(" or something else");
 
     assertThat(text("#summary")).isEqualTo("Searching…");
-    assertThat(one("#answer").getDomProperty("inert")).isEqualTo("true");
+    assertThat(one("#hits").getDomProperty("inert")).isEqualTo("true");
     slow.complete(true);
     await(() -> text("#summary").startsWith("0 found"));
   }
 
   @Test
-  void aFilterStaysVisibleAndAppliesToTheWordsInTheBox() throws IOException {
+  void aFilterStaysVisibleAndAppliesToTheWordsThatWereCounted() throws IOException {
     store("f", "{'title': 'Phi mallard', 'k16': 'rare'}");
     store("g", "{'title': 'Chi mallard', 'k16': 'common'}");
     store("h", "{'title': 'Psi mallard drake', 'k16': 'common'}");
     find("mallard", 3);
-    facet("rare");
+    facet("rare").click();
     await(() -> text("#summary").startsWith("1 found"));
     confirm("Phi mallard", "sealed");
-    await(() -> text("#summary").startsWith("0 found"));
+    await(
+        () ->
+            text("#summary").startsWith("0 found")
+                && texts("#facets .values button").contains("rare"));
     one("#close").click();
     screenshot("empty-filter");
 
-    facet("rare");
-    await(() -> text("#summary").startsWith("2 found"));
+    facet("rare").click();
+    awaitFound(2);
     one("#query").sendKeys(" drake");
-    facet("common");
-    await(() -> text("#summary").startsWith("1 found"));
+    facet("common").click();
+    awaitFound(2);
+    assertThat(text("#summary")).isEqualTo("2 found: mallard");
+
+    one("#search-form button").click();
+    awaitFound(1);
+    assertThat(texts("#chosen button")).containsExactly("k16: common");
   }
 
   @Test
@@ -222,7 +314,7 @@ class ConsoleFaultsTest extends InBrowser {
     long polls = proxy.requestsTo("/_cluster/health");
     await(() -> proxy.requestsTo("/_cluster/health") > polls + 2);
 
-    assertThat(texts("#facets button")).containsExactly("public1");
+    assertThat(texts("#facets .values button")).containsExactly("public1");
   }
 
   @Test
@@ -233,19 +325,20 @@ class ConsoleFaultsTest extends InBrowser {
     find(title.replace("\uE000", ""), 1); // WebDriver types that character as a special key.
 
     assertThat(texts("#hits h3")).containsExactly(title);
-    assertThat(texts("#hits h3 mark")).contains("nightjar").allMatch(word -> word.matches("\\w+"));
+    assertThat(texts("#hits h3 mark"))
+        .contains("nightjar")
+        .allMatch(word -> word.matches("\\w+( \\w+)*"));
     assertThat(texts("#hits p mark")).containsExactly("nightjar");
-    assertThat(texts("#facets h2")).containsExactly("court.name");
+    assertThat(texts(".facet:not([hidden]) h2")).containsExactly("court.name");
     assertThat(text("#hits")).contains("i · ca9");
     screenshot("nested");
   }
 
   @Test
   void aPageThatWasOpenedInAnOutageRecovers() {
-    List.of("/", "/_mapping", "/_console/settings")
-        .forEach(path -> proxy.set(path, _ -> BAD_GATEWAY));
+    List.of("/", "/_alias", "/_console/caller").forEach(path -> proxy.set(path, _ -> BAD_GATEWAY));
     browser.get(proxy.url() + "/_console");
-    await(() -> text("#trouble").contains("status 502 was not the cluster's"));
+    await(() -> text("#trouble").contains("a proxy answered in the server's place"));
 
     proxy.heal();
 
@@ -276,25 +369,27 @@ class ConsoleFaultsTest extends InBrowser {
     assertThat(text("#search-warning")).isEmpty();
 
     proxy.set("/_cluster/health", _ -> new Http.Reply(401, "{\"error\":{\"reason\":\"no\"}}"));
-    await(() -> text("#trouble").equals("Enter an API key."));
+    await(() -> text("#trouble").startsWith("Enter an API key."));
     one("#key").sendKeys("wrong", Keys.ENTER);
-    await(() -> text("#trouble").equals("That API key is not valid."));
+    await(() -> text("#trouble").startsWith("That API key is not valid."));
+  }
+
+  /** As WCAG defines it. */
+  private static double luminance(String css) {
+    double[] rgb =
+        Pattern.compile("\\d+")
+            .matcher(css)
+            .results()
+            .mapToDouble(part -> Integer.parseInt(part.group()) / 255.0)
+            .map(part -> part <= 0.04045 ? part / 12.92 : Math.pow((part + 0.055) / 1.055, 2.4))
+            .toArray();
+    return 0.2126 * rgb[0] + 0.7152 * rgb[1] + 0.0722 * rgb[2];
   }
 
   private static void store(String id, String source) {
     String lines = "{'index': {'_id': '" + id + "'}}\n" + source + "\n";
     assertThat(api.post("/archive/_bulk?timeout=30s", lines.replace('\'', '"')).text())
         .contains("\"errors\":false");
-  }
-
-  private static void find(String words, int hits) {
-    one("#query").clear();
-    search(words);
-    await(() -> text("#summary").startsWith(hits + " found"));
-  }
-
-  private static void facet(String value) {
-    browser.findElement(By.xpath("//nav//button[span='" + value + "']")).click();
   }
 
   private static void offer(String title) {
@@ -304,10 +399,5 @@ class ConsoleFaultsTest extends InBrowser {
   private static void confirm(String title, String reason) {
     offer(title);
     one("#reason").sendKeys(reason, Keys.ENTER);
-  }
-
-  /** What is visible. */
-  private static String text(String selector) {
-    return one(selector).getText();
   }
 }

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
@@ -51,13 +50,13 @@ class ConsoleTest extends InBrowser {
 
   @Test
   void showsSnippetsAndNarrowsByAFacet() {
-    search("dredging");
-    await(() -> texts("#hits mark").contains("Dredging") && texts("#hits h3").size() == 6);
+    find("dredging", 6);
+    assertThat(texts("#hits mark")).contains("Dredging");
 
-    browser.findElement(By.xpath("//nav//button[span='news']")).click();
-    await(() -> texts("#hits h3").size() == 3);
-    browser.findElement(By.xpath("//nav//button[span='2024']")).click();
-    await(() -> texts("#hits h3").size() == 1);
+    facet("news").click();
+    awaitFound(3);
+    facet("2024").click();
+    awaitFound(1);
 
     assertThat(texts("#hits h3")).containsExactly("North channel back at full depth");
   }
@@ -106,23 +105,28 @@ class ConsoleTest extends InBrowser {
   }
 
   @Test
-  void saysPlainlyThatNoShardAnswered() throws IOException {
+  void saysPlainlyThatNoShardAnsweredAndRecovers() throws IOException {
     cluster
         .names()
         .forEach(
             node ->
-                cluster.http(node).post("/_faults", "{\"kind\": \"slow_shards\", \"share\": 1}"));
+                cluster
+                    .http(node)
+                    .post(
+                        "/_faults",
+                        "{\"kind\": \"slow_shards\", \"share\": 1, \"delay_ms\": 9000}"));
     try {
       search("ferry");
       await(() -> one("#search-warning").isDisplayed());
 
       assertThat(one("#search-warning").getText())
           .startsWith("The search failed")
-          .contains("no shard answered in time");
+          .contains("did not answer in time", "This page keeps trying");
       assertThat(one("#summary").getText()).doesNotContain("found");
       screenshot("no-shard");
     } finally {
       cluster.names().forEach(node -> cluster.http(node).send("DELETE", "/_faults", ""));
     }
+    await(() -> text("#search-warning").isEmpty() && texts("#hits mark").contains("ferry"));
   }
 }

@@ -16,6 +16,7 @@ import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.interactions.Actions;
 import quillstone.system.harness.Browser;
 
 /** What tests of the console share. Screenshots go to this module's target folder. */
@@ -36,6 +37,48 @@ abstract class InBrowser {
 
   static void search(String words) {
     one("#query").sendKeys(words, Keys.ENTER);
+  }
+
+  static void find(String words, int hits) {
+    one("#query").clear();
+    search(words);
+    awaitFound(hits);
+  }
+
+  /** Waits for a whole answer of that many hits, and for its facets. */
+  static void awaitFound(int hits) {
+    await(
+        () ->
+            text("#summary").matches(hits + " found([,:].*)?")
+                && texts("[aria-busy=true]").isEmpty());
+  }
+
+  static WebElement facet(String value) {
+    var button = By.xpath("//nav//button[span[1]='" + value + "']");
+    await(() -> !browser.findElements(button).isEmpty());
+    return browser.findElement(button);
+  }
+
+  static void follow(String link) {
+    browser.findElement(By.linkText(link)).click();
+  }
+
+  static void choose(String option) {
+    browser.findElement(By.xpath("//option[.='" + option + "']")).click();
+  }
+
+  /** Types wherever the focus is. */
+  static void press(CharSequence... keys) {
+    new Actions(browser).sendKeys(keys).perform();
+  }
+
+  static WebElement focused() {
+    return browser.switchTo().activeElement();
+  }
+
+  /** What is visible. */
+  static String text(String selector) {
+    return one(selector).getText();
   }
 
   static WebElement one(String selector) {

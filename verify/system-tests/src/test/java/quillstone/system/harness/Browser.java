@@ -25,6 +25,7 @@ public final class Browser {
                 "--disable-background-networking",
                 "--disable-component-update",
                 "--disable-sync");
+    options.setAcceptInsecureCerts(true); // A secured cluster has an authority of its own.
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox"); // Chromium will not start as root otherwise.
     }

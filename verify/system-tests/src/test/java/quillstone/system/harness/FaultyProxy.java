@@ -26,20 +26,27 @@ public final class FaultyProxy implements AutoCloseable {
   }
 
   private final Http node;
+  private final String prefix;
   private final HttpServer server;
   private final Map<String, Fault> faults = new ConcurrentHashMap<>();
   private final List<String> paths = new CopyOnWriteArrayList<>();
 
   public FaultyProxy(Http node) throws IOException {
+    this(node, "");
+  }
+
+  /** Serves the node under a path such as {@code /search}, and nothing elsewhere. */
+  public FaultyProxy(Http node, String prefix) throws IOException {
     this.node = node;
+    this.prefix = prefix;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/", this::relay);
+    server.createContext(prefix + "/", this::relay);
     server.start();
   }
 
   public String url() {
-    return "http://127.0.0.1:" + server.getAddress().getPort();
+    return "http://127.0.0.1:" + server.getAddress().getPort() + prefix;
   }
 
   public void set(String path, Fault fault) {
@@ -78,8 +85,8 @@ public final class FaultyProxy implements AutoCloseable {
 
   private void relay(HttpExchange exchange) throws IOException {
     try (exchange) {
-      String path = exchange.getRequestURI().getPath();
-      String target = exchange.getRequestURI().toString();
+      String path = exchange.getRequestURI().getPath().substring(prefix.length());
+      String target = exchange.getRequestURI().toString().substring(prefix.length());
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       paths.add(path);
       Http.Reply reply =

@@ -1,0 +1,57 @@
+// The collection that the page is in, the choice of others, and what the visitor's key allows.
+
+import { TO_HITS, address, amend, go } from "./address.js";
+import { clusterFailure, fetchFrom, fetchJson } from "./api.js";
+import { byId, element, redraw } from "./dom.js";
+import { describeFields } from "./fields.js";
+import { showKeyAccepted } from "./key.js";
+
+const DEFAULT = "archive";
+
+/** Its `name`, whether it `spans` several indices, the `caller`, and what `describeFields` gives. */
+export let collection;
+
+/** Reads the collection that the address names, or else the default or the first. */
+export async function fetchCollection() {
+  const wanted = address.index;
+  const [caller, indices] = await Promise.all([fetchJson("_console/caller"), fetchJson("_alias")]);
+  showKeyAccepted(caller.name);
+  const all = Object.entries(indices).flatMap(([index, { aliases }]) => [index, ...Object.keys(aliases)]);
+  const names = [...new Set(all)].filter((name) => permits(caller, name)).sort();
+  const name = wanted || (names.includes(DEFAULT) ? DEFAULT : names[0]);
+  offer(names, name);
+  if (!names.includes(name)) {
+    throw clusterFailure(404, names.length
+      ? { reason: `there is no collection “${name}” that you may read`, type: "index_not_found_exception" }
+      : { reason: "there is no collection that you may read" });
+  }
+  const mappings = Object.values(await fetchFrom(name, "_mapping")).map((index) => index.mappings);
+  return { name, caller, spans: mappings.length > 1, ...describeFields(mappings) };
+}
+
+export function enter(entered) {
+  collection = entered;
+  // Which comes first depends on the key, so an address that may be shared has to name it.
+  if (entered && !address.index && entered.name !== DEFAULT) {
+    amend({ index: entered.name });
+  }
+}
+
+/** The name by which to reach a hit's index: its own, unless the key knows it only by this alias. */
+export const homeOf = (index) => (index && (collection.spans || permits(collection.caller, index)) ? index : collection.name);
+
+/** The part of an address that tells apart the documents of one id. */
+export const placeOf = (index) => ({ in: collection.spans ? index : "" });
+
+function permits({ indices }, name) {
+  const fits = (pattern) => new RegExp(`^${pattern.replace(/[^\w*]/g, "\\$&").replaceAll("*", ".*")}$`).test(name);
+  return indices.length === 0 || indices.some(fits);
+}
+
+function offer(names, chosen) {
+  const choice = byId("index");
+  redraw(choice, names.map((name) => element("option", {}, name)));
+  choice.value = chosen;
+  choice.onchange = () => go({ ...TO_HITS, receipts: address.receipts, index: choice.value, filters: [], sort: "", page: 1 });
+  byId("collections").hidden = names.length === 0;
+}
