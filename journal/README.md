@@ -135,6 +135,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Fuzzy terms, and other clauses that depend on the whole collection](fuzzy-terms.md)
 - [Scrolls and points in time without snapshots](walks-without-snapshots.md)
 - [Years, wildcards, colons and ids in the search box](reading-the-search-box.md)
+- [The console keeps its state in its address](console-state-in-the-address.md)
 
 ## The JVM
 
