@@ -11,9 +11,33 @@ A fix had to leave plain puts, deletes and takedowns their two round trips, and 
 | Merging field by field | It gives neither `_create` nor compare-and-set. Not built. |
 | Promises, and a new stamp | A plain put can rank between the version that was read and the result. A small model broke in 395 of 60,000 histories. |
 | Promises, the stamp that was read, and the `GET` unchanged | A `GET` shows a loser, and its rival replaces it later: 747 of 60,000. |
-| **CASPaxos for these writes alone, ranked just above what they read, and a `GET` that decides what it shows** | Chosen: 0 of 500,000. |
+| **CASPaxos for these writes alone, ranked just above what they read, and a `GET` that decides what it shows** | Chosen: 0 of 500,000. Their rank [changed later](#a-write-that-got-500-came-back). |
 
 [The manual](../docs/replication.md#exclusive-writes) has the protocol. The model left five things open.
+
+## A write that got 500 came back
+
+A write that ranks just above what it read is below a plain put that it did not see, even one that was given up on long before. So that put [could replace it](bugs/a-put-that-got-500-replaces-a-later-update.md).
+Two replicas cannot tell such a put from one that is about to be acknowledged. To rank above the first is to rank above the second, which must then find out.
+
+| option | against it |
+| --- | --- |
+| Wait for all three replicas when a put may be outstanding | After a restart any may be, so one absent replica would stop all updates. Not built. |
+| Rank high only when in doubt, by a fence at the controllers | The same doubt would take each update there. Not built. |
+| Rank low, and lift the write once it is decided | A lifted copy on one replica has the same fault, and each update is indexed twice. Not built. |
+| **Rank by the ballot, and have plain writes confirmed in the replies that they get anyway** | Chosen. |
+
+We had turned the last one down, believing that an unconfirmed put must get 500, since it may have been shown and replaced already. That was wrong. Each version need only keep its *origin*, the stamp of the last plain write beneath it.
+Origins never fall along an id's history. So an origin below the put's stamp proves that it has had no effect, and it can be stored again.
+Any other origin is its own, or that of an overlapping plain write, just before which it counts as made. Either way it is acknowledged.
+
+The origin is what the stamp used to be, so the two changed places. The bytes and the order of stored versions are as they were.
+
+An uncontested plain write has the same messages and fsyncs as before. One that an update overtakes pays two more rounds, and waits for that update's lease.
+Its claim has the next turn, so that a stream of updates cannot keep it out. A refused claim raises no clock, or rivals would spoil each other's next.
+
+The price is that a plain version can have rivals, so its `GET` needs two replicas that remember. A restarted replica therefore [learns from both peers](bugs/a-get-that-must-store-again-fails-on-full-disks.md) what it may have promised.
+Logging each promise would have cost every versioned write an fsync more, and would not have outlasted a lost disk.
 
 ## A lost race would be a 500
 
@@ -53,8 +77,7 @@ No write waits for that answer unless it is in doubt.
 
 ## External versions
 
-Writers of different numbers are no rivals, so promises are kept for each id and number. A new number takes one fixed stamp. With a stamp of its own, storing it again under
-a new ballot would either leave it below a stray rival, or lift it over a plain put that had taken on its number. It needs no clock raised either.
+Writers of different numbers are no rivals, so promises are kept for each id and number. A new number has no origin, so an `external_gte` write of that number which it passes over is stored again.
 `external_gte` is a plain write with a number. A conditional write learns the number in its first round, and so pays one more on a document that has one.
 
 They add no message and no wait. These are 30,000 simulated versioned puts, at 6,000 a second on six data nodes:
@@ -87,7 +110,6 @@ On real nodes, 0 of 200 redactions that raced an update were undone. Each mutant
 
 | mutant | `CONDITIONS` seeds until it failed |
 | --- | --- |
-| `condition-takes-a-new-stamp` | 4 |
 | `one-promise-is-enough` | 45 |
 | `ballot-needs-no-confirming` | 1,486 |
 | `old-view-ballot-is-confirmed` | 2,290 |
@@ -109,6 +131,5 @@ Seconds in the third round beside OpenSearch 3.9.0, by turns, each with three no
 
 ## Open bugs
 
-- [A put that got 500 replaces a later update](bugs/a-put-that-got-500-replaces-a-later-update.md).
 - [A rival on a disk that comes back replaces what a `GET` showed](bugs/a-rival-on-a-returned-disk-replaces-what-a-get-showed.md).
 - [A `GET` that must store a document again fails on full disks](bugs/a-get-that-must-store-again-fails-on-full-disks.md).

@@ -1,12 +1,14 @@
 # A GET that must store a document again fails on full disks
 
-**Open. Found by** a tester, a model. A document was written with an external version. One replica restarted, another then stopped, and the disks of the two that run were down to their reserve.
-A `GET` of it got 429. Updated and created documents fare the same.
+**Found by** a tester, a model. A document was written with an external version. One replica restarted, another then stopped, and the disks of the two that run were down to their reserve.
+A `GET` of it got 429.
 
 **Cause.** The absent replica may hold a rival whose promise the restarted one has forgotten. So the `GET` stores the version again under a higher ballot, which takes the room of a put.
-With room that succeeds, once for each document, and changes neither its source nor its `_seq_no`.
+With room that succeeds, once for each document, and changes neither its source nor its `_seq_no`. Answering without it gives wrong answers (the mutant `get-ignores-rivals`).
 
-**Why it is not fixed.** Answering without it gives wrong answers (the mutant `get-ignores-rivals`), and the reserve is kept for deletes and takedowns.
-It needs durable promises, or a log record that raises a ballot and has no body.
+**Fix.** A replica that has restarted takes both peers' open promises, and then their changes (`PromiseBriefing`). It then knows of every rival that can still win, and nothing is stored again. That covers a rolling restart.
 
-**Test.** `BallotRulesTest.aGetNeedsNoRoomWhileOneReplicaIsDownAndAnotherHasRestarted`, which is expected to fail.
+**Still open** if the restart comes while the other replica is away already, since that one cannot be asked. Plain documents can have rivals too, so they now fare the same there.
+It needs a log record that raises a ballot and has no body: the reserve is kept for deletes and takedowns.
+
+**Tests.** `BallotRulesTest.aGetNeedsNoRoomWhileOneReplicaIsDownAndAnotherHasRestarted`, and `norIfThatOneRestartedWhileTheFirstWasDown`, which is expected to fail.

@@ -1,16 +1,13 @@
-# A put that got 500 replaces a later update
+# A put that got 500 replaced a later update
 
-**Open. Found by** the author of conditional writes, a model, by reasoning, and then scripted. A plain put reaches one replica and gets 500. That replica stops.
-A conditional write then follows the older version on the other two, and is acknowledged. When the first replica returns, its put wins.
-An `external_gte` write does the same to a later `external` one of its number.
+**Found by** the author of conditional writes, a model, by reasoning, and then scripted. A plain put reached one replica and got 500. That replica stopped.
+A conditional write then followed the older version on the other two, and was acknowledged. When the first replica returned, its put won, and so could undo a redaction.
+An `external_gte` write did the same to a later `external` one of its number.
 
-The history is linearizable, since the put may take effect at any time. But it breaks the promise that a write never overrides one that starts after its 500, and the later write may be a redaction.
+**Cause.** A conditional write kept the stamp of what it read, so that no plain write could rank between the two. The put's stamp was higher.
 
-**Cause.** A conditional write keeps the stamp of what it read, so that no plain write can rank between the two. The put's stamp is higher.
+**Fix.** It ranks by its ballot, and a plain write that it passes over finds that out and is stored again. [The design](../conditional-writes.md#a-write-that-got-500-came-back) has the options.
 
-**Why it is not fixed.** The two replicas cannot tell a put that was given up on from one that is about to be acknowledged. Ranking above the first means ranking above the second, which then loses an acknowledged write
-(the mutant `condition-takes-a-new-stamp`). So plain writes would have to be confirmed too, and could get 500 in a healthy race. That was not built.
+**The oracle had excused it.** Two clauses of `Attempt.mustStayBelow` let such seeds pass, and both are gone.
 
-**Until then,** send a put or delete that got 500 again until it is acknowledged. A takedown is never undone.
-
-**Test.** `BallotRulesTest.aPutThatGot500DoesNotReplaceALaterUpdate`, which is expected to fail. `Attempt.mustStayBelow` lets seeds pass with this bug, and that clause must go with it.
+**Tests.** `BallotRulesTest.aPutThatGot500DoesNotReplaceALaterUpdate` and the six after it.

@@ -124,7 +124,8 @@ class KeptLogTest {
     trio.world.runFor(6 * SECONDS);
     long firstBad = Math.max(logBytes(A), logBytes(B)) / 4096 + 1;
     var cut = trio.world.fabric().isolate(C);
-    trio.mustWrite(put("padding", "y".repeat(8000)), takedown("d1"));
+    trio.mustWrite(put("padding", "y".repeat(8000)));
+    trio.mustWrite(takedown("d1"));
     isBadBlock = block -> block >= firstBad;
     readableBytes = (int) firstBad * 4096;
     List.of(A, B).forEach(node -> trio.drive(node).loseAllSinceCheckpoint());

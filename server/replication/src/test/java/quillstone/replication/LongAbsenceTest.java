@@ -79,6 +79,7 @@ class LongAbsenceTest {
     trio.start(B);
     trio.awaitServing(B);
     write("later", 100);
+    trio.machine(A).crash(); // Or C might copy from A, and take over its place in B's log.
     comparedBefore = trio.measured(COMPARED);
 
     comeBack();

@@ -8,7 +8,7 @@ public final class Trace {
       Pattern.compile("Stamp\\[view=(\\d+), clock=(\\d+), unique=-?\\d*?(\\d{1,3})]");
   private static final Pattern VERSION =
       Pattern.compile(
-          "Version\\[takenDown=(\\w+), epoch=(\\d+), external=(\\d+), stamp=([^,]+), ballot=([^,]+)[^]]*]");
+          "Version\\[takenDown=(\\w+), epoch=(\\d+), external=(\\d+), stamp=([^,]+), origin=([^,]+)[^]]*]");
   private static final Pattern POSITION =
       Pattern.compile("LogPosition\\[boot=(\\d+), offset=(\\d+)]");
   private static final Pattern KEY = Pattern.compile("Key\\[shard=\\d+, id=(\\w+)]");

@@ -11,9 +11,11 @@ import static quillstone.simulation.Script.any;
 import static quillstone.simulation.Script.carrying;
 import static quillstone.simulation.Script.sentBy;
 import static quillstone.simulation.Script.to;
+import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -183,18 +185,116 @@ class BallotRulesTest {
     assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Unknown.class);
   }
 
-  @Test
-  @KnownBug("a-put-that-got-500-replaces-a-later-update")
-  void aPutThatGot500DoesNotReplaceALaterUpdate() {
+  @ParameterizedTest(name = "clocks forgotten: {0}")
+  @ValueSource(booleans = {false, true})
+  void aPutThatGot500DoesNotReplaceALaterUpdate(boolean forgotten) {
     Condition unchanged = putAndRead();
     script.strandOn(A, script.put());
     script.crash(A);
-    Write update = script.put().onCondition(unchanged);
-    script.acknowledge(update);
+    if (forgotten) {
+      List.of(B, C).forEach(script::restart);
+      script.await(() -> script.serves(B) && script.serves(C));
+    }
 
-    script.healAndRecover();
+    assertStands(script.put().onCondition(unchanged));
+  }
 
-    assertThat(script.get().body()).as("the acknowledged update").isEqualTo(update.body());
+  @Test
+  void norDoesADeleteReplaceAnUpdateOrAPutACreation() {
+    script.strandOn(A, script.put());
+    script.crash(A);
+    assertStands(script.put().onCondition(new Condition.Absent()));
+
+    Condition unchanged = Condition.Unchanged.since(script.get().version());
+    script.strandOn(B, script.delete());
+    script.crash(B);
+    assertStands(script.put().onCondition(unchanged));
+  }
+
+  @Test
+  void norDoesAnExternalGteWriteReplaceALaterExternalOneOfItsNumber() {
+    script.strandOn(A, script.put(7).onCondition(new Condition.NotNewer()));
+    script.crash(A);
+
+    assertStands(script.put(7));
+  }
+
+  @ParameterizedTest(name = "promises forgotten: {0}")
+  @ValueSource(booleans = {false, true})
+  void aPutThatAnUpdateHasPassedOverIsStoredAgainAndAcknowledged(boolean forgotten) {
+    script.acknowledge(script.put());
+    Write redaction = script.put();
+    Fabric.Rule lost = fabric.drop(carrying(redaction));
+    var answer = script.client(X).write(List.of(redaction), 20 * SECONDS);
+    script.await(() -> lost.count() > 0);
+    update();
+    if (forgotten) {
+      List.of(A, B, C).forEach(script::restart);
+    }
+
+    lost.lift();
+
+    assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Written.class);
+    assertThat(script.get().body()).isEqualTo(redaction.body());
+  }
+
+  @Test
+  void aPutThatAnUpdateHasBuiltOnIsAcknowledgedAndNotStoredAgain() {
+    Write first = script.put();
+    Fabric.Rule unheard = fabric.drop(any(Reply.Stored.class).and(to(X)));
+    var answer = script.client(X).write(List.of(first), 20 * SECONDS);
+    script.await(() -> unheard.count() == 3);
+    update();
+    List.of(A, B, C).forEach(script::restart);
+
+    unheard.lift();
+
+    assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Written.class);
+    assertThat(script.get().body()).isNotEqualTo(first.body());
+  }
+
+  @Test
+  void noStreamOfUpdatesKeepsAPutOut() {
+    script.acknowledge(script.put());
+    var over = new AtomicBoolean();
+    IntStream.range(0, 8).forEach(_ -> keepUpdating(over));
+
+    for (int i = 0; i < 10; i++) {
+      Write put = script.put();
+      Fabric.Rule slow = fabric.hold(carrying(put));
+      var answer = script.client(X).write(List.of(put), 400 * MILLIS);
+      script.world.runFor(100 * MILLIS);
+      slow.lift();
+      assertThat(script.world.await(answer).getFirst())
+          .isInstanceOfSatisfying(
+              Outcome.Written.class,
+              written ->
+                  assertThat(written.head().version().hasBallot()).as("it lost a race").isTrue());
+    }
+    over.set(true);
+  }
+
+  @Test
+  void aRestartedReplicaLearnsOfARivalFromThePeerThatPromisedItToo() {
+    Condition unchanged = putAndRead();
+    Write shown = script.put();
+    Write rival = script.put().onCondition(unchanged);
+    Fabric.Rule noCopies = script.strandOn(C, shown);
+    Fabric.Rule unheard = fabric.drop(any(Reply.VersionsRead.class).and(sentBy(C)).and(to(X)));
+    Fabric.Rule lost = fabric.drop(carrying(rival));
+    var answer = script.client(X).write(List.of(rival), 60 * SECONDS);
+    script.await(() -> lost.count() > 0);
+    Fabric.Rule unasked = fabric.drop(any(Request.ReadVersions.class).and(sentBy(X)));
+    noCopies.lift();
+    script.restart(B);
+    script.world.runFor(20 * SECONDS);
+    Fabric.Rule withoutA = fabric.drop(sentBy(Y).and(to(A)));
+    assertThat(script.get().body()).isEqualTo(shown.body());
+
+    List.of(unheard, lost, unasked, withoutA).forEach(Fabric.Rule::lift);
+    script.world.await(answer);
+
+    assertThat(script.get().body()).isEqualTo(shown.body());
   }
 
   @Test
@@ -218,18 +318,53 @@ class BallotRulesTest {
   }
 
   @Test
-  @KnownBug("a-get-that-must-store-again-fails-on-full-disks")
   void aGetNeedsNoRoomWhileOneReplicaIsDownAndAnotherHasRestarted() {
     script.acknowledge(script.put(7));
     script.restart(B);
     script.healAndRecover();
     script.crash(A);
+
+    assertFoundOnFullDisks();
+  }
+
+  @Test
+  @KnownBug("a-get-that-must-store-again-fails-on-full-disks")
+  void norIfThatOneRestartedWhileTheFirstWasDown() {
+    script.acknowledge(script.put());
+    script.crash(A);
+    script.restart(B);
+    script.await(() -> script.serves(B));
+
+    assertFoundOnFullDisks();
+  }
+
+  private void assertFoundOnFullDisks() {
     List.of(B, C).forEach(node -> script.drive(node).fillUp(1 << 20));
     script.world.runFor(5 * SECONDS);
 
     var answer = script.client(Y).get(List.of(Script.ID), 2 * SECONDS);
 
     assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Found.class);
+  }
+
+  private void assertStands(Write write) {
+    assertThat(script.world.await(script.begin(Y, write))).isInstanceOf(Outcome.Written.class);
+    script.healAndRecover();
+    assertThat(script.get().body()).as("the acknowledged write").isEqualTo(write.body());
+  }
+
+  private void keepUpdating(AtomicBoolean over) {
+    if (!over.get()) {
+      var _ =
+          script
+              .client(Y)
+              .get(List.of(Script.ID), 2 * SECONDS)
+              .thenApply(found -> ((Outcome.Found) found.getFirst()).change().version())
+              .thenCompose(
+                  read ->
+                      script.begin(Y, script.put().onCondition(Condition.Unchanged.since(read))))
+              .thenRun(() -> keepUpdating(over));
+    }
   }
 
   private void update() {

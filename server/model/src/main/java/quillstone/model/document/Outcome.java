@@ -9,8 +9,8 @@ public sealed interface Outcome {
    *
    * @param receipt of a takedown, the body that stands, which is the first if it was repeated.
    *     Otherwise empty.
-   * @param overwritten whether the next write of the call replaced it at once, and lent it its
-   *     version
+   * @param overwritten whether another write has replaced it already. If that is the next of its
+   *     call, it has lent it its version
    */
   record Written(Head head, boolean wasLive, byte[] receipt, boolean overwritten)
       implements Outcome {

@@ -11,9 +11,10 @@ import quillstone.model.wire.Added;
  * @param epoch 0, or a view at which its shard went on without some copies, so that it is above
  *     whatever those hold. It has meaning in that shard alone, and a copy into another must drop it
  * @param external the caller's own version number, or 0 if none was ever given
- * @param ballot orders {@linkplain Write#isExclusive exclusive} writes, which take no stamp of
- *     their own. Any other write has none, and comes first. A write may be stored again under a
- *     higher one, with the same unique number
+ * @param stamp that of a plain write, or the ballot under which any write was stored
+ * @param origin null unless the stamp is a ballot. It then has the view and the clock of the last
+ *     plain write that this one is or builds on, and this write's own unique number. f12fc68a
+ *     stored the two views and clocks the other way round
  * @param fields how many fields had been added to the mapping that the write was validated against.
  *     Every replica indexes it by that mapping. It is no part of the order, or of a version's
  *     identity
@@ -23,7 +24,7 @@ public record Version(
     @Added(1) long epoch,
     long external,
     Stamp stamp,
-    @Added(2) @Nullable Stamp ballot,
+    @Added(2) @Nullable Stamp origin,
     @Added(3) int fields)
     implements Comparable<Version> {
   /** The version of an id that was never written. */
@@ -32,7 +33,7 @@ public record Version(
   /** JavaScript holds no more bits of an integer. */
   private static final long SEQ_NO_MASK = (1L << 53) - 1;
 
-  private static final Comparator<@Nullable Stamp> BALLOTS =
+  private static final Comparator<@Nullable Stamp> ORIGINS =
       Comparator.nullsFirst(Stamp::compareTo);
 
   /** One with no epoch and no ballot, under the founding mapping. */
@@ -52,7 +53,7 @@ public record Version(
       return Long.compare(external, other.external);
     }
     int byStamp = stamp.compareTo(other.stamp);
-    return byStamp != 0 ? byStamp : BALLOTS.compare(ballot, other.ballot);
+    return byStamp != 0 ? byStamp : ORIGINS.compare(origin, other.origin);
   }
 
   @Override
@@ -62,12 +63,31 @@ public record Version(
 
   @Override
   public int hashCode() {
-    return Objects.hash(external, stamp, ballot);
+    return Objects.hash(external, stamp, origin);
   }
 
   /** Whether a restore wrote it, as a backup's put or deletion record. */
   public boolean isRestored() {
-    return !takenDown && stamp.view() == 0 && ballot == null && !equals(NONE);
+    return !takenDown && stamp.view() == 0 && origin == null && !equals(NONE);
+  }
+
+  /** Whether it is an {@linkplain Write#isExclusive exclusive} write, or one stored again. */
+  public boolean hasBallot() {
+    return origin != null;
+  }
+
+  /** Whether it would be wrong for an exclusive write that has not seen it to replace it. */
+  public boolean mayHaveRivals() {
+    return hasBallot() || (!takenDown && stamp.view() > 0 && !isProvisional());
+  }
+
+  /**
+   * Whether that plain write has no need to be stored any more: this is the same write, builds on
+   * it, or comes from a write that may replace it unseen.
+   */
+  public boolean accountsFor(Version plain) {
+    boolean sameContest = !takenDown && epoch == plain.epoch && external == plain.external;
+    return !plain.isAbove(this) && (!sameContest || plainStamp().compareRounds(plain.stamp) >= 0);
   }
 
   public boolean isAbove(Version other) {
@@ -108,12 +128,17 @@ public record Version(
 
   /** No other version of the id has the same. */
   public Stamp latestStamp() {
-    return ballot == null ? stamp : ballot;
+    return origin == null || origin.compareRounds(stamp) <= 0 ? stamp : origin;
+  }
+
+  /** It has the view and the clock of the last plain write that this one is or builds on. */
+  public Stamp plainStamp() {
+    return origin == null || origin.compareRounds(stamp) > 0 ? stamp : origin;
   }
 
   /** The random number of the write that made it, which is the same under each of its ballots. */
   public long writeId() {
-    return latestStamp().unique();
+    return (origin == null ? stamp : origin).unique();
   }
 
   /** The {@code _seq_no} that clients see. It names the write, and says nothing of order. */
@@ -123,12 +148,18 @@ public record Version(
 
   /** The {@code _primary_term} that clients see. Theirs take 0 for none. */
   public long primaryTerm() {
-    return Math.max(1, stamp.view());
+    return Math.max(1, plainStamp().view());
   }
 
-  /** The same write, under the view and the clock of another ballot. */
-  public Version underBallot(Stamp other) {
-    var moved = new Stamp(other.view(), other.clock(), writeId());
-    return new Version(takenDown, epoch, external, stamp, moved, fields);
+  /** The same write, under the view and the clock of a ballot. */
+  public Version underBallot(Stamp ballot) {
+    Stamp plain = plainStamp();
+    return new Version(
+        takenDown,
+        epoch,
+        external,
+        Stamp.of(ballot.view(), ballot.clock(), writeId()),
+        new Stamp(plain.view(), plain.clock(), writeId()),
+        fields);
   }
 }

@@ -149,7 +149,7 @@ public final class FollowedDocuments implements Documents {
         return DocumentCopier.replacing(original, held);
       }
       // A plain write has replaced it, as one might have a moment after the copy.
-      if (held.version().stamp().view() >= origin.revision()
+      if (held.version().plainStamp().view() >= origin.revision()
           && held.version().external() >= original.version().external()) {
         return null;
       }

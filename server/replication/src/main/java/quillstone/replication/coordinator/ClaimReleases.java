@@ -49,7 +49,11 @@ final class ClaimReleases {
             .claims()
             .add(
                 new Claim(
-                    release.keys().size(), unused.claim.external(), unused.claim.ballot(), null));
+                    release.keys().size(),
+                    unused.claim.external(),
+                    unused.claim.ballot(),
+                    null,
+                    false));
         release.keys().add(unused.key);
       }
     }

@@ -42,6 +42,7 @@ final class Operation {
   private BulkWindows.@Nullable Window window;
   private ReadRepair.@Nullable AwaitedBody awaitedBody;
   private @Nullable Proposer proposer;
+  private Proposer.@Nullable Stamped stamped;
   private Reason obstacle = Reason.OVERLOADED;
   private long silentSinceNanos;
   private int versionRounds;
@@ -141,26 +142,30 @@ final class Operation {
     return awaitedBody;
   }
 
-  /** Whether it is an exclusive write, or a read that has met the version of one. */
+  /** Whether it is an exclusive write, or any other operation that may have met a rival. */
   boolean hasProposer() {
     return proposer != null || (last.write != null && last.write.isExclusive());
   }
 
-  boolean needsProposerFor(Version read) {
-    return hasProposer() || (last.write == null && read.ballot() != null);
+  boolean needsProposerFor(Reading reading) {
+    return hasProposer() || (last.write == null && !reading.isUnrivalled());
   }
 
   Proposer proposer(Quorums quorums) {
     if (proposer == null) {
-      proposer = new Proposer(quorums, this, last.write);
+      proposer = new Proposer(quorums, this, last.write, stamped);
     }
     return proposer;
   }
 
+  /** Notes the change that a write without a ballot has become, and what that replaces. */
+  void noteStamped(Change change, Head read) {
+    stamped = new Proposer.Stamped(change, read);
+  }
+
   void noteSent(Change change) {
-    Stamp ballot = change.version().ballot();
-    if (proposer != null && ballot != null) {
-      proposer.noteSent(change, ballot);
+    if (proposer != null && change.version().hasBallot()) {
+      proposer.noteSent(change);
     }
   }
 
@@ -256,7 +261,7 @@ final class Operation {
   }
 
   /** This write as a change that follows the version that was read. */
-  Change change(Version read, Stamp stamp, @Nullable Stamp ballot, Group group) {
+  Change change(Version read, Stamp stamp, Group group) {
     Write write = requireNonNull(last.write);
     boolean takedown = write.action() == Action.TAKEDOWN;
     var version =
@@ -266,7 +271,7 @@ final class Operation {
             write.isUnversioned() ? read.external() : write.externalVersion(),
             // A client's write may be under way that the round did not see, with an earlier stamp.
             write.restored() ? stamp.beforeAllViews() : stamp,
-            ballot,
+            /* origin= */ null,
             write.fields());
     return new Change(key, version, write.body());
   }
@@ -299,6 +304,10 @@ final class Operation {
   }
 
   void acknowledge(Change settled, boolean wasLive) {
+    acknowledge(settled, wasLive, /* replaced= */ false);
+  }
+
+  private void acknowledge(Change settled, boolean wasLive, boolean replaced) {
     if (!done) {
       Version version = settled.version();
       byte[] receipt = version.takenDown() ? settled.body() : new byte[0];
@@ -310,11 +319,16 @@ final class Operation {
                 new Head(key, version, isPut(item)),
                 liveBefore,
                 receipt,
-                item.index != last.index));
+                replaced || item.index != last.index));
       }
       progressed();
       end();
     }
+  }
+
+  /** Acknowledges a plain write that counts as made just before the one that now stands. */
+  void acknowledgeAsReplaced(Change own, boolean wasLive) {
+    acknowledge(own, wasLive, /* replaced= */ true);
   }
 
   void finish(Outcome outcome) {

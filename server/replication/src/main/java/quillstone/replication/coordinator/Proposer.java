@@ -1,6 +1,7 @@
 package quillstone.replication.coordinator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.Consumer;
@@ -15,24 +16,29 @@ import quillstone.model.document.Version;
 import quillstone.model.document.Write;
 import quillstone.replication.coordinator.ReadRepair.Goal;
 import quillstone.replication.message.Request.Claim;
+import quillstone.replication.message.Request.Renewal;
 
 /**
- * One operation's part in CASPaxos: an {@linkplain Write#isExclusive exclusive} write, or a read
- * that has met the version of one. It chooses the step that follows each version round.
+ * One operation's part in CASPaxos: an {@linkplain Write#isExclusive exclusive} write, or a read or
+ * a plain write that may have met a rival. It chooses the step that follows each version round.
  *
- * <p>A version with a ballot is <em>decided</em> once a majority has confirmed it and it is
- * settled, both in one view. Every higher ballot then builds on it. No answer rests on any other.
+ * <p>A version is <em>decided</em> once a majority has confirmed it and it is settled, both in one
+ * view. Every higher ballot then builds on it. No answer rests on any other.
  *
- * <p>An exclusive write takes no new stamp. It keeps that of the version which it follows, or for a
- * new external number takes the least there is. So no plain write can rank between the two, and
- * plain writes need no promises.
+ * <p>An exclusive write ranks by its ballot, and so above every write that was given up on before
+ * it began. It may also pass over a plain write that is still under way. That one is then not
+ * confirmed, and is stored again under a ballot, unless what it finds {@linkplain
+ * Version#accountsFor accounts for it}. So a plain write always learns its outcome.
  */
 final class Proposer {
-  /** Above the stamps of a restore, and below those of clients. */
-  private static final Stamp LEAST_STAMP = new Stamp(1, 0, 0);
+  /** A plain write as it was first sent, and the version that it had read. */
+  record Stamped(Change change, Head read) {}
 
   private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(1);
   private static final long LONGEST_PAUSE_NANOS = MILLISECONDS.toNanos(64);
+
+  /** A claim goes one ahead of the clock for each such time that its writer may have paused. */
+  private static final long TICK_NANOS = MICROSECONDS.toNanos(100);
 
   /** A rival that lost too releases its claim soon, so a write in doubt looks a few times. */
   private static final int MAX_DOUBTS = 4;
@@ -40,6 +46,7 @@ final class Proposer {
   private final Quorums quorums;
   private final Operation operation;
   private final @Nullable Write write;
+  private final @Nullable Change plain;
   private final long writeId;
 
   /** The external number of the contest in which the next round makes its claim. */
@@ -50,7 +57,7 @@ final class Proposer {
   /** The latest round's claim, until it is used or released. */
   private @Nullable Claim claim;
 
-  /** The write as it was last sent, and the version that it followed. */
+  /** An exclusive write as it was last sent, and the version that it followed. */
   private @Nullable Change sent;
 
   private Head base;
@@ -63,14 +70,22 @@ final class Proposer {
   private long pauseNanos;
   private int doubts;
 
-  Proposer(Quorums quorums, Operation operation, @Nullable Write write) {
+  Proposer(Quorums quorums, Operation operation, @Nullable Write write, @Nullable Stamped stamped) {
     this.quorums = quorums;
     this.operation = operation;
     this.write = write;
-    this.writeId = quorums.loop.random().nextLong();
-    this.external = write == null ? 0 : write.externalVersion();
     this.needsClaim = write != null;
-    this.base = Head.absent(operation.key());
+    if (stamped == null) {
+      this.plain = null;
+      this.writeId = Stamp.of(0, 0, quorums.loop.random().nextLong()).unique();
+      this.external = write == null ? 0 : write.externalVersion();
+      this.base = Head.absent(operation.key());
+    } else {
+      this.plain = stamped.change;
+      this.writeId = plain.version().writeId();
+      this.external = plain.version().external();
+      this.base = stamped.read;
+    }
   }
 
   /**
@@ -81,27 +96,30 @@ final class Proposer {
     release();
     if (sent != null && renewsNext) {
       Version version = sent.version();
-      claim = new Claim(place, version.external(), requireNonNull(version.ballot()), version);
+      var renewal = new Renewal(version, base.version());
+      claim = new Claim(place, version.external(), version.stamp(), renewal, /* urgent= */ false);
     } else if (needsClaim) {
-      claim = new Claim(place, external, new Stamp(view, clock, writeId), null);
+      var ballot = new Stamp(view, clock + pauseNanos / TICK_NANOS, writeId);
+      claim = new Claim(place, external, ballot, null, /* urgent= */ plain != null);
     }
     renewsNext = !renewsNext;
     return claim;
   }
 
   /** Notes that the operation has sent a change with a ballot. */
-  void noteSent(Change change, Stamp ballot) {
+  void noteSent(Change change) {
+    Stamp ballot = change.version().stamp();
     if (claim != null && claim.ballot().compareRounds(ballot) == 0) {
       claim = null;
     }
-    if (ballot.unique() == writeId) {
+    if (plain == null && ballot.unique() == writeId) {
       sent = change;
       renewsNext = true;
     }
   }
 
   void release() {
-    if (claim != null && !claim.renewal()) {
+    if (claim != null && claim.renewal() == null) {
       quorums.releases.add(operation.key(), claim);
     }
     claim = null;
@@ -116,7 +134,7 @@ final class Proposer {
    * The least wait for that reply. One replica may keep refusing, and be quicker than the third.
    */
   long patienceNanos() {
-    return sent == null ? pauseNanos : LONGEST_PAUSE_NANOS;
+    return sent == null && plain == null ? pauseNanos : LONGEST_PAUSE_NANOS;
   }
 
   /** Takes the next step, or gives it to {@code repairs} if it needs the version that was read. */
@@ -126,6 +144,8 @@ final class Proposer {
     }
     if (write == null) {
       decide(reading, repairs, decided -> operation.finish(new Outcome.Found(decided)));
+    } else if (plain != null) {
+      resumePlain(plain, reading, repairs);
     } else if (sent != null) {
       resume(sent, reading, repairs);
     } else if (operation.refusal(reading.head()) == null) {
@@ -143,7 +163,7 @@ final class Proposer {
    * Goes on with a write that was sent and not confirmed. It may have taken effect all the same.
    */
   private void resume(Change own, Reading reading, Consumer<ReadRepair.Item> repairs) {
-    if (claim != null && claim.renewal()) {
+    if (claim != null && claim.renewal() != null) {
       if (reading.promised()) {
         store(own, reading, /* own= */ true, this::acknowledge);
       } else {
@@ -158,6 +178,24 @@ final class Proposer {
     } else {
       operation.finish(
           new Outcome.Unknown("the write was held up, and others have followed or replaced it"));
+    }
+  }
+
+  /** Goes on with a plain write that was not confirmed. */
+  private void resumePlain(Change own, Reading reading, Consumer<ReadRepair.Item> repairs) {
+    Version first = own.version();
+    if (first.epoch() < operation.epochIn(reading.group())) {
+      operation.giveUpForNewEpoch();
+    } else if (reading.version().accountsFor(first)) {
+      decide(reading, repairs, this::acknowledge);
+    } else {
+      Stamp ballot = ballotFor(first.external(), reading);
+      Version again = ballot == null ? null : first.underBallot(ballot);
+      if (again != null && again.isAbove(reading.version())) {
+        send(new Change(own.key(), again, own.body()), reading);
+      } else {
+        tryAgain();
+      }
     }
   }
 
@@ -186,10 +224,12 @@ final class Proposer {
       tryAgain();
       return;
     }
-    // A copy that is left out may have this very number, under any earlier stamp.
-    Stamp first = awaitsCopies ? Stamp.of(ballot.view(), 0, 0) : LEAST_STAMP;
-    Change change =
-        operation.change(read, own.isConditional() ? read.stamp() : first, ballot, group);
+    // A new number builds on no plain write: one that has this number must still follow it.
+    Stamp origin = (own.isConditional() ? read : Version.NONE).plainStamp();
+    Change unranked =
+        operation.change(read, new Stamp(origin.view(), origin.clock(), writeId), group);
+    var change =
+        new Change(unranked.key(), unranked.version().underBallot(ballot), unranked.body());
     if (!change.version().isAbove(read) || (external == 0 && ballot.clock() <= read.number())) {
       release();
       quorums.startAgainAbove(operation, read, group.view());
@@ -266,6 +306,8 @@ final class Proposer {
   private void acknowledge(Change decided) {
     if (decided.version().writeId() == writeId) {
       operation.acknowledge(decided, base.live());
+    } else if (plain != null && decided.version().accountsFor(plain.version())) {
+      operation.acknowledgeAsReplaced(plain, base.live());
     } else {
       tryAgain();
     }

@@ -68,7 +68,7 @@ final class ReadRepair {
 
     boolean needsConfirming(Version version) {
       return goal == Goal.DECIDE
-          && version.ballot() != null
+          && reading.mayHaveRivals(version)
           && !(version.equals(reading.version()) && reading.isUnrivalled());
     }
 
@@ -136,7 +136,7 @@ final class ReadRepair {
       item.then.accept(change);
     } else {
       var terms =
-          version.ballot() == null
+          !version.hasBallot() && !(item.goal == Goal.DECIDE && version.mayHaveRivals())
               ? null
               : new StoreRound.BallotTerms(
                   item.reading.group().view(), item.needsConfirming(version));

@@ -14,7 +14,7 @@ import quillstone.replication.message.Reply.Standing;
  * @param group as it was in the round's view
  * @param head the greatest that any replica reported
  * @param settled whether all three have it, or all who answered have it and know that the others do
- * @param standings what each of the holders says of its ballot
+ * @param standings what each of the holders says of its rivals
  * @param promised whether a majority granted the operation's claim
  */
 record Reading(
@@ -34,9 +34,17 @@ record Reading(
    * the three, since it cannot be sent in this view without a promise of this view.
    */
   boolean isUnrivalled() {
-    return version().ballot() == null
+    return !mayHaveRivals(version())
         || Collections.frequency(standings, Standing.CONFIRMED) >= Group.MAJORITY
         || (holders.size() == Group.REPLICAS && !standings.contains(Standing.CHALLENGED));
+  }
+
+  /**
+   * One from before an override is taken as it is. Stored again, it would outrank a later write on
+   * a copy that was left out.
+   */
+  boolean mayHaveRivals(Version version) {
+    return version.mayHaveRivals() && version.stamp().view() >= group.epoch();
   }
 
   /** Whether a majority might confirm it, once those that lack it have it. */

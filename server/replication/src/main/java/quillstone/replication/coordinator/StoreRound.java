@@ -59,12 +59,17 @@ final class StoreRound implements Exchanges.Listener {
   }
 
   /**
-   * What a change with a ballot needs besides.
+   * What a change that may have rivals needs besides.
    *
    * @param view the only one in which it may be sent
    * @param needsConfirming whether its operation starts again unless a majority confirms it
    */
-  record BallotTerms(long view, boolean needsConfirming) {}
+  record BallotTerms(long view, boolean needsConfirming) {
+    private static final long ANY_VIEW = 0;
+
+    /** A plain write relies on no promise, so it is simply sent again in a new view. */
+    static final BallotTerms OF_PLAIN_WRITE = new BallotTerms(ANY_VIEW, true);
+  }
 
   /**
    * A change to settle.
@@ -78,7 +83,7 @@ final class StoreRound implements Exchanges.Listener {
       @Nullable BallotTerms terms,
       Runnable onSettled) {
     boolean mayBeSentIn(long view) {
-      return terms == null || terms.view == view;
+      return terms == null || terms.view == view || terms.view == BallotTerms.ANY_VIEW;
     }
 
     Kind kind() {
@@ -279,10 +284,10 @@ final class StoreRound implements Exchanges.Listener {
   }
 
   private boolean lacksConfirmation(Item item) {
-    if (item.terms == null || !item.terms.needsConfirming) {
+    if (unconfirmedBy.isEmpty() || item.terms == null || !item.terms.needsConfirming) {
       return false;
     }
-    Set<NodeId> doubters = unconfirmedBy.getOrDefault(item.change.version().ballot(), Set.of());
+    Set<NodeId> doubters = unconfirmedBy.getOrDefault(item.change.version().stamp(), Set.of());
     return stored.size() - doubters.size() < MAJORITY;
   }
 

@@ -245,7 +245,7 @@ final class VersionRound {
     for (int i : waiting) {
       Operation operation = batch.items().get(i);
       Reading reading = readingOf(i);
-      if (operation.needsProposerFor(reading.version())) {
+      if (operation.needsProposerFor(reading)) {
         operation.proposer(quorums).proceed(reading, items::add);
       } else {
         Goal goal = intent == Intent.READ ? Goal.DECIDE : Goal.SETTLE;
@@ -268,7 +268,7 @@ final class VersionRound {
       if (reply.heads().get(index).equals(read)) {
         holders.add(entry.getKey());
         everywhere += reply.isEverywhere(index) ? 1 : 0;
-        if (read.version().ballot() != null) {
+        if (!reply.standings().isEmpty()) {
           standings.add(reply.standings().get(index));
         }
       }
@@ -296,11 +296,13 @@ final class VersionRound {
       return;
     }
     var stamp = Stamp.of(batch.scope().view(), clock, quorums.loop.random().nextLong());
-    Change change = operation.change(read.version(), stamp, /* ballot= */ null, batch.group());
+    Change change = operation.change(read.version(), stamp, batch.group());
     if (change.version().isAbove(read.version())) {
+      operation.noteStamped(change, read);
+      var terms = change.version().mayHaveRivals() ? StoreRound.BallotTerms.OF_PLAIN_WRITE : null;
       quorums.store(
           new StoreRound.Item(
-              operation, change, true, null, () -> operation.acknowledge(change, read.live())));
+              operation, change, true, terms, () -> operation.acknowledge(change, read.live())));
     } else {
       quorums.startAgainAbove(operation, read.version(), stamp.view());
     }

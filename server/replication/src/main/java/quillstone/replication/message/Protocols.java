@@ -50,7 +50,7 @@ public final class Protocols {
     return switch (request) {
       case Request.ReadVersions _, Request.Raise _, Request.Release _, Request.Store _ -> ACK;
       case Request.Read _ -> DOCUMENTS;
-      case Request.Hello _, Request.Follow _, Request.Recall _ -> HEADS;
+      case Request.Hello _, Request.Follow _, Request.Recall _, Request.ListPromises _ -> HEADS;
       case Request.Scan _, Request.Export _ -> SCANS;
       case Request.Fetch _, Request.ReadPiece _ -> COPIES;
     };

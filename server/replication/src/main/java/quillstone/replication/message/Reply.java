@@ -21,7 +21,7 @@ public sealed interface Reply {
    * @param nodeClock the highest of any key's, from which to make the next guess
    * @param everywhere for each head, whether both peers are known to have it in this view
    * @param granted for each claim, whether it was
-   * @param standings one for each head, or none if no head has a ballot
+   * @param standings one for each head, or none if only plain writes asked
    */
   @Tag(1)
   record VersionsRead(
@@ -38,14 +38,14 @@ public sealed interface Reply {
   }
 
   /**
-   * What a replica knows of the rivals of a version with a ballot. A rival is a higher ballot that
-   * it promised before it had the version, and whose write may therefore ignore that.
+   * What a replica knows of the rivals of a version. A rival is a higher ballot that it promised
+   * before it had the version, and whose write may therefore ignore that.
    */
   enum Standing {
     /** There may be one. */
     @Tag(0)
     CHALLENGED,
-    /** It knows of none, but its memory does not go back to the ballot's view. */
+    /** It knows of none, but its memory does not go back to the version's view. */
     @Tag(1)
     UNCHALLENGED,
     /** There is none. */
@@ -57,6 +57,13 @@ public sealed interface Reply {
   @Tag(21)
   record Recalled(List<Request.Claim> unrivalled) implements Reply {}
 
+  /** Answers a {@link Request.ListPromises}. */
+  @Tag(22)
+  record OpenPromises(List<OpenPromise> promises) implements Reply {}
+
+  /** A ballot that was promised for some id whose hash has that slot. */
+  record OpenPromise(int shard, int slot, Stamp ballot) {}
+
   /** Answers a {@link Request.Raise} or a {@link Request.Hello}. */
   @Tag(2)
   record Done() implements Reply {}
@@ -65,7 +72,7 @@ public sealed interface Reply {
    * The changes are durable and searchable, and in the log by this position.
    *
    * @param overtook whether puts before that position are not searchable yet
-   * @param unconfirmed those of the changes' ballots that may have a {@linkplain Standing rival}
+   * @param unconfirmed those of the changes' stamps that may have a {@linkplain Standing rival}
    */
   @Tag(3)
   record Stored(LogPosition position, boolean overtook, @Added(1) List<Stamp> unconfirmed)

@@ -2,6 +2,7 @@ package quillstone.replication.message;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Action;
@@ -36,22 +37,45 @@ public sealed interface Request {
    * Asks for a promise to confirm no lower ballot among one id's versions of one external number.
    *
    * @param place that of the id among the request's keys
-   * @param sent the version that has been sent under this ballot, perhaps in an earlier view, if
-   *     any. Such a <em>renewal</em> is granted if that version would be confirmed.
+   * @param renewal null unless a version has been sent under this ballot
+   * @param urgent whether it is for a plain write that lost a race, which has the next turn
    */
-  record Claim(int place, long external, Stamp ballot, @Nullable Version sent) {
+  record Claim(int place, long external, Stamp ballot, @Nullable Renewal renewal, boolean urgent) {
     /** For how long a claim that was granted keeps others out, unless its change arrives. */
     public static final long LEASE_NANOS = MILLISECONDS.toNanos(500);
+  }
 
-    public boolean renewal() {
-      return sent != null;
+  /**
+   * A version that has been sent, perhaps in an earlier view. Its claim is granted again if it
+   * would be confirmed.
+   *
+   * @param base the version that it follows
+   */
+  record Renewal(Version sent, Version base) {
+    public boolean passesOver(Version other) {
+      return other.isAbove(base)
+          && sent.isAbove(other)
+          && other.external() == sent.external()
+          && other.writeId() != base.writeId()
+          && other.writeId() != sent.writeId();
     }
   }
 
   /** Reads the keys' versions and clocks, after raising the clocks and judging the claims. */
   @Tag(1)
   record ReadVersions(Intent intent, List<Key> keys, long clock, @Added(1) List<Claim> claims)
-      implements FromCoordinator {}
+      implements FromCoordinator {
+    /** The keys that are to get a stamp and no ballot. */
+    public List<Key> keysOfPlainWrites() {
+      if (intent == Intent.READ || claims.isEmpty()) {
+        return intent == Intent.READ ? List.of() : keys;
+      }
+      var plain = new BitSet();
+      plain.set(0, keys.size());
+      claims.forEach(claim -> plain.clear(claim.place()));
+      return plain.stream().mapToObj(keys::get).toList();
+    }
+  }
 
   /** Takes back claims under which nothing was sent, or ever will be. It gets no reply. */
   @Tag(20)
@@ -64,6 +88,10 @@ public sealed interface Request {
    */
   @Tag(21)
   record Recall(List<Key> keys, List<Claim> renewals, long leftBy) implements FromPeer {}
+
+  /** Asks for the promises from before this view whose changes have not reached the peer. */
+  @Tag(22)
+  record ListPromises() implements FromPeer {}
 
   /** Raises the keys' clocks, after a version round whose guess was too low. */
   @Tag(2)

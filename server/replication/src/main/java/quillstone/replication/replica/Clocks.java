@@ -19,13 +19,19 @@ final class Clocks {
   long raise(List<Key> keys, long clock) {
     long before = 0;
     for (Key key : keys) {
-      before = Math.max(before, slots[slotOf(key)]);
+      before = Math.max(before, of(key));
     }
-    for (Key key : keys) {
-      slots[slotOf(key)] = Math.max(slots[slotOf(key)], clock);
-    }
-    highest = Math.max(highest, clock);
+    keys.forEach(key -> raise(key, clock));
     return before;
+  }
+
+  void raise(Key key, long clock) {
+    slots[slotOf(key)] = Math.max(of(key), clock);
+    highest = Math.max(highest, clock);
+  }
+
+  long of(Key key) {
+    return slots[slotOf(key)];
   }
 
   long highest() {

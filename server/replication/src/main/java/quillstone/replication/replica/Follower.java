@@ -1,5 +1,6 @@
 package quillstone.replication.replica;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -25,6 +26,7 @@ final class Follower {
   private final Scope scope;
   private final NodeId peer;
   private final Proofs proofs;
+  private final PromiseBriefing briefing;
   private final Runnable onProgress;
   private final PullShardChooser triage;
   private @Nullable Pull pull;
@@ -37,11 +39,18 @@ final class Follower {
   /** Between pulls while writes arrive. */
   private int periods = 1;
 
-  Follower(ReplicaContext local, Scope scope, NodeId peer, Proofs proofs, Runnable onProgress) {
+  Follower(
+      ReplicaContext local,
+      Scope scope,
+      NodeId peer,
+      Proofs proofs,
+      PromiseBriefing briefing,
+      Runnable onProgress) {
     this.local = local;
     this.scope = scope;
     this.peer = peer;
     this.proofs = proofs;
+    this.briefing = briefing;
     this.onProgress = onProgress;
     this.triage = new PullShardChooser(scope.shards());
     pullAfter(0);
@@ -100,6 +109,7 @@ final class Follower {
     urged = false;
     idle = false;
     long latestQuery = proofs.latestQuery();
+    Consumer<ShardSet> briefed = briefing.pullBegins(peer);
     var part = new Scope(scope.view(), triage.next());
     pull =
         new Pull(
@@ -108,7 +118,10 @@ final class Follower {
             peer,
             purpose,
             /* roomClaim= */ null,
-            result -> pulled(latestQuery, result));
+            result -> {
+              briefed.accept(result.withServingPeer());
+              pulled(latestQuery, result);
+            });
     pull.start(caughtUp);
   }
 

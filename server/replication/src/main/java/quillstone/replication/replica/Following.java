@@ -33,6 +33,7 @@ final class Following implements Duty {
   private final Scope scope;
   private final Proofs proofs;
   private final TreeMap<NodeId, Follower> followers = new TreeMap<>();
+  private final PromiseBriefing briefing;
   private Group group;
   private ShardSet behind = ShardSet.EMPTY;
   private long behindSinceNanos;
@@ -44,6 +45,7 @@ final class Following implements Duty {
     this.scope = scope;
     this.group = group;
     this.proofs = proofs;
+    this.briefing = new PromiseBriefing(local, scope);
     pruneCursors();
   }
 
@@ -53,6 +55,7 @@ final class Following implements Duty {
     for (Seat seat : group.seats()) {
       if (seat.serving() && !seat.node().equals(local.self)) {
         follow(seat.node());
+        briefing.ask(seat.node(), requireNonNull(followers.get(seat.node()))::urge);
       }
     }
     group.leftOut().stream().filter(node -> !isMember(node)).forEach(this::follow);
@@ -80,6 +83,7 @@ final class Following implements Duty {
   @Override
   public void close() {
     closed = true;
+    briefing.close();
     followers.values().forEach(Follower::close);
   }
 
@@ -117,7 +121,7 @@ final class Following implements Duty {
 
   private void follow(NodeId node) {
     followers.computeIfAbsent(
-        node, peer -> new Follower(local, scope, peer, proofs, this::progressed));
+        node, peer -> new Follower(local, scope, peer, proofs, briefing, this::progressed));
   }
 
   private boolean isMember(NodeId node) {

@@ -30,7 +30,7 @@ final class Predecessors {
     var questions = new LinkedHashMap<Predecessor, List<Claim>>();
     for (Claim claim : claims) {
       Predecessor predecessor =
-          claim.renewal() ? promises.whoKnowsOf(keys.get(claim.place()), claim) : null;
+          claim.renewal() != null ? promises.whoKnowsOf(keys.get(claim.place()), claim) : null;
       if (predecessor != null) {
         questions.computeIfAbsent(predecessor, _ -> new ArrayList<>()).add(claim);
       }

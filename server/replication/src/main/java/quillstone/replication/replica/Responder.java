@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -105,6 +104,8 @@ final class Responder {
         case Request.Export export ->
             await(exports.open(from, call.id(), shards, export, now()), this::reply);
         case Request.ReadPiece read -> await(exports.read(read), this::reply);
+        case Request.ListPromises() ->
+            reply(new Reply.OpenPromises(promises.openBefore(call.scope())));
         case Request.Hello() -> reply(new Reply.Done());
         case Request.Follow(LogPosition after, boolean toRecover) ->
             // A version that all three replicas showed counts as settled, so a recovery must not
@@ -137,9 +138,14 @@ final class Responder {
       } else if (isBusy(readVersions.intent())) {
         declineAsBusy();
       } else if (mayLookUp(Lookups.shareOf(readVersions.intent(), readVersions.keys()))) {
-        long before = clocks.raise(readVersions.keys(), readVersions.clock());
-        Function<List<Head>, List<Boolean>> grants =
-            promises.grant(readVersions.keys(), readVersions.claims(), call.scope().view());
+        List<Key> keys = readVersions.keys();
+        Promises.Grants grants =
+            promises.grant(
+                keys,
+                readVersions.claims(),
+                call.scope().view(),
+                claim -> claim.ballot().clock() > clocks.of(keys.get(claim.place())));
+        long before = raiseClocks(readVersions, grants);
         predecessors.ask(readVersions.keys(), readVersions.claims(), call.scope());
         long askedAt = promises.moment();
         Consumer<List<Head>> then =
@@ -150,8 +156,8 @@ final class Responder {
                         before,
                         clocks.highest(),
                         everywhere(heads),
-                        grants.apply(heads),
-                        standings(heads, readVersions.claims(), askedAt)));
+                        grants.tell(heads),
+                        standings(heads, readVersions, askedAt)));
         if (readVersions.intent() == Intent.PUT) {
           local.screen.readVersions(readVersions.keys(), then, () -> decline(Obstacle.NOT_READY));
         } else {
@@ -160,8 +166,26 @@ final class Responder {
       }
     }
 
-    private List<Reply.Standing> standings(List<Head> heads, List<Claim> claims, long askedAt) {
-      if (heads.stream().allMatch(head -> head.version().ballot() == null)) {
+    /**
+     * Gives the highest clock that the plain writes' ids had. A claim that is refused raises none,
+     * or rivals would keep spoiling each other's next.
+     */
+    private long raiseClocks(Request.ReadVersions request, Promises.Grants grants) {
+      List<Key> keys = request.keys();
+      long before = clocks.raise(request.keysOfPlainWrites(), request.clock());
+      for (int i = 0; i < request.claims().size(); i++) {
+        Claim claim = request.claims().get(i);
+        if (grants.isPromised(i)) {
+          clocks.raise(keys.get(claim.place()), claim.ballot().clock());
+        }
+      }
+      return before;
+    }
+
+    private List<Reply.Standing> standings(
+        List<Head> heads, Request.ReadVersions request, long askedAt) {
+      List<Claim> claims = request.claims();
+      if (request.intent() != Intent.READ && claims.isEmpty()) {
         return List.of();
       }
       var claimed = new Stamp[heads.size()];

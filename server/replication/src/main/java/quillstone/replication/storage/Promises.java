@@ -2,6 +2,8 @@ package quillstone.replication.storage;
 
 import static java.util.Objects.requireNonNull;
 import static quillstone.replication.message.Request.Claim.LEASE_NANOS;
+import static quillstone.replication.storage.ShardPromises.higher;
+import static quillstone.replication.storage.ShardPromises.slotOf;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +26,19 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.runtime.Loop;
+import quillstone.replication.message.Reply.OpenPromise;
 import quillstone.replication.message.Reply.Standing;
 import quillstone.replication.message.Request.Claim;
+import quillstone.replication.message.Request.Renewal;
+import quillstone.replication.message.Scope;
+import quillstone.replication.storage.Contest.Subject;
 import quillstone.replication.storage.Tenure.Predecessor;
 
 /**
  * The ballots that this replica has promised, as an acceptor of CASPaxos. A <em>contest</em> is one
  * id's versions of one external number. The replica stores whatever it is sent, but it
- * <em>confirms</em> a ballot only if it promised no higher one before it had that version.
+ * <em>confirms</em> a version, a plain one too, only if it promised no higher ballot before it had
+ * it.
  *
  * <p>Nothing here is durable. So the replica confirms no ballot from before its {@link Tenure},
  * unless its predecessor does too. A restart or the loss of a shard begins a higher view. A promise
@@ -50,134 +56,47 @@ public final class Promises {
   private static final int MAX_ENTRIES = 32_768;
 
   private static final int MAX_PROMISES_PER_CONTEST = 256;
-  private static final int SLOTS_PER_SHARD = 1024;
-  private static final long NEVER = Long.MAX_VALUE;
-  private static final Stamp NO_BALLOT = new Stamp(0, 0, 0);
 
-  private record Subject(Key key, long external) {}
+  /** The claims of one request, as they were judged before their keys' heads were read. */
+  public static final class Grants {
+    private final List<Claim> claims;
+    private final List<@Nullable Promise> made;
 
-  /** One ballot that was promised, or seen in a change. Moments are values of {@link #moment}. */
-  private static final class Promise {
-    final Stamp ballot;
-    final long madeAt;
-    long storedAt = NEVER;
-    long leasedNanos;
-    boolean releasable;
-    boolean beingStored;
-
-    /** The least version that its writer was told of here, and the reads that are under way. */
-    @Nullable Version told;
-
-    int reads;
-
-    /** Whoever had this seat before this view promised no rival. */
-    long unrivalledBefore;
-
-    Promise(Stamp ballot, long madeAt) {
-      this.ballot = ballot;
-      this.madeAt = madeAt;
+    private Grants(List<Claim> claims, List<@Nullable Promise> made) {
+      this.claims = claims;
+      this.made = made;
     }
 
-    void tell(Version read) {
-      reads--;
-      told = told == null || told.isAbove(read) ? read : told;
+    public boolean isPromised(int claim) {
+      return made.get(claim) != null;
     }
 
-    boolean mayIgnore(Version version) {
-      return reads > 0 || (told != null && version.isAbove(told));
-    }
-
-    boolean isLeased(long nowNanos) {
-      return storedAt == NEVER && (beingStored || nowNanos - leasedNanos < LEASE_NANOS);
-    }
-  }
-
-  private static final class Contest {
-    final Subject subject;
-    final ShardMemory memory;
-    final List<Promise> promises = new ArrayList<>(1);
-
-    /** No promise that was dropped is above this. */
-    Stamp floor;
-
-    long usedNanos;
-    boolean dropped;
-
-    Contest(Subject subject, ShardMemory memory) {
-      this.subject = subject;
-      this.memory = memory;
-      this.floor = memory.floor;
-    }
-
-    @Nullable Promise find(Stamp ballot) {
-      for (Promise promise : promises) {
-        if (promise.ballot.compareRounds(ballot) == 0) {
-          return promise;
-        }
+    /** Takes the keys' heads, and says which claims are granted. */
+    public List<Boolean> tell(List<Head> heads) {
+      var granted = new ArrayList<Boolean>(claims.size());
+      for (Claim claim : claims) {
+        Promise promise = made.get(granted.size());
+        granted.add(promise != null && tell(promise, claim, heads.get(claim.place()).version()));
       }
-      return null;
+      return granted;
     }
 
-    boolean confirms(Version version) {
-      return !dropped && !memory.tenure.hasEnded() && recallsNoRivalOf(version);
-    }
-
-    boolean recallsNoRivalOf(Version version) {
-      Stamp ballot = requireNonNull(version.ballot());
-      return reachesBackTo(ballot)
-          && ballot.compareRounds(floor) >= 0
-          && !hasHigher(ballot, other -> other.mayIgnore(version));
-    }
-
-    boolean reachesBackTo(Stamp ballot) {
-      Promise own = find(ballot);
-      return memory.tenure.beganBy(Math.max(ballot.view(), own == null ? 0 : own.unrivalledBefore));
-    }
-
-    /** A ballot that was never claimed here counts too, as those who promised it may forget. */
-    boolean challenges(Version version, @Nullable Stamp excepted) {
-      return hasHigher(
-          requireNonNull(version.ballot()),
-          other ->
-              (other.told == null || other.mayIgnore(version))
-                  && !(other.releasable && other.ballot.equals(excepted)));
-    }
-
-    /** Looks among the higher ballots that came before this one's version was stored. */
-    private boolean hasHigher(Stamp ballot, Predicate<Promise> test) {
-      Promise own = find(ballot);
-      long storedAt = own == null ? NEVER : own.storedAt;
-      return has(
-          other ->
-              other.ballot.compareRounds(ballot) > 0
-                  && other.madeAt < storedAt
-                  && test.test(other));
-    }
-
-    boolean has(Predicate<Promise> test) {
-      for (Promise promise : promises) {
-        if (test.test(promise)) {
-          return true;
-        }
+    private static boolean tell(Promise promise, Claim claim, Version read) {
+      if (promise.told == null && claim.renewal() != null && claim.renewal().passesOver(read)) {
+        // Nothing here spoke against that version, so a reader may have been shown it.
+        promise.reads--;
+        return false;
       }
-      return false;
+      // One of a lower number is below the whole contest, and is not worth keeping.
+      promise.tell(read.external() < claim.external() ? Version.NONE : read);
+      return true;
     }
-  }
-
-  /** How far back the memory of a shard goes, and what is left of its dropped promises. */
-  private static final class ShardMemory {
-    /** By a hash of the id, the highest dropped ballot whose version never came. */
-    final Map<Integer, Stamp> unfulfilled = new HashMap<>();
-
-    final Tenure tenure = new Tenure();
-    Stamp floor = NO_BALLOT;
-    long lastDroppedStoredAt;
   }
 
   private final Loop loop;
   private final int idleContests;
   private final SequencedMap<Subject, Contest> contests = new LinkedHashMap<>();
-  private final Map<Integer, ShardMemory> memories = new HashMap<>();
+  private final Map<Integer, ShardPromises> memories = new HashMap<>();
   private int promiseCount;
   private long moment;
 
@@ -214,44 +133,39 @@ public final class Promises {
   /**
    * Judges claims of the given, current view.
    *
-   * @return takes the keys' heads, which must be read afterwards, and says which claims are granted
+   * @param isLate whether a new claim is above every stamp that its id may have been given here
    */
-  public Function<List<Head>, List<Boolean>> grant(List<Key> keys, List<Claim> claims, long view) {
+  public Grants grant(List<Key> keys, List<Claim> claims, long view, Predicate<Claim> isLate) {
     long nowNanos = loop.nanos();
     var made = new ArrayList<@Nullable Promise>(claims.size());
     for (Claim claim : claims) {
-      made.add(grant(keys.get(claim.place()), claim, view, nowNanos));
+      made.add(grant(keys.get(claim.place()), claim, view, isLate.test(claim), nowNanos));
     }
-    return heads -> {
-      var granted = new ArrayList<Boolean>(claims.size());
-      for (Claim claim : claims) {
-        Promise promise = made.get(granted.size());
-        granted.add(promise != null);
-        if (promise != null) {
-          Version read = heads.get(claim.place()).version();
-          // One of a lower number is below the whole contest, and is not worth keeping.
-          promise.tell(read.external() < claim.external() ? Version.NONE : read);
-        }
-      }
-      return granted;
-    };
+    return new Grants(claims, made);
   }
 
-  private @Nullable Promise grant(Key key, Claim claim, long view, long nowNanos) {
+  private @Nullable Promise grant(Key key, Claim claim, long view, boolean late, long nowNanos) {
     if (!makeRoom(nowNanos)) {
       return null;
     }
     Contest contest = use(key, claim.external(), nowNanos);
     contest.memory.tenure.serve(view);
     Stamp ballot = claim.ballot();
-    Version sent = claim.sent();
+    Renewal renewal = claim.renewal();
     Promise promise = contest.find(ballot);
-    if (promise == null || sent != null) {
-      if (sent == null ? !isOpenTo(contest, ballot) : !contest.confirms(sent)) {
+    if (promise == null || renewal != null) {
+      boolean granted =
+          renewal == null
+              ? late && contest.isOpenTo(claim, nowNanos)
+              : contest.confirms(renewal.sent());
+      if (claim.urgent()) {
+        contest.noteUrgentClaim(granted, nowNanos);
+      }
+      if (!granted) {
         return null;
       }
       promise = promise(contest, ballot);
-      promise.releasable = sent == null;
+      promise.releasable = renewal == null;
       promise.leasedNanos = nowNanos;
     } else if (!promise.ballot.equals(ballot)) {
       return null;
@@ -273,7 +187,7 @@ public final class Promises {
 
   /** Whether it would have granted the renewal when it last had the seat. */
   public boolean recallsNoRival(Key key, Claim renewal) {
-    return peek(key, renewal.external()).recallsNoRivalOf(requireNonNull(renewal.sent()));
+    return peek(key, renewal.external()).recallsNoRivalOf(requireNonNull(renewal.renewal()).sent());
   }
 
   /** Notes that the predecessor {@link #recallsNoRival}. */
@@ -286,12 +200,49 @@ public final class Promises {
     }
   }
 
-  private boolean isOpenTo(Contest contest, Stamp ballot) {
-    return ballot.compareRounds(contest.floor) > 0
-        && !contest.has(
-            other ->
-                other.ballot.compareRounds(ballot) > 0
-                    || (other.isLeased(loop.nanos()) && other.ballot.unique() != ballot.unique()));
+  /** The promises from before the scope's view whose changes may be anywhere but here. */
+  public List<OpenPromise> openBefore(Scope scope) {
+    var open = new ArrayList<OpenPromise>();
+    for (int shard : scope.shards()) {
+      memoryOf(shard)
+          .unfulfilled
+          .forEach((slot, ballot) -> open.add(new OpenPromise(shard, slot, ballot)));
+    }
+    for (Contest contest : contests.values()) {
+      Key key = contest.subject.key();
+      for (Promise promise : contest.promises) {
+        if (scope.shards().contains(key.shard()) && contest.isUnfulfilled(promise)) {
+          open.add(new OpenPromise(key.shard(), slotOf(key), promise.ballot));
+        }
+      }
+    }
+    open.removeIf(promise -> promise.ballot().view() >= scope.view());
+    return open;
+  }
+
+  /** Takes over those of a peer's promises that this seat may have made too, and forgotten. */
+  public void adopt(List<OpenPromise> open) {
+    for (OpenPromise promise : open) {
+      ShardPromises memory = memoryOf(promise.shard());
+      if (!memory.tenure.beganBy(promise.ballot().view())) {
+        memory.noteUnfulfilled(promise.slot(), promise.ballot());
+      }
+    }
+  }
+
+  /** Notes that the shards have adopted both peers' promises, and then taken all their changes. */
+  public void noteBriefed(ShardSet shards) {
+    moment++;
+    shards.forEach(shard -> memoryOf(shard).tenure.brief(moment));
+  }
+
+  public boolean areBriefed(ShardSet shards) {
+    for (int shard : shards) {
+      if (!memoryOf(shard).tenure.wasBriefedBy(moment)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public void release(Key key, Claim claim) {
@@ -306,7 +257,7 @@ public final class Promises {
   /**
    * Notes that a coordinator's changes are entering the log.
    *
-   * @return to be called once they are searchable, and gives the ballots that are not confirmed
+   * @return to be called once they are searchable, and gives the stamps that are not confirmed
    */
   public Supplier<List<Stamp>> accept(List<Change> changes, long view) {
     record Accepted(Contest contest, Version version, Promise promise) {}
@@ -314,11 +265,10 @@ public final class Promises {
     var _ = makeRoom(nowNanos); // The intake bounds these.
     var accepted = new ArrayList<Accepted>();
     for (Change change : changes) {
-      Stamp ballot = change.version().ballot();
-      if (ballot != null) {
+      if (change.version().hasBallot()) {
         Contest contest = use(change.key(), change.version().external(), nowNanos);
         contest.memory.tenure.serve(view);
-        Promise promise = promise(contest, ballot);
+        Promise promise = promise(contest, change.version().stamp());
         promise.releasable = false;
         promise.beingStored = true;
         accepted.add(new Accepted(contest, change.version(), promise));
@@ -329,7 +279,15 @@ public final class Promises {
       for (Accepted each : accepted) {
         each.promise.storedAt = Math.min(each.promise.storedAt, ++moment);
         if (!each.contest.confirms(each.version)) {
-          unconfirmed.add(requireNonNull(each.version.ballot()));
+          unconfirmed.add(each.version.stamp());
+        }
+      }
+      for (Change change : changes) {
+        Version version = change.version();
+        if (!version.hasBallot()
+            && version.mayHaveRivals()
+            && !peek(change.key(), version.external()).confirms(version)) {
+          unconfirmed.add(version.stamp());
         }
       }
       return unconfirmed;
@@ -343,32 +301,31 @@ public final class Promises {
    * @param claimed the reader's own ballot, which is no rival of a version that it is told of
    */
   public Standing standingOf(Head head, long askedAt, @Nullable Stamp claimed) {
-    Stamp ballot = head.version().ballot();
-    if (ballot == null) {
+    Key key = head.key();
+    Version version = head.version();
+    if (!version.mayHaveRivals()) {
       return Standing.CONFIRMED;
     }
-    ShardMemory memory = memoryOf(head.key().shard());
-    Contest contest = contests.get(new Subject(head.key(), head.version().external()));
-    // A dropped ballot whose version was stored before the read ranks below this head.
-    boolean mayHaveDroppedRival =
-        (contest == null || ballot.compareRounds(contest.floor) < 0)
-            && (memory.lastDroppedStoredAt > askedAt
-                || memory
-                        .unfulfilled
-                        .getOrDefault(slotOf(head.key()), NO_BALLOT)
-                        .compareRounds(ballot)
-                    > 0);
-    if (mayHaveDroppedRival || (contest != null && contest.challenges(head.version(), claimed))) {
+    Contest contest = peek(key, version.external());
+    ShardPromises memory = contest.memory;
+    if (contest.challenges(version, claimed)
+        || (Promise.mayOutrank(contest.floor, version)
+            && memory.mayHaveDroppedRival(key, version, askedAt))) {
       return Standing.CHALLENGED;
     }
-    boolean remembers = !memory.tenure.hasEnded() && memory.tenure.beganBy(ballot.view());
-    return remembers ? Standing.CONFIRMED : Standing.UNCHALLENGED;
+    if (!memory.tenure.hasEnded() && memory.tenure.beganBy(version.stamp().view())) {
+      return Standing.CONFIRMED;
+    }
+    if (memory.hasUnfulfilledAbove(key, version)) {
+      return Standing.CHALLENGED;
+    }
+    return memory.tenure.wasBriefedBy(askedAt) ? Standing.CONFIRMED : Standing.UNCHALLENGED;
   }
 
   /** The copies may have lost versions, or others may have had their seats. */
   void interrupt(ShardSet shards) {
     for (int shard : shards) {
-      ShardMemory memory = memories.get(shard);
+      ShardPromises memory = memories.get(shard);
       if (memory != null) {
         memory.tenure.end();
       }
@@ -425,24 +382,16 @@ public final class Promises {
 
   private void drop(Contest contest, Promise promise) {
     promiseCount--;
-    ShardMemory memory = contest.memory;
+    ShardPromises memory = contest.memory;
     memory.floor = higher(memory.floor, promise.ballot);
-    if (promise.storedAt == NEVER) {
-      memory.unfulfilled.merge(slotOf(contest.subject.key), promise.ballot, Promises::higher);
-    } else {
+    if (contest.isUnfulfilled(promise)) {
+      memory.noteUnfulfilled(slotOf(contest.subject.key()), promise.ballot);
+    } else if (promise.storedAt != Promise.NEVER) {
       memory.lastDroppedStoredAt = Math.max(memory.lastDroppedStoredAt, promise.storedAt);
     }
   }
 
-  private ShardMemory memoryOf(int shard) {
-    return memories.computeIfAbsent(shard, _ -> new ShardMemory());
-  }
-
-  private static int slotOf(Key key) {
-    return Math.floorMod(key.id().hashCode(), SLOTS_PER_SHARD);
-  }
-
-  private static Stamp higher(Stamp one, Stamp other) {
-    return one.compareTo(other) >= 0 ? one : other;
+  private ShardPromises memoryOf(int shard) {
+    return memories.computeIfAbsent(shard, _ -> new ShardPromises());
   }
 }

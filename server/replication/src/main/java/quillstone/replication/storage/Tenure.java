@@ -14,6 +14,7 @@ public final class Tenure {
   public record Predecessor(NodeId node, long leftBy) {}
 
   private long sinceView = NEVER;
+  private long briefedAt = NEVER;
   private @Nullable Predecessor predecessor;
   private boolean served;
   private boolean ended;
@@ -21,6 +22,7 @@ public final class Tenure {
   /** The seat is this node's, and does not count yet. */
   void await(@Nullable Predecessor former) {
     sinceView = former == null ? NEVER : former.leftBy;
+    briefedAt = NEVER;
     predecessor = former;
     served = false;
     ended = false;
@@ -45,6 +47,15 @@ public final class Tenure {
 
   boolean beganBy(long view) {
     return sinceView <= view;
+  }
+
+  /** From this moment on it knows of every rival from before its time that can still win. */
+  void brief(long moment) {
+    briefedAt = Math.min(briefedAt, moment);
+  }
+
+  boolean wasBriefedBy(long moment) {
+    return !ended && briefedAt <= moment;
   }
 
   @Nullable Predecessor predecessor() {

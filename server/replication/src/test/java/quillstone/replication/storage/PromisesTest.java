@@ -64,14 +64,14 @@ class PromisesTest {
 
   private boolean grant(Key key, long clock) {
     return promises
-        .grant(List.of(key), List.of(new Claim(0, 0, ballot(clock), null)), VIEW)
-        .apply(List.of(Head.absent(key)))
+        .grant(List.of(key), List.of(new Claim(0, 0, ballot(clock), null, false)), VIEW, _ -> true)
+        .tell(List.of(Head.absent(key)))
         .getFirst();
   }
 
   private static Change change(long clock) {
     return new Change(
-        KEY, new Version(false, 0, 0, Version.NONE.stamp(), ballot(clock), 0), new byte[0]);
+        KEY, new Version(false, 0, 0, ballot(clock), new Stamp(0, 0, clock), 0), new byte[0]);
   }
 
   private static Stamp ballot(long clock) {

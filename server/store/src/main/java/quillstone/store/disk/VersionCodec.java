@@ -11,15 +11,15 @@ import quillstone.model.document.Version;
 
 /**
  * A version in a row: a byte of flags, the external number, the stamp, and then whichever of the
- * epoch, the ballot and the count of fields the flags name. Format 4 knew only the first flag, so
+ * epoch, the origin and the count of fields the flags name. Format 4 knew only the first flag, so
  * its rows read alike.
  */
 public final class VersionCodec {
   private static final int TAKEN_DOWN = 1;
   private static final int HAS_EPOCH = 2;
-  private static final int HAS_BALLOT = 4;
+  private static final int HAS_ORIGIN = 4;
   private static final int HAS_FIELDS = 8;
-  private static final int ALL_FLAGS = TAKEN_DOWN | HAS_EPOCH | HAS_BALLOT | HAS_FIELDS;
+  private static final int ALL_FLAGS = TAKEN_DOWN | HAS_EPOCH | HAS_ORIGIN | HAS_FIELDS;
 
   /** Ten numbers, of at most ten bytes each. */
   private static final int MAX_BYTES = 100;
@@ -38,11 +38,11 @@ public final class VersionCodec {
   }
 
   static void write(Version version, DataOutput out) throws IOException {
-    Stamp ballot = version.ballot();
+    Stamp origin = version.origin();
     out.writeVInt(
         (version.takenDown() ? TAKEN_DOWN : 0)
             | (version.epoch() != 0 ? HAS_EPOCH : 0)
-            | (ballot != null ? HAS_BALLOT : 0)
+            | (origin != null ? HAS_ORIGIN : 0)
             | (version.fields() != 0 ? HAS_FIELDS : 0));
     out.writeZLong(version.external());
     writeStamp(version.stamp(), out);
@@ -50,8 +50,8 @@ public final class VersionCodec {
       // An epoch is an earlier view, so the distance is short even where views are large.
       out.writeZLong(version.stamp().view() - version.epoch());
     }
-    if (ballot != null) {
-      writeStamp(ballot, out);
+    if (origin != null) {
+      writeStamp(origin, out);
     }
     if (version.fields() != 0) {
       out.writeVInt(version.fields());
@@ -64,9 +64,9 @@ public final class VersionCodec {
       long external = in.readZLong();
       Stamp stamp = readStamp(in);
       long epoch = (flags & HAS_EPOCH) == 0 ? 0 : stamp.view() - in.readZLong();
-      Stamp ballot = (flags & HAS_BALLOT) == 0 ? null : readStamp(in);
+      Stamp origin = (flags & HAS_ORIGIN) == 0 ? null : readStamp(in);
       int fields = (flags & HAS_FIELDS) == 0 ? 0 : in.readVInt();
-      return new Version((flags & TAKEN_DOWN) != 0, epoch, external, stamp, ballot, fields);
+      return new Version((flags & TAKEN_DOWN) != 0, epoch, external, stamp, origin, fields);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -96,19 +96,6 @@ final class Attempt {
     if (overriddenAt < other.ended) {
       return false;
     }
-    if (otherVersion.ballot() != null && !other.acknowledged()) {
-      // It may have lost to a rival, and then it never took effect.
-      return false;
-    }
-    if (!acknowledged()
-        && otherVersion.ballot() != null
-        && !own.stamp().equals(otherVersion.stamp())) {
-      // An exclusive write ranks just above what it found, and so below a write that it did not.
-      return earlier
-          && !other.write.isConditional()
-          && write.condition() == null
-          && !outranks(other, otherVersion);
-    }
     return earlier && (acknowledged() || !outranks(other, otherVersion));
   }
 

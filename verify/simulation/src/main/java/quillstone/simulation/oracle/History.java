@@ -2,6 +2,7 @@ package quillstone.simulation.oracle;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static quillstone.simulation.oracle.Promise.ACKNOWLEDGED_WRITES_SURVIVE;
 import static quillstone.simulation.oracle.Promise.A_WRITE_TAKES_EFFECT_ONCE;
 import static quillstone.simulation.oracle.Promise.LINEARIZABLE_GET;
 import static quillstone.simulation.oracle.Promise.REFUSALS_ARE_TRUE;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
+import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Stamp;
@@ -106,6 +108,13 @@ final class History {
     }
     raiseFloor(change.version(), began);
     succession.shown(change.head(), began);
+    List<Attempt> authors = authorsOf(change);
+    if (change.action() == Action.DELETE
+        && authors.size() == 1
+        && !change.version().equals(Version.NONE)) {
+      settleVersion(authors.getFirst(), change.version());
+    }
+    checkAuthors();
     checkSuccession();
   }
 
@@ -163,8 +172,22 @@ final class History {
     if (!written.overwritten()) {
       attempt.version = version;
       succession.shown(written.head(), attempt.started);
+    } else if (attempts.stream().noneMatch(attempt::isMergedInto)) {
+      raiseFloor(leastThatMayReplace(attempt, written.head()), attempt.started);
     }
     checkSuccession();
+  }
+
+  /** A write that is acknowledged as replaced already needs another that could follow it. */
+  private Version leastThatMayReplace(Attempt attempt, Head own) {
+    Predicate<Attempt> mayFollow =
+        other -> !other.write.isExclusive() || Succession.mayFollow(other.write, own);
+    return versions.tailMap(own.version(), false).values().stream()
+        .filter(later -> !isSameWrite(own.version(), later.version()))
+        .filter(later -> authorsOf(later).stream().anyMatch(mayFollow))
+        .map(Change::version)
+        .findFirst()
+        .orElseThrow(() -> ACKNOWLEDGED_WRITES_SURVIVE.broken("nothing has replaced " + attempt));
   }
 
   /** An override gives up writes, so that others may follow the same version. */
@@ -221,29 +244,21 @@ final class History {
     attempt.version = requireNonNullElse(attempt.version, version);
   }
 
-  /** Only a write with a ballot may be stored again, and {@link Succession} judges that. */
+  /** A write may be stored again only under a ballot, and {@link Succession} judges that. */
   private static boolean isSameWrite(Version one, Version other) {
     return one.equals(other)
-        || (one.ballot() != null && other.ballot() != null && one.writeId() == other.writeId());
+        || ((one.hasBallot() || other.hasBallot()) && one.writeId() == other.writeId());
   }
 
   /** Each version must come from a write that was not refused, and that may rank so high. */
   void checkAuthors() {
     var unclaimedDeletes = new HashSet<Long>();
+    var seen = new HashSet<Long>();
     for (Change change : versions.tailMap(Version.NONE, false).values()) {
-      var claimants = new ArrayList<Attempt>();
-      var suspects = new ArrayList<Attempt>();
-      for (Attempt attempt : attempts) {
-        if (!attempt.refused() && attempt.mayHaveMade(change)) {
-          if (attempt.version == null) {
-            suspects.add(attempt);
-          } else if (isSameWrite(attempt.version, change.version())) {
-            claimants.add(attempt);
-          }
-        }
-      }
-      checkOrder(change, claimants.isEmpty() ? suspects : claimants);
-      if (claimants.isEmpty() && change.action() == Action.DELETE) {
+      List<Attempt> authors = authorsOf(change);
+      boolean storedAgain = !seen.add(change.version().writeId()) && change.version().hasBallot();
+      checkOrder(change, storedAgain, authors);
+      if (authors.getFirst().version == null && change.action() == Action.DELETE) {
         unclaimedDeletes.add(change.version().writeId());
       }
     }
@@ -252,19 +267,42 @@ final class History {
     }
   }
 
+  /** The writes that are known to have made the change, or else those that may have. */
+  private List<Attempt> authorsOf(Change change) {
+    var claimants = new ArrayList<Attempt>();
+    var suspects = new ArrayList<Attempt>();
+    for (Attempt attempt : attempts) {
+      if (!attempt.refused() && attempt.mayHaveMade(change)) {
+        if (attempt.version == null) {
+          suspects.add(attempt);
+        } else if (isSameWrite(attempt.version, change.version())) {
+          claimants.add(attempt);
+        }
+      }
+    }
+    return claimants.isEmpty() ? suspects : claimants;
+  }
+
   private long undecidedDeletes() {
     return attempts.stream()
         .filter(a -> a.write.action() == Action.DELETE && !a.refused() && !a.acknowledged())
         .count();
   }
 
-  private void checkOrder(Change change, List<Attempt> authors) {
+  /**
+   * A write stays below every later one. A reader may store it again above one of those, but never
+   * above a version that any client is shown.
+   */
+  private void checkOrder(Change change, boolean storedAgain, List<Attempt> authors) {
     if (authors.isEmpty()) {
       throw REFUSED_WRITES_NEVER_TAKE_EFFECT.broken(
           Describe.change(change) + " exists, and its id's writes are " + attempts);
     }
     for (Attempt other : attempts) {
-      Version below = other.version;
+      Version below =
+          storedAgain && other.version != null
+              ? succession.firstShown(other.version)
+              : other.version;
       if (below != null && !below.takenDown() && change.version().isAbove(below)) {
         authors.removeIf(author -> author.mustStayBelow(change.version(), other, below));
         if (authors.isEmpty()) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Change;
 import quillstone.model.document.Condition;
 import quillstone.model.document.Head;
@@ -49,6 +50,11 @@ final class Succession {
       throw REFUSALS_ARE_TRUE.broken(head + " is shown after a 409 said that it was replaced");
     }
     shown.add(head.version());
+  }
+
+  /** The least version of the same write that a client was shown, if any. */
+  @Nullable Version firstShown(Version version) {
+    return shown.stream().filter(v -> v.writeId() == version.writeId()).findFirst().orElse(null);
   }
 
   void refused(Attempt attempt) {
