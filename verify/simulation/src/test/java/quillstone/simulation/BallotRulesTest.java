@@ -347,6 +347,22 @@ class BallotRulesTest {
     assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Found.class);
   }
 
+  @Test
+  void aGetWhoseViewEndsBeforeTheBodyComesStartsAgainAtOnce() {
+    script.acknowledge(script.put());
+    long view = script.group().view();
+    fabric.drop(sentBy(Y).and(to(C)));
+    Fabric.Rule slow = fabric.hold(any(Request.Read.class));
+    var answer = script.client(Y).get(List.of(Script.ID), 190 * MILLIS);
+    script.await(() -> slow.count() > 0);
+
+    script.beginMove(C, D);
+    script.await(() -> script.group().view() > view);
+    slow.lift();
+
+    assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Found.class);
+  }
+
   private void assertStands(Write write) {
     assertThat(script.world.await(script.begin(Y, write))).isInstanceOf(Outcome.Written.class);
     script.healAndRecover();

@@ -169,9 +169,12 @@ final class Operation {
     }
   }
 
-  /** Accounts for a body that was read, and refuses the operation if there is no room for it. */
+  /**
+   * Accounts for a body that was read, and refuses the operation if there is no room for it. A
+   * write that has been sent cannot be refused, and only passes the body on.
+   */
   boolean mayKeep(Change read) {
-    if (!done && !documentCall.holdBody(read.body().length)) {
+    if (!done && !exposed && !documentCall.holdBody(read.body().length)) {
       finish(new Refused(Reason.OVERLOADED, "too many large documents are being read at once"));
     }
     return !done;

@@ -158,6 +158,7 @@ final class ReadRepair {
           @Override
           public void onViewEnded() {
             forgetHolder();
+            items.forEach(item -> readVersionsAgain(quorums, item));
           }
         };
     items.forEach(item -> item.awaited().asked.add(holder));
