@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import quillstone.index.segment.SegmentView;
 
-/** Scores documents that were hits before. */
+/** Scores a few documents that are known to be likely hits. */
 public final class ListedHits {
   private ListedHits() {}
 
@@ -19,6 +19,11 @@ public final class ListedHits {
       }
     }
     Arrays.sort(docs, 0, count);
+    offer(plan, view, docs, count, top);
+  }
+
+  /** The same for so many ascending documents. */
+  public static void offer(QueryPlan plan, SegmentView view, int[] docs, int count, TopScores top) {
     Matcher matcher =
         count == 0 ? null : plan.bind(new Scope(view, rangesOf(docs, count)), top.barScore());
     if (matcher != null) {
