@@ -9,17 +9,14 @@ import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionSpec;
-import quillstone.model.schema.Mapping;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Search;
 import quillstone.model.search.Task;
 import quillstone.search.facet.MatchCounter;
-import quillstone.search.match.ListedHits;
 import quillstone.search.match.PassRanker;
 import quillstone.search.match.SegmentSearch;
 import quillstone.search.match.TopScores;
 import quillstone.search.match.WindowFilter;
-import quillstone.search.sieve.SegmentSieve;
 
 /**
  * Finds a search's hits, total and facets in one pass over the segments. While anything is to be
@@ -32,9 +29,6 @@ final class MatchScan implements HitScan {
 
   /** Counting apart from ranking pays if it will end within this share of the documents. */
   private static final double MAX_SHARE_COUNTED_APART = 0.5;
-
-  private static final int SIFTED_DOCS = 1 << 14;
-  private static final int MAX_SIFTED_HITS = 128;
 
   private final SearchSetting setting;
   private final Task.Rank task;
@@ -100,10 +94,8 @@ final class MatchScan implements HitScan {
     nextView = 0;
     TableStage stage = TableStage.of(setting, task, wanted, shards);
     if (stage == null) {
-      if (wanted.isEmpty()) {
-        // A query that is too complex is refused, though there is nothing to search.
-        var _ = setting.plan();
-      }
+      // A query that is too complex is refused, whether or not there is anything to search.
+      var _ = setting.plan();
     } else {
       countedAll = false;
       views = stage.start(top());
@@ -192,58 +184,23 @@ final class MatchScan implements HitScan {
   }
 
   private void openNextViews() {
+    if (nextView == 0) {
+      setting.plan().prefetch(views);
+    }
     doneViews = nextView;
     TopScores top = collector.topForPasses();
     if (top != null && !isCounting() && !collector.startsEachSegment()) {
-      int small = firstSmallView();
-      List<SegmentView> next = views.subList(nextView, nextView < small ? small : views.size());
-      if (nextView < small || !sift(next, top)) {
-        setting.plan().prefetch(next);
-        passes = new PassRanker(setting.plan(), next, shards, top);
-      }
-      nextView += next.size();
+      passes = new PassRanker(setting.plan(), views.subList(nextView, views.size()), shards, top);
+      nextView = views.size();
       countedAll = false;
       hasItsHits = false;
     } else {
-      if (nextView == 0) {
-        setting.plan().prefetch(views);
-      }
       SegmentView view = views.get(nextView);
       open =
           new SegmentSearch(setting.plan(), view, shards, isCounting() ? 0 : collector.barScore());
       nextView++;
       hasItsHits = collector.startSegment(view.segment(), open);
     }
-  }
-
-  /** From this one on, the views together have so few wanted documents that they are sifted. */
-  private int firstSmallView() {
-    int first = views.size();
-    double room =
-        task.search().limit() > MAX_SIFTED_HITS
-            ? 0
-            : SIFTED_DOCS * (double) setting.snapshot.held().size() / shards.size();
-    while (first > 0
-        && views.size() - first < SegmentSieve.MAX_VIEWS
-        && views.get(first - 1).segment().size() < room) {
-      room -= views.get(--first).segment().size();
-    }
-    return first;
-  }
-
-  /** False if it has offered nothing, and passes must rank them. */
-  private boolean sift(List<SegmentView> small, TopScores top) {
-    // It cannot start again, since it would offer a hit twice.
-    setting.mayInterruptBinding = false;
-    Mapping mapping = setting.context.collection().mapping();
-    return SegmentSieve.sift(
-        ScoreCollector.scoredQuery(mapping, task.search()),
-        mapping,
-        task.statistics(),
-        small,
-        shards,
-        top.barScore(),
-        (view, docs, count) -> ListedHits.offer(setting.plan(), view, docs, count, top));
   }
 
   private boolean searchNextWindow(SegmentSearch segment) {

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import quillstone.index.segment.SegmentView;
 
-/** Scores a few documents that are known to be likely hits. */
+/** Scores documents that were hits before. */
 public final class ListedHits {
   private ListedHits() {}
 
@@ -19,11 +19,6 @@ public final class ListedHits {
       }
     }
     Arrays.sort(docs, 0, count);
-    offer(plan, view, docs, count, top);
-  }
-
-  /** The same for so many ascending documents. */
-  public static void offer(QueryPlan plan, SegmentView view, int[] docs, int count, TopScores top) {
     Matcher matcher =
         count == 0 ? null : plan.bind(new Scope(view, rangesOf(docs, count)), top.barScore());
     if (matcher != null) {

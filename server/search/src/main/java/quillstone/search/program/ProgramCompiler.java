@@ -69,7 +69,7 @@ public final class ProgramCompiler {
       return false;
     }
     return switch (query) {
-      case Query.Term term -> term(term, boost, boost != 0);
+      case Query.Term term -> term(term, boost == 0 ? 0 : boost * statistics.idf(term), true);
       case Query.Bool bool -> bool(bool, boost);
       case Query.Boost boosted -> add(boosted.query(), boosted.boost() * boost);
       case Query.DisMax best ->
@@ -139,14 +139,12 @@ public final class ProgramCompiler {
     return close(node, fits);
   }
 
-  private boolean term(Query.Term term, float boost, boolean scored) {
+  private boolean term(Query.Term term, float weight, boolean scored) {
     if (!turnTo(term.field())) {
       return nothing();
     }
-    float idf = scored ? statistics.idf(term) : 0;
-    float weight = scored ? boost * idf : boost;
     out.averageLength[node(TERM, weight)] = scored && weight != 0 ? averageLength : 0;
-    return addWord(term.text(), term.text().length(), idf) && averageLength > 0;
+    return addWord(term.text(), term.text().length()) && averageLength > 0;
   }
 
   private boolean phrase(Query.Phrase phrase, float boost) {
@@ -157,20 +155,18 @@ public final class ProgramCompiler {
     if (terms.size() < 2 || terms.size() > MAX_PHRASE_WORDS) {
       return false;
     }
-    int node = open(PHRASE, 0);
-    boolean fits = addParts(phrase);
     double idf = 0;
-    for (int word = out.word[node]; word < out.words; word++) {
-      idf += out.wordIdf[word];
+    for (int i = 0; i < terms.size(); i++) {
+      idf += statistics.idf(new Query.Term(phrase.field(), terms.get(i)));
     }
-    out.weight[node] = boost * (float) idf + 0f;
+    int node = open(PHRASE, boost * (float) idf);
     out.source[node] = phrase;
     out.averageLength[node] = out.weight[node] == 0 ? 0 : averageLength;
     if (phrase.slop() > 0) {
       // Each match moves one word on, and two different words move in turn.
       out.repeats[node] = (byte) (terms.size() == 2 && !terms.get(0).equals(terms.get(1)) ? 2 : 0);
     }
-    return close(node, fits && averageLength > 0);
+    return close(node, addParts(phrase) && averageLength > 0);
   }
 
   private boolean addParts(Query.Phrase phrase) {
@@ -181,8 +177,7 @@ public final class ProgramCompiler {
               && i + 1 < positions.size()
               && positions.get(i + 1) == positions.get(i) + 1;
       var _ = node(isPair ? PAIR : WORD, 0);
-      String text = phrase.terms().get(i);
-      if (!addWord(text, text.length(), statistics.idf(new Query.Term(phrase.field(), text)))) {
+      if (!addWord(phrase.terms().get(i), phrase.terms().get(i).length())) {
         return false;
       }
     }
@@ -200,7 +195,7 @@ public final class ProgramCompiler {
       return false;
     }
     var _ = node(PREFIX, score);
-    return addWord(pattern, length, 0);
+    return addWord(pattern, length);
   }
 
   private boolean range(Query.Range range, float score) {
@@ -257,7 +252,7 @@ public final class ProgramCompiler {
     return fits;
   }
 
-  private boolean addWord(String text, int chars, float idf) {
+  private boolean addWord(String text, int chars) {
     int start = out.wordStart[out.words];
     if (start + (long) chars > MAX_TEXT_BYTES) {
       return false;
@@ -266,7 +261,6 @@ public final class ProgramCompiler {
     if (room > out.text.length) {
       out.text = ArrayUtil.grow(out.text, room);
     }
-    out.wordIdf[out.words] = idf;
     out.wordField[out.words++] = field;
     out.wordStart[out.words] = UnicodeUtil.UTF16toUTF8(text, 0, chars, out.text, start);
     return true;

@@ -81,9 +81,6 @@ public final class QueryProgram {
 
   public final int[] wordField = new int[MAX_NODES];
 
-  /** It is 0 for a word that is not scored, since no statistics come with that. */
-  public final float[] wordIdf = new float[MAX_NODES];
-
   /** Where each word starts in the text, and where the last ends. */
   public final int[] wordStart = new int[MAX_NODES + 1];
 

@@ -1,8 +1,13 @@
 package quillstone.search.sieve;
 
 import static java.util.Objects.requireNonNull;
+import static quillstone.search.program.QueryProgram.ANY;
+import static quillstone.search.program.QueryProgram.BEST;
+import static quillstone.search.program.QueryProgram.CONSTANT;
 import static quillstone.search.program.QueryProgram.EVERY;
 import static quillstone.search.program.QueryProgram.MAX_NODES;
+import static quillstone.search.program.QueryProgram.MAY;
+import static quillstone.search.program.QueryProgram.NOT;
 import static quillstone.search.program.QueryProgram.PAIR;
 import static quillstone.search.program.QueryProgram.PHRASE;
 import static quillstone.search.program.QueryProgram.PREFIX;
@@ -20,12 +25,20 @@ import quillstone.search.table.WordField;
 import quillstone.search.table.YoungTable;
 
 /** A program's lists in one table, and the most that each node can score there. */
-final class BoundProgram extends ProgramBounds {
+final class BoundProgram {
+  /** The bound of a node that nothing matches. No sum of other bounds makes up for it. */
+  static final int NO = -(1 << 21);
 
+  /** All weights together. With their slack they stay under 2^19, so 16ths fit in a short. */
+  private static final float ALL_UNITS = 400_000;
+
+  private static final int ROUNDING_UNITS = 4;
   private static final float MAX_STRETCH = 64;
 
   /** Each brings whole buckets of candidates, however narrow it is. */
   private static final int MAX_RANGES = 4;
+
+  final QueryProgram program;
 
   /** Of each word. */
   final int[] handle = new int[MAX_NODES];
@@ -34,6 +47,9 @@ final class BoundProgram extends ProgramBounds {
   final int[] address = new int[MAX_NODES];
   final int[] maxImpact = new int[MAX_NODES];
 
+  /** A list's length, or at least as many as any other node's matches. */
+  final int[] count = new int[MAX_NODES];
+
   /** The address of a byte for each document, or 0. */
   final int[] dense = new int[MAX_NODES];
 
@@ -41,6 +57,18 @@ final class BoundProgram extends ProgramBounds {
   final int[] base = new int[MAX_NODES];
   final int[] slope = new int[MAX_NODES];
 
+  final int[] bound = new int[MAX_NODES];
+
+  /** The part of a phrase that carries its weight, which is the rarest. */
+  final int[] carrier = new int[MAX_NODES];
+
+  /** Whether a part's list is its pair's. Otherwise it is its word's. */
+  final boolean[] isPair = new boolean[MAX_NODES];
+
+  /** No list has a later document. */
+  int docs;
+
+  private float unitsPerScore;
   private final long[] heads = new long[MAX_NODES];
   private final int[] wordKind = new int[MAX_NODES];
 
@@ -51,21 +79,24 @@ final class BoundProgram extends ProgramBounds {
   private int touched;
 
   BoundProgram(QueryProgram program) {
-    super(program);
+    this.program = program;
   }
 
   /** False if the table has no key for some node, or does not suit the program. */
   boolean bind(YoungTable table) {
+    float total = 0;
     int ranges = 0;
     for (int n = 0; n < program.nodes; n++) {
+      total += program.kind[n] == BEST ? 0 : program.weight[n];
       ranges += program.kind[n] == RANGE ? 1 : 0;
-      if (program.kind[n] >= RANGE && !hasKey(table, n)) {
+      if (!(program.weight[n] >= 0) || (program.kind[n] >= RANGE && !hasKey(table, n))) {
         return false;
       }
     }
-    if (!chooseUnits() || ranges > MAX_RANGES) {
+    if (!(total < 1e30f) || ranges > MAX_RANGES) {
       return false;
     }
+    unitsPerScore = ALL_UNITS / Math.max(total, 1e-20f);
     findWords(table);
     findLists(table);
     docs = table.size();
@@ -74,6 +105,11 @@ final class BoundProgram extends ProgramBounds {
       bound[n] = most < 0 ? NO : most;
     }
     return true;
+  }
+
+  /** A document with fewer units scores less than this. */
+  int needOf(float score) {
+    return Math.clamp((long) (score * 0.999_99f * unitsPerScore) - 1, 0, -NO / 2);
   }
 
   int unitsOf(int node, int impact) {
@@ -89,6 +125,11 @@ final class BoundProgram extends ProgramBounds {
     return more > slope[node]
         ? MAX_IMPACT + 1
         : ((more << KeyLists.IMPACT_BITS) - 1) / slope[node] + 1;
+  }
+
+  /** Whether a part is only the second word of the pair before it, and so tells nothing. */
+  boolean isRedundant(int part) {
+    return isPair[part - 1] && !isPair[part];
   }
 
   private Query.Range range(int node) {
@@ -189,11 +230,14 @@ final class BoundProgram extends ProgramBounds {
     if (kind != PHRASE) {
       return count[n] == 0 ? NO : unitsOf(n, maxImpact[n]);
     }
-    int rarest = chooseCarrier(n);
+    int rarest = n + 1;
     int impact = MAX_IMPACT;
     for (int part = n + 1; part < program.end[n]; part++) {
+      rarest = count[part] < count[rarest] && !isRedundant(part) ? part : rarest;
       impact = Math.min(impact, maxImpact[part]);
     }
+    carrier[n] = rarest;
+    count[n] = count[rarest];
     base[rarest] = base[n];
     slope[rarest] = slope[n];
     bound[rarest] = count[n] == 0 ? NO : unitsOf(n, impact);
@@ -205,11 +249,38 @@ final class BoundProgram extends ProgramBounds {
    * (1 + rs - s). That curve lies below its tangent at a half.
    */
   private void weigh(int n) {
-    float units = weightInUnits(n);
+    float units = program.weight[n] * unitsPerScore;
     float r = program.repeats[n] * Math.max(1, program.averageLength[n] / tableAverage[n]);
     boolean flat = program.averageLength[n] == 0 || r == 0 || r > MAX_STRETCH;
     float part = units * r / ((1 + r) * (1 + r));
     base[n] = program.weight[n] == 0 ? 0 : ROUNDING_UNITS + (int) (flat ? units : part * (r - 1));
     slope[n] = flat ? 0 : (int) (part * (4 * 256f / MAX_IMPACT));
+  }
+
+  private int boundClauses(int n) {
+    int kind = program.kind[n];
+    int sum = 0;
+    int most = NO;
+    int fewest = docs;
+    long all = 0;
+    for (int child = n + 1; child < program.end[n]; child = program.end[child]) {
+      if (program.role[child] != NOT) {
+        sum += Math.max(0, bound[child]);
+        most = Math.max(most, bound[child]);
+        all += count[child];
+        fewest = program.role[child] == MAY ? fewest : Math.min(fewest, count[child]);
+      }
+    }
+    count[n] = kind == ANY || kind == BEST ? (int) Math.min(docs, all) : fewest;
+    if (kind == CONSTANT) {
+      weigh(n);
+      sum = base[n];
+    }
+    return count[n] == 0 ? NO : takesBestOnly(n) ? most : sum;
+  }
+
+  /** With a tie breaker, the sieve takes the clauses' scores to add up in full. */
+  boolean takesBestOnly(int node) {
+    return program.kind[node] == BEST && program.weight[node] == 0;
   }
 }

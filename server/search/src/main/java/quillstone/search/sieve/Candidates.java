@@ -21,7 +21,7 @@ final class Candidates {
 
   static final int UNITS = (1 << UNIT_BITS) - 1;
 
-  static final IntVector LANES = IntVector.zero(INTS).addIndex(1);
+  private static final IntVector LANES = IntVector.zero(INTS).addIndex(1);
   private static final int BINS = 64;
 
   int[] docs = new int[1 << 12];

@@ -87,7 +87,7 @@ final class SegmentChecks {
     };
   }
 
-  static float[] countValues(Column column, Query.Range range, int[] docs, int count) {
+  private static float[] countValues(Column column, Query.Range range, int[] docs, int count) {
     float[] inside = new float[count];
     for (int i = 0; i < count; i++) {
       for (int at = column.start(docs[i]); at < column.start(docs[i] + 1); at++) {

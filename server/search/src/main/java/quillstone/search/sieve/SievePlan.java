@@ -16,7 +16,7 @@ import quillstone.search.program.QueryProgram;
  * what each node needs, and then keeps track of what each can still add.
  */
 final class SievePlan {
-  private final ProgramBounds lists;
+  private final BoundProgram lists;
   private final QueryProgram program;
 
   /** Each step's node, beneath its list's length. */
@@ -42,7 +42,7 @@ final class SievePlan {
   int excludedCount;
   private final boolean[] required = new boolean[MAX_NODES];
 
-  SievePlan(ProgramBounds lists) {
+  SievePlan(BoundProgram lists) {
     this.lists = lists;
     program = lists.program;
   }

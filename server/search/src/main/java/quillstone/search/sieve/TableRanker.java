@@ -130,10 +130,13 @@ public final class TableRanker {
     scoreSurvivors(order, Float.MAX_VALUE, MAX_DOCS, search, leaves, hits);
   }
 
+  /** The best of a title's and a body's clauses is sifted one clause at a time. */
   private void rankFrom(
       int tried, TableSearch search, TableLeaves leaves, TableHits hits, int limit) {
-    for (int only = lists.firstBranch(); only >= 0; only = lists.nextBranch(only)) {
-      int others = lists.besideBranch(only);
+    int best = program.kind[0] == QueryProgram.ALL && program.role[1] == QueryProgram.MUST ? 1 : 0;
+    boolean splits = lists.takesBestOnly(best);
+    int others = splits ? lists.bound[0] - lists.bound[best] : 0;
+    for (int only = splits ? best + 1 : 0; only < program.end[best]; only = program.end[only]) {
       int need = Math.max(tried, lists.needOf(hits.barScore));
       if (lists.bound[only] >= Math.max(0, need - others)) {
         sieve.plan.plan(need, only);
