@@ -60,6 +60,22 @@ class ErasureTest {
   }
 
   @Test
+  void noPairTellsInWhatOrderATakenDownDocumentHadCommonWords() throws IOException {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
+      index.apply(changes.puts(3000, "lied not judge"));
+      index.apply(List.of(changes.put("sealed", "judge lied")));
+      index.checkpoint();
+      await(index.node.tidy());
+      index.apply(List.of(changes.takedown("sealed")));
+      assertThat(DecodedFiles.text(folder)).contains("judge+lied");
+
+      await(index.store().erase(index.all, 0));
+
+      assertThat(DecodedFiles.text(folder)).contains("not+judge").doesNotContain("judge+lied");
+    }
+  }
+
+  @Test
   void aPassThatWouldBeLateRewritesSegmentsSideBySide() throws IOException {
     var both = new CountDownLatch(2);
     Set<Thread> rewriters = ConcurrentHashMap.newKeySet();

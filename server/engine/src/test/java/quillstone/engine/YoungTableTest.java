@@ -5,13 +5,18 @@ import static quillstone.engine.TestIndex.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.index.io.BlockPool;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.CollectionSpec;
@@ -21,6 +26,7 @@ import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
+import quillstone.model.store.ShardExport;
 import quillstone.testkit.search.BruteForce;
 import quillstone.testkit.search.RandomCorpus;
 import quillstone.testkit.search.RandomQueries;
@@ -79,6 +85,67 @@ class YoungTableTest {
       checks.forEach(Runnable::run);
     }
     assertThat(pool.spare().lentBytes()).isZero();
+  }
+
+  @Test
+  void hitsStayRightWhileShardsMoveAndMemoryComesAndGoes() throws IOException {
+    var random = new SplittableRandom(Integer.getInteger("seed", 1));
+    var collection = new CollectionSpec("archive", 6, RandomCorpus.RICH_MAPPING);
+    var corpus = new RandomCorpus(random, collection.mapping(), collection.shardCount());
+    // They repeat, so that a ranking is remembered wherever there is no table.
+    List<Query> queries =
+        Stream.generate(new RandomQueries(random, corpus)::plain).limit(12).toList();
+    var pool = new BlockPool(64 << 20);
+    var settings = TestIndex.in(pool, TestIndex.settings(2, 1 << 19));
+    try (var index = new TestIndex(folder, collection, settings, DiskGate.OPEN)) {
+      index.apply(corpus.add(300));
+      index.checkpoint();
+      earnTable(index, pool);
+      moveAwayAndBack(index, 1, corpus, queries);
+      assertThat(index.meters.counter("quillstone.index.table.rankings").count()).isPositive();
+
+      try (var _ =
+          pool.hold(pool.budgetBytes() - pool.usedBytes() + pool.spare().lentBytes() / 2)) {
+        Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> pool.spare().lentBytes() == 0);
+        moveAwayAndBack(index, 2, corpus, queries);
+      }
+      assertThat(index.meters.counter("quillstone.index.remembered", "outcome", "reused").count())
+          .isPositive();
+    }
+  }
+
+  private static void moveAwayAndBack(
+      TestIndex index, int shard, RandomCorpus corpus, List<Query> queries) {
+    ShardSet moving = ShardSet.of(shard);
+    index.apply(corpus.churn(5));
+    check(index, index.all, corpus, queries);
+    List<byte[]> pieces;
+    try (ShardExport export = Copies.export(index, shard)) {
+      pieces = Copies.pieces(export);
+    }
+    await(index.store().drop(moving));
+    check(index, index.all.minus(moving), corpus, queries);
+    // The second copy replaces the first, as a repair does.
+    for (int copy = 0; copy < 2; copy++) {
+      await(Copies.deliver(moving, pieces, index).finish());
+      check(index, index.all, corpus, queries);
+    }
+    index.apply(corpus.churn(5));
+    await(index.node.tidy());
+    check(index, index.all, corpus, queries);
+  }
+
+  private static void check(
+      TestIndex index, ShardSet shards, RandomCorpus corpus, List<Query> queries) {
+    var bruteForce = new BruteForce(index.collection.mapping());
+    List<Change> documents =
+        corpus.documents().stream().filter(each -> shards.contains(each.key().shard())).toList();
+    for (Query query : queries) {
+      var task = new Task.Rank(Search.top(query, 10, Fetch.NOTHING), Statistics.NONE, 0);
+      assertThat(describe(index.run(task, shards)))
+          .as("%s", query)
+          .isEqualTo(describe(bruteForce.rank(task, documents)));
+    }
   }
 
   private static List<String> describe(Finding finding) {

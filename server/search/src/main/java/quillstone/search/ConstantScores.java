@@ -23,9 +23,7 @@ final class ConstantScores {
       }
       case Query.Phrase _, Query.Proximity _, Query.DisMax _, Query.Draft _ -> false;
       case Query.Boost boost -> isConstant(boost.query(), mapping);
-      case Query.Bool bool ->
-          bool.should().isEmpty()
-              && bool.must().stream().allMatch(clause -> isConstant(clause, mapping));
+      case Query.Bool bool -> bool.should().isEmpty() && areConstant(bool.must(), mapping);
       case Query.ConstantScore _,
           Query.Terms _,
           Query.TermRange _,
@@ -39,6 +37,15 @@ final class ConstantScores {
           Query.MatchNone _ ->
           true;
     };
+  }
+
+  private static boolean areConstant(List<Query> clauses, Mapping mapping) {
+    for (int i = 0; i < clauses.size(); i++) {
+      if (!isConstant(clauses.get(i), mapping)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** In clauses. A phrase reads positions, so it counts as too many. */

@@ -1,11 +1,14 @@
 package quillstone.search;
 
+import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.format.WrittenSegment;
+import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.HashedTerm;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.PostingBatch;
 import quillstone.index.segment.Postings;
@@ -16,20 +19,30 @@ import quillstone.store.Snapshot;
 
 /** Counts a term's live documents of some shards in one segment. One thread uses it at a time. */
 final class HolderCounter {
-  /** So few postings are checked one by one, without first making a mask of the whole segment. */
-  private static final int FEW_POSTINGS = 256;
-
   /** Finding one end of a range costs about as much as checking so many postings. */
   private static final int POSTINGS_PER_SEEK = 16;
 
+  /** Checking a posting by itself costs about as much as masking so many documents. */
+  private static final int DOCS_PER_CHECK = 256;
+
   private static final int SPARSE_ONE_IN = 16;
+
+  /** The cache misses of so many terms overlap. */
+  static final int TERMS_AT_ONCE = 16;
 
   private final SegmentView view;
   private final ShardSet shards;
   private final boolean allHeld;
   private @Nullable DocWindow mask;
   private int[] docs = new int[0];
-  private int @Nullable [] sparseRanges;
+  private int @Nullable [] ranges;
+
+  /** Whether the ranges are a small part of the segment, as a hedge's are. */
+  private boolean isSparse;
+
+  /** How many postings it has checked. Once that has cost as much as a mask would, it makes one. */
+  private long checked;
+
   private @Nullable PostingBatch batch;
 
   private HolderCounter(SegmentView view, ShardSet shards, boolean allHeld) {
@@ -46,15 +59,43 @@ final class HolderCounter {
         .toArray(HolderCounter[]::new);
   }
 
-  /** The holders of a term in all these segments. */
-  static long count(HolderCounter[] segments, int fieldNumber, BytesRef term) {
-    long holders = 0;
-    for (HolderCounter segment : segments) {
-      FieldIndex field = segment.field(fieldNumber);
-      Postings postings = field == null ? null : field.postings(term);
-      holders += postings == null ? 0 : segment.count(postings);
+  /** The holders of each of a field's terms in all these segments. */
+  static long[] count(HolderCounter[] segments, int fieldNumber, List<BytesRef> terms) {
+    long[] holders = new long[terms.size()];
+    var prefetcher = new Prefetcher();
+    for (int first = 0; first < holders.length; first += TERMS_AT_ONCE) {
+      var some = new HashedTerm[Math.min(TERMS_AT_ONCE, holders.length - first)];
+      for (int i = 0; i < some.length; i++) {
+        some[i] = new HashedTerm(terms.get(first + i));
+      }
+      @Nullable Postings[] lists = open(segments, fieldNumber, some, prefetcher);
+      for (int i = 0; i < lists.length; i++) {
+        Postings list = lists[i];
+        holders[first + i % some.length] +=
+            list == null ? 0 : segments[i / some.length].count(list);
+      }
     }
     return holders;
+  }
+
+  /** For each segment, and within that each term. */
+  private static @Nullable Postings[] open(
+      HolderCounter[] segments, int fieldNumber, HashedTerm[] terms, Prefetcher prefetcher) {
+    @Nullable Postings[] lists = new Postings[segments.length * terms.length];
+    for (int step = 0; step < FieldIndex.PREFETCH_STEPS; step++) {
+      for (HolderCounter segment : segments) {
+        FieldIndex field = segment.field(fieldNumber);
+        if (field != null) {
+          field.prefetch(terms, terms.length, step, prefetcher);
+        }
+      }
+      prefetcher.load();
+    }
+    for (int i = 0; i < lists.length; i++) {
+      FieldIndex field = segments[i / terms.length].field(fieldNumber);
+      lists[i] = field == null ? null : field.postings(terms[i % terms.length]);
+    }
+    return lists;
   }
 
   /** A write buffer's are not, and it may read them all to find any range of them. */
@@ -71,10 +112,14 @@ final class HolderCounter {
     if (allHeld && view.deletions().count() == 0) {
       return size;
     }
-    if (size > sparseRanges().length * POSTINGS_PER_SEEK && sparseRanges().length > 0) {
+    if (size > ranges().length * POSTINGS_PER_SEEK && isSparse) {
       return countInRanges(postings);
     }
-    DocWindow wanted = size > FEW_POSTINGS ? mask() : mask;
+    checked += size;
+    DocWindow wanted =
+        checked * (view.segment().hasExactRanges() ? DOCS_PER_CHECK : 1) > view.segment().size()
+            ? mask()
+            : null;
     if (wanted != null && size > 2 * wanted.words()) {
       DocWindow holders = wanted.emptySpare();
       postings.addAllTo(holders);
@@ -83,36 +128,29 @@ final class HolderCounter {
     }
     docs = ArrayUtil.growNoCopy(docs, size);
     postings.readDocs(docs);
-    int live = 0;
-    for (int i = 0; i < size; i++) {
-      live += isWanted(docs[i]) ? 1 : 0;
-    }
-    return live;
+    return wanted == null ? countOneByOne(size) : countInMask(wanted.bits(), size);
   }
 
-  /**
-   * The shards' ranges if they are a small part of the segment, as a hedge's are. Otherwise none.
-   */
-  private int[] sparseRanges() {
-    if (sparseRanges == null) {
+  private int[] ranges() {
+    if (ranges == null) {
       Segment segment = view.segment();
-      int[] ranges = allHeld || !segment.hasExactRanges() ? new int[0] : segment.ranges(shards);
+      ranges = allHeld ? new int[] {0, segment.size()} : segment.ranges(shards);
       long covered = 0;
       for (int i = 0; i < ranges.length; i += 2) {
         covered += ranges[i + 1] - ranges[i];
       }
-      sparseRanges = covered * SPARSE_ONE_IN <= segment.size() ? ranges : new int[0];
+      isSparse = segment.hasExactRanges() && covered * SPARSE_ONE_IN <= segment.size();
     }
-    return sparseRanges;
+    return ranges;
   }
 
   private int countInRanges(Postings postings) {
     batch = batch == null ? new PostingBatch(new int[PostingBatch.LENGTH]) : batch;
-    int[] ranges = sparseRanges();
+    int[] edges = ranges();
     int live = 0;
-    for (int i = 0; i < ranges.length; i += 2) {
-      for (int from = ranges[i]; from < ranges[i + 1]; batch.size = 0) {
-        from = postings.read(from, ranges[i + 1], ImpactScale.MIN, batch);
+    for (int i = 0; i < edges.length; i += 2) {
+      for (int from = edges[i]; from < edges[i + 1]; batch.size = 0) {
+        from = postings.read(from, edges[i + 1], ImpactScale.MIN, batch);
         for (int k = 0; k < batch.size; k++) {
           live += view.deletions().contains(batch.docs[k]) ? 0 : 1;
         }
@@ -121,27 +159,41 @@ final class HolderCounter {
     return live;
   }
 
-  private boolean isWanted(int doc) {
-    return mask != null
-        ? mask.from() <= doc && doc < mask.to() && mask.contains(doc)
-        : (allHeld || shards.contains(view.segment().shard(doc)))
-            && !view.deletions().contains(doc);
+  private int countInMask(long[] bits, int size) {
+    int live = 0;
+    for (int i = 0; i < size; i++) {
+      live += (int) (bits[docs[i] >> 6] >>> docs[i]) & 1;
+    }
+    return live;
   }
 
-  /** The live documents of the shards. */
+  private int countOneByOne(int size) {
+    int[] edges = ranges();
+    boolean exact = allHeld || view.segment().hasExactRanges();
+    int live = 0;
+    for (int i = 0, passed = 0; i < size; i++) {
+      while (passed < edges.length && edges[passed] <= docs[i]) {
+        passed++;
+      }
+      if (passed % 2 == 1 && (exact || shards.contains(view.segment().shard(docs[i])))) {
+        live += view.deletions().contains(docs[i]) ? 0 : 1;
+      }
+    }
+    return live;
+  }
+
+  /** The live documents of the shards, in a window of the whole segment. */
   private DocWindow mask() {
     if (mask == null) {
-      int[] ranges = view.segment().ranges(shards);
-      if (ranges.length == 0) {
-        mask = new DocWindow(0, 1);
-        return mask;
-      }
-      mask = new DocWindow(ranges[0], ranges[ranges.length - 1]);
-      for (int i = 0; i < ranges.length; i += 2) {
-        mask.addRange(ranges[i], ranges[i + 1]);
+      int[] edges = ranges();
+      mask = new DocWindow(0, view.segment().size());
+      for (int i = 0; i < edges.length; i += 2) {
+        mask.addRange(edges[i], edges[i + 1]);
       }
       view.deletions().removeFrom(mask);
-      view.segment().retainShards(mask, shards);
+      if (!allHeld) {
+        view.segment().retainShards(mask, shards);
+      }
     }
     return mask;
   }

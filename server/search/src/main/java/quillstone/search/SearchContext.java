@@ -1,5 +1,6 @@
 package quillstone.search;
 
+import io.micrometer.core.instrument.Counter;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
@@ -16,6 +17,7 @@ record SearchContext(
     SnapshotSource source,
     SearchHeap heap,
     BucketTables bucketTables,
+    Counter tableRankings,
     @Nullable RankingMemory rankings,
     @Nullable YoungTier youngTier) {
   /** Starts the source's young tier, if it can have one. */
@@ -24,8 +26,16 @@ record SearchContext(
       SnapshotSource source,
       SearchHeap heap,
       BucketTables bucketTables,
+      Counter tableRankings,
       RankingMemory rankings) {
-    this(collection, source, heap, bucketTables, rankings, follow(collection, source.feed()));
+    this(
+        collection,
+        source,
+        heap,
+        bucketTables,
+        tableRankings,
+        rankings,
+        follow(collection, source.feed()));
     source.afterErasure(rankings::clear);
   }
 
@@ -35,12 +45,13 @@ record SearchContext(
       youngTier.extend(later);
     }
     return new SearchContext(
-        collection.with(later), source, heap, bucketTables, rankings, youngTier);
+        collection.with(later), source, heap, bucketTables, tableRankings, rankings, youngTier);
   }
 
   /** The same for searches that neither remember nor recall. */
   SearchContext forgetful() {
-    return new SearchContext(collection, source, heap, bucketTables, null, youngTier);
+    return new SearchContext(
+        collection, source, heap, bucketTables, tableRankings, null, youngTier);
   }
 
   private static @Nullable YoungTier follow(

@@ -1,5 +1,6 @@
 package quillstone.search;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import quillstone.search.facet.BucketTables;
 import quillstone.search.remember.RankingMemory;
@@ -12,6 +13,7 @@ public final class SearchThreads implements AutoCloseable {
 
   final SearchScheduler scheduler;
   final RankingMemory rankings;
+  final Counter tableRankings;
   final BucketTables bucketTables = new BucketTables();
 
   /**
@@ -21,6 +23,7 @@ public final class SearchThreads implements AutoCloseable {
    */
   public SearchThreads(int threads, double costlyCores, MeterRegistry meters) {
     scheduler = new SearchScheduler(threads, costlyCores, meters);
+    tableRankings = meters.counter("quillstone.index.table.rankings");
     rankings = new RankingMemory(RANKING_BYTES, meters);
   }
 

@@ -49,16 +49,24 @@ public final class SearchWarmUp implements AutoCloseable {
 
   private SearchWarmUp() throws IOException {
     snapshot = new WarmUpSnapshot(COLLECTION, workload::source);
+    var meters = new SimpleMeterRegistry();
     context =
         new SearchContext(
             COLLECTION,
             snapshot,
             SearchHeap.ofProcess(),
             new BucketTables(),
-            new RankingMemory(RANKING_BYTES, new SimpleMeterRegistry()));
+            meters.counter("table"),
+            new RankingMemory(RANKING_BYTES, meters));
     withoutTable =
         new SearchContext(
-            COLLECTION, snapshot, context.heap(), context.bucketTables(), context.rankings(), null);
+            COLLECTION,
+            snapshot,
+            context.heap(),
+            context.bucketTables(),
+            context.tableRankings(),
+            context.rankings(),
+            null);
     tier = requireNonNull(context.youngTier());
     tier.rebuild();
   }

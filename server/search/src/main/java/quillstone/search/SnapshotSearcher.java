@@ -22,6 +22,7 @@ public final class SnapshotSearcher implements ShardSearcher {
             source,
             SearchHeap.ofProcess(),
             threads.bucketTables.forAnotherCollection(),
+            threads.tableRankings,
             threads.rankings);
     scheduler = threads.scheduler;
   }

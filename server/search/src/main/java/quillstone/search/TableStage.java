@@ -107,9 +107,13 @@ record TableStage(
         new TableSearch(
             view, shards.containsAll(setting.snapshot.present()) ? null : shards, setting.account);
     List<ScoredDoc> hits = ranker.rank(search, limit, top.barScore(), barId);
-    if (hits != null && !hits.isEmpty()) {
+    if (hits == null) {
+      return false;
+    }
+    setting.context.tableRankings().increment();
+    if (!hits.isEmpty()) {
       top.settle(hits);
     }
-    return hits != null;
+    return true;
   }
 }

@@ -1,5 +1,6 @@
 package quillstone.search;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
@@ -11,7 +12,7 @@ import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
 import quillstone.store.Snapshot;
 
-/** Counts the live documents that hold each term, a term at a time. */
+/** Counts the live documents that hold each term, a few terms at a time. */
 final class TermSurvey implements SteppedTask {
   private final Mapping mapping;
   private final List<Query.Term> terms;
@@ -31,19 +32,27 @@ final class TermSurvey implements SteppedTask {
 
   @Override
   public @Nullable Finding step() {
-    if (next < terms.size()) {
-      measure(terms.get(next++));
+    var byField = new LinkedHashMap<String, List<Query.Term>>();
+    for (int end = Math.min(terms.size(), next + HolderCounter.TERMS_AT_ONCE); next < end; next++) {
+      Query.Term term = terms.get(next);
+      byField.computeIfAbsent(term.field(), _ -> new ArrayList<>()).add(term);
+      found.documentFrequencies().put(term, 0L);
     }
+    byField.forEach(this::measure);
     return next < terms.size() ? null : new Finding.Measured(found);
   }
 
-  private void measure(Query.Term term) {
-    int number = mapping.numberOf(term.field());
-    long holders = 0;
-    if (number >= 0) {
-      found.fields().computeIfAbsent(term.field(), _ -> snapshot.totals(number, shards));
-      holders = HolderCounter.count(segments, number, new BytesRef(term.text()));
+  private void measure(String field, List<Query.Term> some) {
+    int number = mapping.numberOf(field);
+    if (number < 0) {
+      return;
     }
-    found.documentFrequencies().put(term, holders);
+    found.fields().computeIfAbsent(field, _ -> snapshot.totals(number, shards));
+    var texts = new ArrayList<BytesRef>(some.size());
+    some.forEach(term -> texts.add(new BytesRef(term.text())));
+    long[] holders = HolderCounter.count(segments, number, texts);
+    for (int i = 0; i < holders.length; i++) {
+      found.documentFrequencies().put(some.get(i), holders[i]);
+    }
   }
 }

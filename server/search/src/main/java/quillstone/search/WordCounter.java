@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +33,10 @@ final class WordCounter implements SteppedTask {
     HolderCounter[] all = HolderCounter.of(snapshot, shards);
     var buffers =
         Stream.of(all).filter(not(HolderCounter::hasSortedTerms)).toArray(HolderCounter[]::new);
+    List<BytesRef> texts = IntStream.range(0, words.size()).mapToObj(words::get).toList();
     for (String field : WordCounts.fieldsOf(mapping)) {
       int number = mapping.numberOf(field);
-      long[] holders = new long[words.size()];
-      Arrays.setAll(holders, i -> HolderCounter.count(buffers, number, words.get(i)));
+      long[] holders = HolderCounter.count(buffers, number, texts);
       found.put(field, new WordCounts(snapshot.totals(number, shards), holders));
     }
     var written =

@@ -48,6 +48,8 @@ class HolderCounterTest {
 
   private static long count(Snapshot snapshot, ShardSet shards, String word) {
     return HolderCounter.count(
-        HolderCounter.of(snapshot, shards), Mapping.DEFAULT.numberOf("body"), new BytesRef(word));
+        HolderCounter.of(snapshot, shards),
+        Mapping.DEFAULT.numberOf("body"),
+        List.of(new BytesRef(word)))[0];
   }
 }

@@ -103,6 +103,7 @@ class RememberingScanTest {
           new Store(),
           SearchHeap.ofProcess(),
           new BucketTables(),
+          meters.counter("table"),
           new RankingMemory(1 << 20, meters));
 
   static IntStream seeds() {

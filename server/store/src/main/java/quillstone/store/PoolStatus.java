@@ -23,6 +23,7 @@ public final class PoolStatus {
       Gauge.builder(BUDGET, pool::budgetBytes).register(meters);
       Gauge.builder("quillstone.index.memory.used.bytes", pool::usedBytes).register(meters);
       Gauge.builder("quillstone.index.memory.pinned.bytes", pool::pinnedBytes).register(meters);
+      Gauge.builder("quillstone.index.table.bytes", pool.spare()::lentBytes).register(meters);
       FunctionCounter.builder("quillstone.index.memory.misses", pool, BlockPool::misses)
           .register(meters);
     }

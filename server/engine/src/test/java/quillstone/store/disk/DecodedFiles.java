@@ -10,10 +10,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.LinkedHashMap;
 import java.util.StringJoiner;
 import quillstone.index.io.BlockPool;
 import quillstone.index.io.ByteSource;
 import quillstone.index.io.CorruptSectionException;
+import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.Postings;
 import quillstone.index.segment.TermCursor;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.Mapping;
@@ -23,8 +26,8 @@ public final class DecodedFiles {
   private DecodedFiles() {}
 
   /**
-   * Every file's raw bytes, and every body, term and keyword of every segment, masked or not. It
-   * may run beside the node, and needs heap for all of that text.
+   * Every file's raw bytes, and every body, term, keyword and pair (as "of+the") of every segment,
+   * masked or not. It may run beside the node, and needs heap for all of that text.
    */
   public static String text(Path folder) throws IOException {
     var text = new StringJoiner("\n");
@@ -83,11 +86,27 @@ public final class DecodedFiles {
     }
     for (int field = 0; file.index() != null && field < mapping.fields().size(); field++) {
       if (mapping.fields().get(field).type().isTextual()) {
-        for (TermCursor terms = file.index().field(field).sortedTerms(); terms.next(); ) {
-          text.add(terms.term().utf8ToString());
-        }
+        addTerms(file.index().field(field), text);
       }
     }
     file.close();
+  }
+
+  private static void addTerms(FieldIndex field, StringJoiner text) {
+    var common = new LinkedHashMap<String, Postings>();
+    for (TermCursor terms = field.sortedTerms(); terms.next(); ) {
+      String term = terms.term().utf8ToString();
+      text.add(term);
+      if (field.isCommon(terms.postings())) {
+        common.put(term, terms.postings());
+      }
+    }
+    for (var first : common.entrySet()) {
+      for (var second : common.entrySet()) {
+        if (field.pair(first.getValue(), second.getValue()) != null) {
+          text.add(first.getKey() + "+" + second.getKey());
+        }
+      }
+    }
   }
 }

@@ -40,8 +40,13 @@ public final class CommonWords {
    *
    * @param totals its field's, at about the same time
    * @param countedNanos when they were counted, or earlier
+   * @param agreed the same for all words, and on all coordinators but for a moment
    */
-  public record Count(long holders, Statistics.Field totals, long countedNanos) {}
+  public record Count(
+      long holders, Statistics.Field totals, long countedNanos, @Nullable Totals agreed) {}
+
+  /** A field's totals on all shards, and when they were counted, or earlier. */
+  public record Totals(Statistics.Field totals, long countedNanos) {}
 
   /** A smaller collection changes too quickly for its size, and its surveys are cheap. */
   private static final long MIN_DOCUMENTS = 50_000;
@@ -122,7 +127,21 @@ public final class CommonWords {
     int index = census.words().indexOf(word);
     return index < 0
         ? null
-        : new Count(counts.holders()[index], counts.totals(), census.countedNanos());
+        : new Count(
+            counts.holders()[index],
+            counts.totals(),
+            census.countedNanos(),
+            agreedTotals(term.field()));
+  }
+
+  private @Nullable Totals agreedTotals(String field) {
+    for (Census census : table) {
+      WordCounts counts = census == null ? null : census.fields().get(field);
+      if (census != null && counts != null) {
+        return new Totals(counts.totals(), census.countedNanos());
+      }
+    }
+    return null;
   }
 
   /** Hears that so many queries needed statistics, and the fields' latest totals. */

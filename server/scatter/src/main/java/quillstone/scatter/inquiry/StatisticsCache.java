@@ -34,6 +34,7 @@ final class StatisticsCache {
   private static final long TERM_AGE_PER_DOCUMENT_NANOS = MICROSECONDS.toNanos(100);
 
   private static final double MAX_DRIFT = 0.02;
+  private static final double MAX_AGREED_DRIFT = 0.005;
 
   /** A number that is used past this share of its life is measured again, with nobody waiting. */
   private static final double REFRESH_SHARE = 0.7;
@@ -110,10 +111,16 @@ final class StatisticsCache {
       if (field == null || fieldWear >= 1) {
         continue;
       }
-      long count = fromTable(term, field.totals, nowNanos);
+      CommonWords.Count listed = common.apply(term);
+      long count = fromTable(listed, field.totals, nowNanos);
       count = count < 0 ? fromSurveys(term, field.totals, toRefresh, nowNanos) : count;
       if (count >= 0) {
-        totals.put(term.field(), field.totals);
+        CommonWords.Totals agreed = listed == null ? null : listed.agreed();
+        if (agreed != null && standsFor(agreed, field.totals, nowNanos)) {
+          totals.put(term.field(), agreed.totals());
+        } else {
+          totals.putIfAbsent(term.field(), field.totals);
+        }
         holders.put(term, count);
         if (field.startsRefresh(fieldWear)) {
           toRefresh.add(term);
@@ -123,9 +130,16 @@ final class StatisticsCache {
     return new Statistics(totals, holders);
   }
 
+  /** On the same numbers from every coordinator, a leaf need not score a repeat's hits again. */
+  private static boolean standsFor(
+      CommonWords.Totals agreed, Statistics.Field latest, long nowNanos) {
+    return nowNanos - agreed.countedNanos() < MAX_AGE_NANOS
+        && latest.driftSince(agreed.totals()) < MAX_AGREED_DRIFT;
+  }
+
   /** The term's holders, or -1. */
-  private long fromTable(Query.Term term, Statistics.Field totals, long nowNanos) {
-    CommonWords.Count count = common.apply(term);
+  private static long fromTable(
+      CommonWords.@Nullable Count count, Statistics.Field totals, long nowNanos) {
     return count != null
             && nowNanos - count.countedNanos() < MAX_AGE_NANOS
             && totals.driftSince(count.totals()) < MAX_DRIFT

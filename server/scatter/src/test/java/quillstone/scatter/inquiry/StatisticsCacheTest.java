@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,14 +12,16 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
+import quillstone.scatter.census.CommonWords;
 
 class StatisticsCacheTest {
   private static final Query.Term COURT = new Query.Term("body", "court");
   private static final Query.Term SEALED = new Query.Term("body", "sealed");
   private static final long HUGE = 2_000_000_000;
 
+  private final Map<Query.Term, CommonWords.Count> table = new HashMap<>();
   private final StatisticsCache cache =
-      new StatisticsCache(0, new StatisticsCache.Terms(), _ -> null);
+      new StatisticsCache(0, new StatisticsCache.Terms(), table::get);
   private final Set<Query.Term> toRefresh = new LinkedHashSet<>();
 
   @Test
@@ -65,6 +68,28 @@ class StatisticsCacheTest {
 
     assertThat(knows(COURT, 0)).isTrue();
     assertThat(knows(SEALED, 0)).isFalse();
+  }
+
+  @Test
+  void theTablesTotalsServeUntilTheyAreOldOrTheFieldHasMoved() {
+    var agreed = new Statistics.Field(HUGE, 100 * HUGE);
+    table.put(
+        COURT, new CommonWords.Count(7, agreed, 30 * SECONDS, new CommonWords.Totals(agreed, 0)));
+
+    store(SEALED, HUGE + 1000, 30 * SECONDS);
+    assertThat(documentsScoredOn(50 * SECONDS)).isEqualTo(HUGE);
+    assertThat(documentsScoredOn(56 * SECONDS)).isEqualTo(HUGE + 1000);
+
+    store(SEALED, HUGE + HUGE / 100, 40 * SECONDS);
+    assertThat(documentsScoredOn(50 * SECONDS)).isEqualTo(HUGE + HUGE / 100);
+  }
+
+  private long documentsScoredOn(long nowNanos) {
+    return cache
+        .lookUp(List.of(COURT, SEALED), toRefresh, nowNanos)
+        .fields()
+        .get("body")
+        .documents();
   }
 
   private void store(Query.Term term, long documents, long nowNanos) {

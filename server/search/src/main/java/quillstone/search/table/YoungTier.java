@@ -127,7 +127,13 @@ public final class YoungTier implements IndexFollower {
     long nowNanos = clock.getAsLong();
     reviewedNanos = nowNanos;
     reviewRequested.set(false);
-    payoff.observe(nowNanos, searches.sum(), feed.changeCount());
+    try (Snapshot snapshot = feed.pin()) {
+      payoff.observe(
+          nowNanos,
+          searches.sum(),
+          feed.changeCount(),
+          liveCount(snapshot.views()) <= MAX_WHOLE_DOCS);
+    }
     appending = payoff.isWorthAppending();
     BlockPool pool = feed.pool();
     if (!payoff.isWorthKeeping()
