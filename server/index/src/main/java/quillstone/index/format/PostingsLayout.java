@@ -23,4 +23,18 @@ enum PostingsLayout {
     }
     return postings < documents / MAX_BITMAP_SPACING ? FLAT : BITMAP;
   }
+
+  /** About the most bytes that so many postings take. */
+  static long bytesOf(int postings, int documents) {
+    long perWordOfBits = Long.BYTES + Integer.BYTES;
+    return switch (of(postings, documents)) {
+      case LIST -> (long) postings * Integer.BYTES;
+      case FLAT ->
+          postings * (Character.BYTES + 1L)
+              + perWordOfBits
+                  * (FlatPostings.groupCount(FlatPostings.shiftOf(postings, documents), documents)
+                      + 1);
+      case BITMAP -> postings + perWordOfBits * Math.ceilDiv(documents, Long.SIZE);
+    };
+  }
 }

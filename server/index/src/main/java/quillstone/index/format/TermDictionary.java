@@ -78,17 +78,13 @@ final class TermDictionary {
     return null;
   }
 
-  /** Reads the starts of these terms' postings in one batch. */
-  private void readPostings(HashedTerm[] terms, int count) {
-    long[] starts = new long[count];
-    int found = 0;
+  private void prefetchPostings(HashedTerm[] terms, int count, Prefetcher prefetcher) {
     for (int i = 0; i < count; i++) {
       TermEntry entry = entryOf(terms[i]);
       if (entry != null) {
-        starts[found++] = entry.postingsOffset();
+        entry.prefetch(field, prefetcher);
       }
     }
-    section.readTogether(starts, found);
   }
 
   void prefetchSlots(HashedTerm[] terms, int count, Prefetcher prefetcher) {
@@ -98,8 +94,8 @@ final class TermDictionary {
   }
 
   void prefetchEntries(HashedTerm[] terms, int count, Prefetcher prefetcher) {
-    if (count > 1 && section.isCrowded()) {
-      readPostings(terms, count);
+    if (section.isCrowded()) {
+      prefetchPostings(terms, count, prefetcher);
       return;
     }
     for (int i = 0; i < count; i++) {

@@ -5,6 +5,7 @@ import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.io.Prefetcher;
 import quillstone.index.io.SectionInput;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
@@ -103,6 +104,17 @@ record TermEntry(
   private static int endOfNumber(byte[] copy, int start) {
     long ends = ~(long) BitUtil.VH_LE_LONG.get(copy, start) & 0x8080_8080_8080_8080L;
     return start + (Long.numberOfTrailingZeros(ends) >> 3) + 1;
+  }
+
+  /** Asks for its postings and their tiers, which adjoin, to be read from the file. */
+  void prefetch(FieldData field, Prefetcher prefetcher) {
+    long end = postingsOffset + PostingsLayout.bytesOf(size, field.documents());
+    for (long tier = 0; tier < tiers; tier++) {
+      end +=
+          (long) Integer.BYTES
+              * ListPostings.docOf(field.section().getInt(tiersOffset + tier * Integer.BYTES));
+    }
+    prefetcher.addFromFile(field.section(), postingsOffset, end);
   }
 
   Postings open(FieldData field) {

@@ -7,9 +7,11 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.io.ByteSource.Read;
 import quillstone.model.runtime.Disk;
 
 /**
@@ -19,8 +21,12 @@ import quillstone.model.runtime.Disk;
 final class BatchReader {
   static final int MAX_READS = 32;
 
+  /** In all its reads. */
+  static final int MAX_BLOCKS = 48;
+
   private static final int SECTOR_BYTES = Disk.BLOCK_BYTES;
-  private static final int SLOT_BYTES = Section.BLOCK_BYTES + SECTOR_BYTES;
+  private static final int BUFFER_BYTES =
+      MAX_BLOCKS * Section.BLOCK_BYTES + MAX_READS * SECTOR_BYTES;
 
   /** The numbers of the calls, and the flag of a direct opening. */
   private record Kernel(long setUp, long submit, long getEvents, int direct) {}
@@ -45,12 +51,12 @@ final class BatchReader {
   private static final int EVENT_BYTES = 32;
   private static final int RESULT_AT = 16;
 
-  /** There are never more than the threads that have read at once. */
-  private static final Queue<BatchReader> IDLE = new ConcurrentLinkedQueue<>();
+  /** The latest is used first, so that most of the others' buffers never take memory. */
+  private static final Deque<BatchReader> IDLE = new ConcurrentLinkedDeque<>();
 
   private final Kernel kernel;
   private final long context;
-  private final MemorySegment slots;
+  private final MemorySegment buffer;
   private final MemorySegment requests;
   private final MemorySegment pointers;
   private final MemorySegment events;
@@ -59,7 +65,7 @@ final class BatchReader {
     this.kernel = kernel;
     this.context = context;
     Arena arena = Arena.global();
-    slots = arena.allocate(MAX_READS * SLOT_BYTES, SECTOR_BYTES);
+    buffer = new AnonymousPages().reserve(BUFFER_BYTES, arena);
     requests = arena.allocate(MAX_READS * REQUEST_BYTES, Long.BYTES);
     pointers = arena.allocate(JAVA_LONG, MAX_READS);
     events = arena.allocate(MAX_READS * EVENT_BYTES, Long.BYTES);
@@ -70,16 +76,20 @@ final class BatchReader {
     return KERNEL == null ? -1 : Libc.open(file, KERNEL.direct);
   }
 
-  /** See {@link ByteSource#readBlocks}. */
-  static void read(int descriptor, long[] offsets, ByteSource.BlockConsumer action) {
+  /** It may leave out any, and reports no failure, so each must be made again if it is needed. */
+  static void read(List<Read> reads) {
     BatchReader reader = IDLE.poll();
     reader = reader == null ? create() : reader;
     if (reader != null) {
       try {
-        reader.readAll(descriptor, offsets, action);
+        reader.deliver(reads, reader.submit(reads));
       } finally {
-        reader.slots.asSlice(0, (long) offsets.length * SLOT_BYTES).fill((byte) 0);
-        IDLE.add(reader);
+        // Erased text could stay in it for good.
+        reader
+            .buffer
+            .asSlice(0, reads.stream().mapToLong(BatchReader::lengthOf).sum())
+            .fill((byte) 0);
+        IDLE.push(reader);
       }
     }
   }
@@ -93,32 +103,48 @@ final class BatchReader {
     }
   }
 
-  private void readAll(int descriptor, long[] offsets, ByteSource.BlockConsumer action) {
-    for (int i = 0; i < offsets.length; i++) {
-      long skipped = offsets[i] % SECTOR_BYTES;
-      MemorySegment request = requests.asSlice((long) i * REQUEST_BYTES, REQUEST_BYTES);
-      request.set(JAVA_LONG, 0, i);
-      request.set(JAVA_INT, DESCRIPTOR_AT, descriptor);
-      request.set(JAVA_LONG, BUFFER_AT, slots.address() + (long) i * SLOT_BYTES);
-      request.set(JAVA_LONG, LENGTH_AT, skipped == 0 ? Section.BLOCK_BYTES : SLOT_BYTES);
-      request.set(JAVA_LONG, OFFSET_AT, offsets[i] - skipped);
-      pointers.setAtIndex(JAVA_LONG, i, request.address());
+  /** Returns how many have begun. */
+  private long submit(List<Read> reads) {
+    int count = 0;
+    long into = buffer.address();
+    for (int i = 0; i < reads.size(); i++) {
+      Read read = reads.get(i);
+      int descriptor = read.source().beginDirectReads();
+      if (descriptor >= 0) {
+        MemorySegment request = requests.asSlice((long) i * REQUEST_BYTES, REQUEST_BYTES);
+        request.set(JAVA_LONG, 0, i);
+        request.set(JAVA_INT, DESCRIPTOR_AT, descriptor);
+        request.set(JAVA_LONG, BUFFER_AT, into);
+        request.set(JAVA_LONG, LENGTH_AT, lengthOf(read));
+        request.set(JAVA_LONG, OFFSET_AT, read.offset() & -SECTOR_BYTES);
+        pointers.setAtIndex(JAVA_LONG, count++, request.address());
+        into += lengthOf(read);
+      }
     }
-    long begun = call(kernel.submit, context, offsets.length, pointers.address(), 0);
-    // The disk writes to the slots until each read has ended, so a signal only repeats the wait.
+    return call(kernel.submit, context, count, pointers.address(), 0);
+  }
+
+  private void deliver(List<Read> reads, long begun) {
+    // The disk writes to the buffer until each read has ended, so a signal only repeats the wait.
     for (long ended = 0; ended < begun; ) {
       long left = begun - ended;
       long into = events.address() + ended * EVENT_BYTES;
       ended += Math.max(0, call(kernel.getEvents, context, left, left, into));
     }
     for (long event = 0; event < begun; event++) {
-      int i = (int) events.get(JAVA_LONG, event * EVENT_BYTES);
-      long skipped = offsets[i] % SECTOR_BYTES;
-      long bytes = events.get(JAVA_LONG, event * EVENT_BYTES + RESULT_AT) - skipped;
-      if (bytes >= Section.BLOCK_BYTES) {
-        action.accept(i, slots.asSlice((long) i * SLOT_BYTES + skipped, Section.BLOCK_BYTES));
+      long index = events.get(JAVA_LONG, event * EVENT_BYTES);
+      Read read = reads.get((int) index);
+      long skipped = read.offset() % SECTOR_BYTES;
+      if (events.get(JAVA_LONG, event * EVENT_BYTES + RESULT_AT) >= skipped + read.bytes()) {
+        long at = requests.get(JAVA_LONG, index * REQUEST_BYTES + BUFFER_AT) - buffer.address();
+        read.action().accept(buffer.asSlice(at + skipped, read.bytes()));
       }
     }
+  }
+
+  /** In whole sectors. */
+  private static long lengthOf(Read read) {
+    return Math.ceilDiv(read.offset() % SECTOR_BYTES + read.bytes(), SECTOR_BYTES) * SECTOR_BYTES;
   }
 
   private static long call(long number, long a, long b, long c, long d) {

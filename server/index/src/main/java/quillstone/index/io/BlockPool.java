@@ -103,11 +103,15 @@ public final class BlockPool {
     return spare;
   }
 
-  /** Charges the budget with memory that some work cannot do without, such as a merge's scratch. */
+  /**
+   * Charges the budget with memory that some work cannot do without, such as a merge's scratch, and
+   * waits for as long as it takes to evict so much. The caller must then take the memory at once,
+   * since the budget is reckoned from what is resident.
+   */
   public Hold hold(long bytes) {
     charge(bytes);
     chargePinned(bytes);
-    var _ = awaitRoom();
+    while (!shrink() && !awaitRoom()) {}
     return () -> {
       chargePinned(-bytes);
       charge(-bytes);
@@ -137,7 +141,7 @@ public final class BlockPool {
   }
 
   /** Whether it is full, or nearly so. */
-  public boolean isCrowded() {
+  boolean isCrowded() {
     return !hasRoomFor(targetBytes() / 8);
   }
 
@@ -146,7 +150,7 @@ public final class BlockPool {
     if (misses() > periodEndsAtMisses) {
       endPeriod();
       favourBest();
-    } else if (!goRound()) {
+    } else if (isOver(1) || !goRound()) {
       favourBest();
     }
     return goRound();

@@ -9,6 +9,7 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /**
@@ -29,7 +30,7 @@ final class BlockTable {
 
   final MemorySegment memory;
 
-  /** Those that were asked for since the hand last passed, or are pinned. Read without a lock. */
+  /** Those that any lease may read without naming them, and the pinned. Read without a lock. */
   final long[] ready;
 
   private final BlockPool pool;
@@ -47,12 +48,21 @@ final class BlockTable {
   /** The generation in which the hand last found the block ready. */
   private final long[] idleSince;
 
-  /** Those that have become ready in this period of their {@link BlockPopularity}. */
+  /** Those that were asked for in this period of their {@link BlockPopularity}. */
   private final long[] asked;
+
+  /** How many leases keep each block by name, and the blocks for which that is any. */
+  private final int[] users;
+
+  private final long[] inUse;
+
+  /** Those that a lease has named since the hand last passed. */
+  private final long[] lately;
 
   /** The bits of each of its {@link HeldBlocks}. */
   private final List<long[]> holders = new CopyOnWriteArrayList<>();
 
+  private final AtomicInteger presentCount = new AtomicInteger();
   private volatile boolean closed;
 
   BlockTable(int blocks, BlockPool pool, Arena arena) {
@@ -67,6 +77,9 @@ final class BlockTable {
     huge = new boolean[words];
     idleSince = new long[blocks];
     asked = new long[words];
+    users = new int[blocks];
+    inUse = new long[words];
+    lately = new long[words];
     locks = new Object[Math.min(MAX_LOCKS, words)];
     Arrays.setAll(locks, _ -> new Object());
   }
@@ -82,10 +95,18 @@ final class BlockTable {
     return ready.length;
   }
 
-  // These four take no lock, so they may be out of date.
+  // These six take no lock, so they may be out of date.
+
+  int presentCount() {
+    return presentCount.get();
+  }
 
   long present(int word) {
     return (long) WORDS.getAcquire(present, word);
+  }
+
+  boolean isPresent(int block) {
+    return (present(block / Long.SIZE) >>> block & 1) != 0;
   }
 
   long charged(int word) {
@@ -105,6 +126,35 @@ final class BlockTable {
     synchronized (lockOf(word)) {
       markReady(word, wanted & present[word], pin);
       return wanted & ~present[word];
+    }
+  }
+
+  /** Like {@link #use}, but only these leases may read them. */
+  long lend(int word, long wanted, List<Lease> leases) {
+    synchronized (lockOf(word)) {
+      long found = wanted & present[word];
+      for (int i = 0; i < leases.size() && found != 0; i++) {
+        for (long left = leases.get(i).blocks().add(this, word, found);
+            left != 0;
+            left &= left - 1) {
+          users[word * Long.SIZE + Long.numberOfTrailingZeros(left)]++;
+        }
+      }
+      inUse[word] |= found;
+      lately[word] |= found;
+      asked[word] |= found;
+      return wanted & ~found;
+    }
+  }
+
+  /** Takes back what one lease was lent. */
+  void endUse(int word, long blocks) {
+    synchronized (lockOf(word)) {
+      for (long left = blocks; left != 0; left &= left - 1) {
+        if (--users[word * Long.SIZE + Long.numberOfTrailingZeros(left)] == 0) {
+          inUse[word] &= ~Long.lowestOneBit(left);
+        }
+      }
     }
   }
 
@@ -128,6 +178,7 @@ final class BlockTable {
             bytes.asSlice(skipped, Math.min(target.byteSize(), bytes.byteSize() - skipped)));
       }
       charge(word, all);
+      presentCount.addAndGet(Long.bitCount(all & ~present[word]));
       WORDS.setRelease(present, word, present[word] | all);
       claim.run();
     }
@@ -213,7 +264,8 @@ final class BlockTable {
    */
   void sweep(int word, long candidates, long generation, long oldestLease) {
     synchronized (lockOf(word)) {
-      long evictable = candidates & present[word] & ~pinned[word];
+      long evictable = candidates & present[word] & ~pinned[word] & ~inUse[word] & ~lately[word];
+      lately[word] = 0;
       for (long[] held : holders) {
         evictable &= ~held[word];
       }
@@ -229,17 +281,19 @@ final class BlockTable {
     }
   }
 
-  /** Gives the pool back its room. The arena may be closed once this has returned. */
-  void close() {
+  /** The arena may be closed once this has returned. The pool is then owed so many bytes. */
+  long close() {
     closed = true;
+    long owed = 0;
     for (int word = 0; word < words(); word++) {
       synchronized (lockOf(word)) {
-        pool.charge(-bytesOf(charged[word]));
+        owed += bytesOf(charged[word]);
         pool.chargePinned(-bytesOf(pinned[word]));
         charged[word] = pinned[word] = present[word] = 0;
         WORDS.setVolatile(ready, word, 0L);
       }
     }
+    return owed;
   }
 
   static long bytesOf(long blocks) {
@@ -267,6 +321,7 @@ final class BlockTable {
       pool.pages().preferHuge(hugePageAt(first), false);
       pool.pages().split(hugePageAt(first));
     }
+    presentCount.addAndGet(-Long.bitCount(present[word] & freed));
     WORDS.setRelease(present, word, present[word] & ~freed);
     charged[word] &= ~freed;
     // Each call interrupts every core that runs the node, so one reaches across absent blocks.

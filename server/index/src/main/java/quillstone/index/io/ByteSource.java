@@ -19,18 +19,15 @@ public interface ByteSource extends AutoCloseable {
     DIRECT
   }
 
-  /** Is lent the bytes of one of several blocks. */
-  interface BlockConsumer {
-    void accept(int index, MemorySegment bytes);
-  }
+  /** One of several reads that are made together, and what is lent its bytes. */
+  record Read(ByteSource source, long offset, int bytes, Consumer<MemorySegment> action) {}
 
   long size();
 
-  /**
-   * Reads up to {@link Section#MAX_BATCH} whole blocks together, past the cache. It may leave out
-   * any, and reports no failure, so each must be read again if it is needed.
-   */
-  default void readBlocks(long[] offsets, BlockConsumer action) {}
+  /** A descriptor for reads past the cache that begin now, or a negative number if it has none. */
+  default int beginDirectReads() {
+    return -1;
+  }
 
   /** Lends the action up to {@link #MAX_READ_BYTES}. The action must make no other read. */
   void read(long offset, int bytes, Route route, Consumer<MemorySegment> action) throws IOException;

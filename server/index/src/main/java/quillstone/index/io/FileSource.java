@@ -75,11 +75,9 @@ public final class FileSource implements ByteSource {
   }
 
   @Override
-  public void readBlocks(long[] offsets, BlockConsumer action) {
-    if (direct() != null && descriptor >= 0) {
-      gate.passRead();
-      BatchReader.read(descriptor, offsets, action);
-    }
+  public int beginDirectReads() {
+    gate.passRead();
+    return direct() == null ? -1 : descriptor;
   }
 
   /** Whether the device itself delivers this byte. */

@@ -2,6 +2,8 @@ package quillstone.index.io;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -13,6 +15,9 @@ final class Generations {
   static final class Generation {
     private static final long RUNNING = 1;
     private static final long HELD = 1L << Integer.SIZE;
+
+    /** What its leases keep by name, which a recall takes from them too. */
+    final Set<LeasedBlocks> named = ConcurrentHashMap.newKeySet();
 
     private final long number;
 
@@ -42,9 +47,13 @@ final class Generations {
       leases.addAndGet(running ? -HELD - RUNNING : -HELD);
     }
 
-    /** A holder that resumes after this has been true sees the recall. */
-    private boolean isOver() {
-      return (recalled ? leases.get() % HELD : leases.get()) == 0;
+    /** A holder that resumes after it has ended sees the recall. */
+    private boolean tryEnd() {
+      boolean over = (recalled ? leases.get() % HELD : leases.get()) == 0;
+      if (over) {
+        named.forEach(LeasedBlocks::letGo);
+      }
+      return over;
     }
   }
 
@@ -69,7 +78,7 @@ final class Generations {
     ended.endedNanos = System.nanoTime();
     current = new Generation(ended.number + 1);
     earlier.add(ended);
-    earlier.removeIf(Generation::isOver);
+    earlier.removeIf(Generation::tryEnd);
     return current.number;
   }
 

@@ -2,6 +2,7 @@ package quillstone.index.io;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps in memory every block that its holder has {@linkplain Section#check checked} since it was
@@ -12,12 +13,18 @@ public final class Lease implements AutoCloseable {
   private static final ThreadLocal<List<Lease>> RUNNING = ThreadLocal.withInitial(ArrayList::new);
 
   private final Generations.Generation generation;
+  private @Nullable LeasedBlocks blocks;
   private boolean running = true;
   private boolean closed;
 
   Lease(Generations.Generation generation) {
     this.generation = generation;
     RUNNING.get().add(this);
+  }
+
+  /** The caller's own. */
+  static List<Lease> running() {
+    return RUNNING.get();
   }
 
   /** Pauses the caller's leases while it waits for a disk, which may be for ever. */
@@ -63,6 +70,18 @@ public final class Lease implements AutoCloseable {
       closed = true;
       RUNNING.get().remove(this);
       generation.leave(running);
+      if (blocks != null) {
+        generation.named.remove(blocks);
+        blocks.letGo();
+      }
     }
+  }
+
+  LeasedBlocks blocks() {
+    if (blocks == null) {
+      blocks = new LeasedBlocks();
+      generation.named.add(blocks);
+    }
+    return blocks;
   }
 }

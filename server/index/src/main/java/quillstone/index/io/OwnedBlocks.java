@@ -7,7 +7,7 @@ import static quillstone.index.io.Section.BLOCK_BYTES;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
-import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +29,7 @@ final class OwnedBlocks {
   final SectionFile file;
   final BlockTable table;
   final BlockPopularity popularity;
-
-  private final BlockPool pool;
+  final BlockPool pool;
 
   private final int blocks;
 
@@ -59,13 +58,13 @@ final class OwnedBlocks {
     for (int each = from / Long.SIZE; each * Long.SIZE < to; each++) {
       int word = each;
       long wanted = mask(word, from, to);
-      for (long absent = table.use(word, wanted, pin); absent != 0; ) {
+      for (long absent = claim(word, wanted, pin); absent != 0; ) {
         if (pin) {
           var _ = pool.awaitRoom();
         } else {
           pool.admitMisses(1);
         }
-        absent &= ~readRun(word, absent, pool.route(), () -> table.use(word, wanted, pin));
+        absent &= ~readRun(word, absent, pool.route(), () -> claim(word, wanted, pin));
       }
     }
   }
@@ -80,29 +79,22 @@ final class OwnedBlocks {
     }
   }
 
-  /** See {@link Section#readTogether}. */
-  void readTogether(long[] offsets, int count) {
-    int[] absent = new int[Math.min(count, Section.MAX_BATCH)];
-    int found = 0;
-    for (int i = 0; i < count && found < absent.length; i++) {
-      long block = offsets[i] / BLOCK_BYTES;
-      if (block < file.size() / BLOCK_BYTES
-          && (table.present((int) block / Long.SIZE) >>> block & 1) == 0) {
-        absent[found++] = (int) block;
-      }
-    }
-    if (found > 1) {
-      int[] batch = Arrays.stream(absent, 0, found).distinct().toArray();
-      pool.admitMisses(batch.length);
-      file.readBatch(
-          batch,
-          (i, bytes) ->
-              table.install(
-                  batch[i],
-                  bytes,
-                  () -> table.use(batch[i] / Long.SIZE, 1L << batch[i], /* pin= */ false)));
-      pool.makeRoom();
-    }
+  /** A read that makes a range of blocks ready. */
+  ByteSource.Read toRead(int from, int to) {
+    return file.toRead(
+        from,
+        to,
+        bytes -> {
+          for (int each = from / Long.SIZE; each * Long.SIZE < to; each++) {
+            int word = each;
+            int first = Math.max(from, word * Long.SIZE);
+            int end = Math.min(to, (word + 1) * Long.SIZE);
+            table.install(
+                first,
+                bytes.asSlice(file.bytesOf(from, first), file.bytesOf(first, end)),
+                () -> claim(word, mask(word, from, to), /* pin= */ false));
+          }
+        });
   }
 
   /** Wants the blocks from this one on in memory, and takes their room if there is any. */
@@ -151,6 +143,10 @@ final class OwnedBlocks {
     return pool.hasRoomFor(lackingBytes());
   }
 
+  boolean lacksBlocks() {
+    return table.presentCount() < blocks - wantedFrom;
+  }
+
   boolean isCrowdedOut() {
     return lackingBytes() > (long) (blocks - wantedFrom) * BLOCK_BYTES / 10;
   }
@@ -180,6 +176,15 @@ final class OwnedBlocks {
         file.readBlocks(block, block + 1, Route.CACHED, sound -> table.overwrite(block, sound));
       }
     }
+  }
+
+  /** Keeps those of the wanted blocks that are present for the caller, and returns the others. */
+  private long claim(int word, long wanted, boolean pin) {
+    List<Lease> leases = Lease.running();
+    long passing =
+        pin || leases.isEmpty() || !lacksBlocks() ? 0 : wanted & ~popularity.favoured(word);
+    return (passing == 0 ? 0 : table.lend(word, passing, leases))
+        | (passing == wanted ? 0 : table.use(word, wanted & ~passing, pin));
   }
 
   private void preload(boolean evicting) {

@@ -53,8 +53,10 @@ public final class OwnedSections implements AutoCloseable {
     holders.clear();
     if (arena != null && arena.scope().isAlive()) {
       pool.sections().removeAll(opened);
-      opened.forEach(blocks -> blocks.table.close());
+      long owed = opened.stream().mapToLong(blocks -> blocks.table.close()).sum();
+      // Only then may others take its room, or the node would have both for a while.
       arena.close();
+      pool.charge(-owed);
       pool.noteChange();
     }
   }

@@ -1,5 +1,7 @@
 package quillstone.index.io;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gathers places in sections and arrays, and then brings them into the cache. Java has no
  * instruction for that, but in a very short loop the processor overlaps the misses: one alone takes
@@ -25,6 +27,9 @@ public final class Prefetcher {
 
   private int size;
   private int runs;
+
+  /** Null until memory is short. */
+  private @Nullable ReadBatch absent;
 
   /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
   public static void keep(int sumOfLoads) {
@@ -58,8 +63,19 @@ public final class Prefetcher {
     addPlace(array, index);
   }
 
+  /** Adds a range that may have to be read from its file. It still needs its check. */
+  public void addFromFile(Section section, long from, long to) {
+    if (absent == null) {
+      absent = new ReadBatch();
+    }
+    section.addTo(absent, from, to);
+  }
+
   /** Loads what has been added since the last call. */
   public void load() {
+    if (absent != null) {
+      absent.read();
+    }
     starts[runs] = size;
     int sum = 0;
     for (int run = 0; run < runs; run++) {

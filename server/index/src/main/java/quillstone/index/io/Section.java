@@ -28,8 +28,6 @@ public final class Section {
   private static final int BLOCK_SHIFT = 14;
   public static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
 
-  public static final int MAX_BATCH = BatchReader.MAX_READS;
-
   /** A word or a vector that starts in a checked range may be loaded whole. */
   static final int PADDING_BYTES = 64;
 
@@ -100,17 +98,20 @@ public final class Section {
     }
   }
 
-  /** Whether memory is so short that it is worth a reader's while to {@link #readTogether}. */
+  /**
+   * Whether it lacks any block that is wanted, so that it is worth while to {@link #readTogether}.
+   */
   public boolean isCrowded() {
-    return pool.isCrowded();
+    return blocks.lacksBlocks();
   }
 
-  /**
-   * Reads in one batch the absent blocks at up to {@link #MAX_BATCH} of so many offsets. It only
-   * spares their checks a read each, and does not replace them.
-   */
+  /** Reads the absent blocks at so many offsets in a {@link ReadBatch}. They still need checks. */
   public void readTogether(long[] offsets, int count) {
-    blocks.readTogether(offsets, count);
+    var batch = new ReadBatch();
+    for (int i = 0; i < count; i++) {
+      addTo(batch, offsets[i], offsets[i] + 1);
+    }
+    batch.read();
   }
 
   /** Like {@link #check}, but it stays until the section is closed. */
@@ -219,6 +220,10 @@ public final class Section {
     return length - otherLength;
   }
 
+  void addTo(ReadBatch batch, long from, long to) {
+    batch.add(blocks, (int) Math.min(blockCount, from >>> BLOCK_SHIFT), endOf(to));
+  }
+
   OwnedBlocks blocks() {
     return blocks;
   }
@@ -240,7 +245,7 @@ public final class Section {
   private boolean isPresent(long offset, int bytes) {
     long end = Math.min(offset + bytes, size());
     for (long block = offset >> BLOCK_SHIFT; block >= 0 && block << BLOCK_SHIFT < end; block++) {
-      if ((blocks.table.present((int) (block >> 6)) >>> block & 1) == 0) {
+      if (!blocks.table.isPresent((int) block)) {
         return blocks.table.isClosed();
       }
     }

@@ -5,7 +5,7 @@ import static quillstone.index.io.Section.BLOCK_BYTES;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -119,19 +119,24 @@ public final class SectionFile {
     }
   }
 
-  /** Lends the action those of some whole blocks that one batch reads, and that are sound. */
-  void readBatch(int[] blocks, ByteSource.BlockConsumer action) {
-    long[] offsets = new long[blocks.length];
-    Arrays.setAll(offsets, i -> start + (long) blocks[i] * BLOCK_BYTES);
+  /** A read of a range of blocks, which lends them to the action if all are sound. */
+  ByteSource.Read toRead(int from, int to, Consumer<MemorySegment> action) {
+    return new ByteSource.Read(
+        file,
+        start + (long) from * BLOCK_BYTES,
+        bytesOf(from, to),
+        bytes -> {
+          if (firstUnsound(from, to, bytes) == to) {
+            action.accept(bytes);
+          }
+        });
+  }
+
+  /** See {@link BatchReader#read}. */
+  static void readTogether(List<ByteSource.Read> reads) {
     ReadWatcher watcher = beginWait(/* likelyCached= */ false);
     try {
-      file.readBlocks(
-          offsets,
-          (i, bytes) -> {
-            if (isSound(blocks[i], bytes)) {
-              action.accept(i, bytes);
-            }
-          });
+      BatchReader.read(reads);
     } finally {
       endWait(watcher);
     }
@@ -165,14 +170,23 @@ public final class SectionFile {
         bytesOf(first, end),
         route,
         bytes -> {
-          for (int block = first; block < end; block++) {
-            if (!isSound(block, bytes.asSlice(bytesOf(first, block), bytesOf(block, block + 1)))) {
-              throw new CorruptSectionException(
-                  "the block at byte " + (long) block * BLOCK_BYTES + " fails its checksum");
-            }
+          long block = firstUnsound(first, end, bytes);
+          if (block < end) {
+            throw new CorruptSectionException(
+                "the block at byte " + block * BLOCK_BYTES + " fails its checksum");
           }
           then.accept(bytes);
         });
+  }
+
+  /** The end of the range if there is none. */
+  private int firstUnsound(int from, int to, MemorySegment bytes) {
+    int block = from;
+    while (block < to
+        && isSound(block, bytes.asSlice(bytesOf(from, block), bytesOf(block, block + 1)))) {
+      block++;
+    }
+    return block;
   }
 
   private static ReadWatcher beginWait(boolean likelyCached) {

@@ -3,12 +3,18 @@ package quillstone.index.io;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static quillstone.index.io.Section.BLOCK_BYTES;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +24,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import quillstone.index.io.ByteSource.Route;
+import quillstone.model.runtime.DiskGate;
 
 /** In each section, every long is its own offset plus one. */
 class BlockPoolTest {
@@ -304,6 +312,111 @@ class BlockPoolTest {
     }
 
     assertThat(popularMisses).isZero();
+  }
+
+  @Test
+  void aSlowReaderKeepsItsOwnBlocksAndNoneThatOthersReadMeanwhile() throws IOException {
+    Section section = sections.shared(fileOf(64));
+    section.wantFrom(0);
+    try (Lease slow = pool.lease()) {
+      section.check(0, MB);
+      Runnable others =
+          () -> IntStream.range(0, 64 * BLOCKS_PER_MB).forEach(block -> read(section, block));
+      CompletableFuture.runAsync(others, Thread.ofPlatform()::start).join();
+
+      assertThat(pool.usedBytes()).isLessThan(5 * MB);
+      assertThat(slow.isRecalled()).isFalse();
+      assertThat(section.getLong(MB / 2)).isEqualTo(MB / 2 + 1);
+    }
+  }
+
+  @Test
+  void aRecallTakesWhatAPausedLeaseKeepsByName() throws IOException {
+    Section section = sections.shared(fileOf(48));
+    section.wantFrom(0);
+    pool.setBudget(64 * MB);
+    try (Lease lease = pool.lease()) {
+      section.check(0, 44 * MB);
+      lease.pause();
+      while (tend()) {}
+
+      assertThat(pool.usedBytes()).isLessThanOrEqualTo(budget.get());
+      assertThat(lease.resume()).isFalse();
+    }
+  }
+
+  @Test
+  void aBatchMakesOneReadOfEachRangeAndLeavesOutADamagedOne(@TempDir Path folder)
+      throws IOException {
+    byte[] bytes = bytesOf(2);
+    bytes[3 * BLOCK_BYTES]++;
+    try (var file = new FileSource(Files.write(folder.resolve("file"), bytes), DiskGate.OPEN)) {
+      assumeTrue(file.isDelivered(0), "this file system has no direct reads");
+      Section one = sections.shared(SectionFile.read(file, 0, bytes.length, Route.CACHED));
+      Section other = sections.shared(one.file());
+      var prefetcher = new Prefetcher();
+      prefetcher.addFromFile(one, MB - 5 * BLOCK_BYTES, MB + 5 * BLOCK_BYTES);
+      prefetcher.addFromFile(other, 2 * MB - 1, other.size());
+      prefetcher.addFromFile(other, 3 * BLOCK_BYTES, 3 * BLOCK_BYTES + 1);
+      prefetcher.load();
+
+      IntStream.range(-5, 5).forEach(block -> read(one, BLOCKS_PER_MB + block));
+      read(other, 2 * BLOCKS_PER_MB - 1);
+      assertThat(pool.misses()).isEqualTo(3);
+      assertThatThrownBy(() -> read(other, 3)).isInstanceOf(CorruptSectionException.class);
+    }
+  }
+
+  @Test
+  void scratchIsTakenNoFasterThanBlocksGoAndOneAtATimeIfTwoDoNotFit() throws Exception {
+    var pages = new CountingPages();
+    var tight = new BlockPool(64 * MB, 0, pages);
+    try (var own = new OwnedSections(tight)) {
+      Section section = own.shared(fileOf(60));
+      Thread second = new Thread(() -> new PoolScratch(44 * MB, tight).close());
+      try (Lease lease = tight.lease()) {
+        section.check(0, section.size());
+        lease.pause();
+        try (var _ = new PoolScratch(44 * MB, tight)) {
+          second.start();
+          while (second.isAlive() && second.getState() != Thread.State.TIMED_WAITING) {
+            Thread.sleep(1);
+          }
+          assertThat(second.isAlive()).isTrue();
+          assertThat(tight.pinnedBytes()).isEqualTo(44 * MB);
+        }
+      }
+      second.join();
+    }
+
+    assertThat(pages.mostBytes).isBetween(60 * MB, (44 + 32 + 16) * MB);
+    assertThat(tight.usedBytes()).isZero();
+  }
+
+  /** Knows the most that has been resident at once. */
+  private static final class CountingPages implements Pages {
+    private final List<MemorySegment> taken = new ArrayList<>();
+    private long releasedBytes;
+    long mostBytes;
+
+    @Override
+    public MemorySegment reserve(long bytes, Arena arena) {
+      return new AnonymousPages().reserve(bytes, arena);
+    }
+
+    @Override
+    public synchronized void take(MemorySegment range) {
+      taken.add(range);
+      taken.removeIf(each -> !each.scope().isAlive());
+      mostBytes =
+          Math.max(
+              mostBytes, taken.stream().mapToLong(MemorySegment::byteSize).sum() - releasedBytes);
+    }
+
+    @Override
+    public synchronized void release(MemorySegment range) {
+      releasedBytes += range.byteSize();
+    }
   }
 
   private boolean tend() {

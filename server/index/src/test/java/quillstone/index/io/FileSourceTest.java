@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -61,7 +62,16 @@ class FileSourceTest {
     try (var file = new FileSource(Files.write(folder.resolve("file"), bytes), DiskGate.OPEN)) {
       assumeTrue(file.isDelivered(0), "this file system has no direct reads");
 
-      file.readBlocks(offsets, (i, block) -> found.put(i, block.toArray(ValueLayout.JAVA_BYTE)));
+      BatchReader.read(
+          IntStream.range(0, offsets.length)
+              .mapToObj(
+                  i ->
+                      new ByteSource.Read(
+                          file,
+                          offsets[i],
+                          Section.BLOCK_BYTES,
+                          block -> found.put(i, block.toArray(ValueLayout.JAVA_BYTE))))
+              .toList());
     }
 
     assertThat(found).containsOnlyKeys(0, 1, 3);
