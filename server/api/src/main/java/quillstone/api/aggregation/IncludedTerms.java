@@ -7,12 +7,11 @@ import java.util.HashSet;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.CharacterRunAutomaton;
-import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
-import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.api.query.DateMath;
+import quillstone.api.query.RegularExpressions;
 import quillstone.http.ApiException;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
@@ -23,11 +22,6 @@ import quillstone.model.search.Value;
 
 /** Reads the {@code include} and {@code exclude} of {@code terms}, as a test of a bucket's key. */
 final class IncludedTerms {
-  private static final int MAX_PATTERN_CHARS = 1000;
-
-  /** About the states of a pattern's automaton, which is built on an event loop. */
-  private static final int MAX_PATTERN_SIZE = 1000;
-
   private IncludedTerms() {}
 
   /** Null if there is neither. */
@@ -48,7 +42,10 @@ final class IncludedTerms {
       return null;
     }
     if (node.isTextual() && field.type().isTextual()) {
-      CharacterRunAutomaton pattern = pattern(options.describe(key), options.required(key));
+      var pattern =
+          new CharacterRunAutomaton(
+              RegularExpressions.automaton(
+                  options.describe(key), options.required(key), RegExp.ALL, 0));
       return term -> pattern.run(term.utf8ToString());
     }
     if (!node.isArray()) {
@@ -80,39 +77,5 @@ final class IncludedTerms {
                   NumberSummary.realOf(
                       field.type(), requireNonNull(dates).parse(field, text, false)));
     };
-  }
-
-  private static CharacterRunAutomaton pattern(String place, String text) {
-    try {
-      if (text.length() <= MAX_PATTERN_CHARS) {
-        var pattern = new RegExp(text);
-        if (sizeOf(pattern) <= MAX_PATTERN_SIZE) {
-          return new CharacterRunAutomaton(
-              Operations.determinize(
-                  pattern.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
-        }
-      }
-    } catch (IllegalArgumentException e) {
-      throw ApiException.badRequest(place + " is no regular expression: " + e.getMessage());
-    } catch (TooComplexToDeterminizeException _) {
-      // Refused below.
-    }
-    throw ApiException.badRequest(place + " is too long or too complex a regular expression");
-  }
-
-  /** Counted repeats are spelled out, and an intersection pairs all the states of its sides. */
-  private static double sizeOf(@Nullable RegExp pattern) {
-    if (pattern == null) {
-      return 0;
-    }
-    return Math.max(
-        1,
-        switch (pattern.kind) {
-          case REGEXP_REPEAT_MIN, REGEXP_REPEAT_MINMAX ->
-              sizeOf(pattern.exp1) * Math.max(pattern.min + 1.0, pattern.max);
-          case REGEXP_INTERSECTION -> (1 + sizeOf(pattern.exp1)) * (1 + sizeOf(pattern.exp2));
-          case REGEXP_STRING -> pattern.s.length();
-          default -> sizeOf(pattern.exp1) + sizeOf(pattern.exp2);
-        });
   }
 }

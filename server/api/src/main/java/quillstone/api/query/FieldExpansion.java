@@ -1,6 +1,8 @@
 package quillstone.api.query;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
@@ -17,7 +19,14 @@ public final class FieldExpansion {
   private static final long MAX_CHARS = 16_000_000;
   private static final int MAX_PATTERNS = 4096;
 
+  private static final int MAX_RULES = 2048;
+
+  /** Each is made into an automaton on an event loop. */
+  private static final int MAX_REGEXPS = 32;
+
   private final Mapping mapping;
+  private final Set<String> regexps = new HashSet<>();
+  private int rules;
   private int clauses;
   private long chars;
   private int patterns;
@@ -53,5 +62,21 @@ public final class FieldExpansion {
               + MAX_CHARS
               + " characters, counted once for each field that is searched: name fewer fields");
     }
+  }
+
+  /** Counts one part of a proximity query. */
+  void countRule() {
+    if (++rules > MAX_RULES) {
+      throw QueryLimits.tooManyClauses();
+    }
+  }
+
+  /** Counts a regular expression with its flags. False if it has been counted before. */
+  boolean countRegexp(String key) {
+    if (regexps.size() == MAX_REGEXPS && !regexps.contains(key)) {
+      throw ApiException.badRequest(
+          "a query may have at most " + MAX_REGEXPS + " regular expressions");
+    }
+    return regexps.add(key);
   }
 }

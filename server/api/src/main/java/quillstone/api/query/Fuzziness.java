@@ -67,6 +67,10 @@ record Fuzziness(int oneEditFrom, int twoEditsFrom, int fixedChars, boolean tran
     return from(edits >= 1 ? 0 : NEVER, edits >= 2 ? 0 : NEVER);
   }
 
+  Fuzziness withLimit(int terms) {
+    return new Fuzziness(oneEditFrom, twoEditsFrom, fixedChars, transposes, terms);
+  }
+
   private Fuzziness from(int oneEdit, int twoEdits) {
     return new Fuzziness(oneEdit, twoEdits, fixedChars, transposes, limit);
   }

@@ -148,6 +148,18 @@ public final class QueryParser {
       case "term" -> ofField(body, "value", values::term);
       case "prefix" -> ofField(body, "value", values::prefix);
       case "wildcard" -> ofField(body, "value", values::wildcard);
+      case "regexp" -> ofField(body, "value", values::regexp);
+      case "intervals" ->
+          ofField(body, "rule", (field, rule) -> IntervalRules.parse(context, field, rule));
+      case "span_near",
+          "span_term",
+          "span_multi",
+          "span_or",
+          "span_not",
+          "span_first",
+          "span_containing",
+          "span_within" ->
+          SpanRules.parse(context, type, body);
       case "range" -> ofField(body, "range", values::range);
       case "terms" -> finished(body, values.terms(body));
       case "ids" -> finished(body, ValueQueries.ids(body.texts("values")));
@@ -183,7 +195,7 @@ public final class QueryParser {
     return finished(options, build.apply(field, options));
   }
 
-  private static Query finished(Options options, Query query) {
+  static Query finished(Options options, Query query) {
     float boost = options.real("boost", 1, Queries.MAX_BOOST);
     options.finish();
     return Queries.boosted(query, boost);

@@ -51,6 +51,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   private final boolean all;
   private final boolean analyzeWildcard;
+  private final boolean leadingWildcards;
   private final float tieBreaker;
   private final String quoteSuffix;
   private final DateMath dates;
@@ -80,6 +81,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
         context.queryStringFields(defaultField == null ? specs : List.of(defaultField), options);
     this.all = Context.isAnd(options, "default_operator");
     this.analyzeWildcard = options.flag("analyze_wildcard", false);
+    this.leadingWildcards = options.flag("allow_leading_wildcard", true);
     MatchMode.Type type = MatchMode.Type.of(options);
     this.tieBreaker = type.tieBreaker(options);
     this.fuzziness = Fuzziness.ofQueryString(options);
@@ -124,8 +126,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
       throw ApiException.badRequest("[query_string] takes [fields] or [default_field], not both");
     }
     context.beginWords(options);
-    // Leading wildcards are refused either way, and there are no regular expressions to bound.
-    var _ = options.flag("allow_leading_wildcard", false);
+    // Regular expressions have a bound of their own.
     var _ = options.node("max_determinized_states");
     var _ = options.choice("enable_position_increments", "true");
     String field = defaultField == null && specs.isEmpty() ? "*" : defaultField;
@@ -254,6 +255,10 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   @Override
   protected @Nullable Query getWildcardQuery(@Nullable String name, String pattern) {
     if (!pattern.equals("*")) {
+      if (!leadingWildcards && (pattern.startsWith("*") || pattern.startsWith("?"))) {
+        throw ApiException.badRequest(
+            "[allow_leading_wildcard] is false, and so [" + pattern + "] is refused");
+      }
       Matcher prefix = PREFIX_AND_SIGNS.matcher(pattern);
       boolean isPrefix = typed && prefix.matches();
       return best(
@@ -288,9 +293,13 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   @Override
-  protected Query getRegexpQuery(@Nullable String name, String text) {
-    throw ApiException.badRequest(
-        "regular expressions, as in [/" + text + "/], are not supported: escape a slash as \\/");
+  protected @Nullable Query getRegexpQuery(@Nullable String name, String text) {
+    return best(
+        fieldsOf(name),
+        text.length(),
+        each ->
+            RegularExpressions.query(
+                context, each, TextQueries.normalize(each, text), Options.empty("query_string")));
   }
 
   @Override

@@ -16,6 +16,7 @@ import quillstone.model.schema.Analyzers.Token;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.search.ProximityRule;
 import quillstone.model.search.Query;
 
 /**
@@ -119,6 +120,21 @@ final class TextQueries {
       }
     }
     return clauses.isEmpty() ? null : Queries.joined(clauses, true);
+  }
+
+  /** A rule for each word of a text field's text, or each run that has several readings. */
+  List<ProximityRule> rules(Field field, String text) {
+    List<List<Token>> parts = TermGraph.parts(tokens(field, Analyzers.ofQueries(field), text));
+    var rules = new ArrayList<ProximityRule>();
+    int end = 0;
+    for (List<Token> part : parts) {
+      ProximityRule rule =
+          ProximityRules.of(field, bestOf(part, reading -> reading.phrase(field.name(), 0)));
+      rules.add(
+          ProximityRules.after(parts.size() == 1 ? 0 : part.getFirst().position() - end, rule));
+      end = part.stream().mapToInt(Token::end).max().orElseThrow();
+    }
+    return rules;
   }
 
   /** The terms near a word of a query string, which is neither cut nor stemmed. */

@@ -25,6 +25,13 @@ record ValueClauses(Context context) {
     return field(name).each(field -> ValueQueries.wildcard(field, value));
   }
 
+  Query regexp(String name, Options options) {
+    String value = options.required("value");
+    List.of("flags", "flags_value", "case_insensitive", "max_determinized_states")
+        .forEach(options::node);
+    return field(name).each(field -> RegularExpressions.query(context, field, value, options));
+  }
+
   Query fuzzy(String name, Options options) {
     String value = options.required("value");
     var fuzziness = Fuzziness.of(options, "prefix_length", "transpositions", "max_expansions");

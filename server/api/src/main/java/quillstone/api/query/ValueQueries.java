@@ -166,10 +166,6 @@ final class ValueQueries {
     if (pattern.equals("*")) {
       return new Query.Exists(field.name());
     }
-    if (!field.leadingWildcards() && (pattern.startsWith("*") || pattern.startsWith("?"))) {
-      throw ApiException.badRequest(
-          "a leading wildcard, as in [" + pattern + "], is not supported: it reads every term");
-    }
     if (pattern.length() > MAX_PATTERN_CHARS || wildcardsIn(pattern) > MAX_WILDCARDS_IN_PATTERN) {
       throw ApiException.badRequest(
           "a prefix or wildcard pattern may have at most %d characters and %d wildcards"

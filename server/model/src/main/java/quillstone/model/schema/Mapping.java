@@ -124,7 +124,7 @@ public record Mapping(
    * @param ignoreMalformed whether a value that the type cannot hold is left out, and not refused
    * @param nullValue what is indexed for a null
    * @param copyTo the paths of other fields that index its values too
-   * @param leadingWildcards whether a pattern may start with one, and so read every term
+   * @param leadingWildcards whether it was declared with the type {@code wildcard}
    * @param tuning options that change no answer, as a JSON object. They are only shown again.
    * @param analyzer a text's, if its analysis is custom, or a keyword's normalizer
    * @param searchAnalyzer for queries, if that is another

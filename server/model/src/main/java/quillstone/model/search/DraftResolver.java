@@ -169,7 +169,10 @@ public final class DraftResolver {
     for (WordPattern pattern : ProximityTerms.patterns(open)) {
       List<Query.Term> terms =
           textsOf(pattern).stream().map(text -> new Query.Term(open.field(), text)).toList();
-      long units = Math.round(IDF_UNITS * idfOfUncounted(terms, found, counted));
+      long units =
+          ProximityTerms.weighs(open, pattern)
+              ? Math.round(IDF_UNITS * idfOfUncounted(terms, found, counted))
+              : 0;
       idf +=
           statistics.documentFrequencies().computeIfAbsent(pattern.summed(), _ -> units)
               / IDF_UNITS;

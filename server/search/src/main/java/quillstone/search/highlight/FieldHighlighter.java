@@ -69,10 +69,11 @@ record FieldHighlighter(Highlight highlight, List<SoughtTerms> sought, SearchAcc
   private List<String> ofMatches(FieldText text) {
     int fragments = highlight.fragments();
     int perSnippet = Math.max(MATCHES_PER_SNIPPET, highlight.fragmentChars() / CHARS_PER_MATCH);
-    // A snippet's surroundings cannot be analyzed again by themselves with a custom analyzer.
+    // A snippet's surroundings cannot be analyzed again by themselves with a custom analyzer,
+    // and may lack a part of what a rule of proximity matches.
     boolean findsAll = fragments == 0;
     for (SoughtTerms each : sought) {
-      findsAll |= each.field().analysis() == Mapping.Analysis.CUSTOM;
+      findsAll |= each.field().analysis() == Mapping.Analysis.CUSTOM || !each.rules().isEmpty();
     }
     int enough = findsAll ? Integer.MAX_VALUE : perSnippet * fragments;
     try (Matches matches = find(text, new Span(0, text.length()), enough)) {

@@ -57,6 +57,7 @@ final class MatchFinder {
       account.poll(finder.found.length);
       at = finder.skip(finder.analyzer.analyze(at));
     }
+    finder.matches.markRules(text);
     return finder.matches;
   }
 

@@ -29,7 +29,7 @@ final class Matches implements AutoCloseable {
   static final class Word {
     final int start;
     int end;
-    private final int position;
+    final int position;
     private int clause = SoughtTerms.NO_CLAUSE;
 
     // Where a match ends that begins here: the longest of an exact phrase, and the shortest of one
@@ -55,6 +55,7 @@ final class Matches implements AutoCloseable {
   /** For each term of a phrase, its latest words: at least those that a match may yet have. */
   private final Map<String, List<Word>> phraseWords = new HashMap<>();
 
+  private final List<SoughtRule.Candidates> candidates = new ArrayList<>(0);
   private int[] counts;
   private final int enough;
   private int fullClauses;
@@ -70,6 +71,11 @@ final class Matches implements AutoCloseable {
     this.account = account;
     this.enough = enough;
     counts = new int[sought.clauses()];
+    for (SoughtRule rule : sought.rules()) {
+      candidates.add(rule.new Candidates());
+      // A rule may count positions from the start of the text.
+      lastOpenPosition = Math.max(lastOpenPosition, rule.reach());
+    }
     mayOverlap = sought.field().analysis() == Mapping.Analysis.CUSTOM;
   }
 
@@ -88,7 +94,7 @@ final class Matches implements AutoCloseable {
   /** The marked words, in the order of the text. */
   List<Word> marked() {
 
-    if (mayOverlap || !phraseWords.isEmpty()) {
+    if (mayOverlap || !phraseWords.isEmpty() || !candidates.isEmpty()) {
       words.sort(Comparator.comparingInt(word -> word.start));
     }
     if (mayOverlap) {
@@ -143,7 +149,9 @@ final class Matches implements AutoCloseable {
   void add(String term, int start, int end, int position) {
     int clause = sought.clauseOf(term);
     List<Phrase> phrases = sought.phrasesWith(term);
-    if (phrases.isEmpty() && (clause == SoughtTerms.NO_CLAUSE || hasEnough(clause))) {
+    if (phrases.isEmpty()
+        && candidates.isEmpty()
+        && (clause == SoughtTerms.NO_CLAUSE || hasEnough(clause))) {
       return;
     }
     var word = new Word(start, end, position);
@@ -154,12 +162,27 @@ final class Matches implements AutoCloseable {
     if (!phrases.isEmpty()) {
       remember(word, phraseWords.computeIfAbsent(term, _ -> new ArrayList<>()));
     }
+    for (int i = 0; i < candidates.size(); i++) {
+      int taken = candidates.get(i).offer(term, word);
+      if (taken > 0) {
+        chargeWords(taken);
+        lastOpenPosition = Math.max(lastOpenPosition, position + candidates.get(i).rule().reach());
+      }
+    }
     account.poll(phrases.size());
     for (Phrase phrase : phrases) {
       if (!hasEnough(phrase.clause())) {
         lastOpenPosition = Math.max(lastOpenPosition, position + phrase.reach());
         matchUpTo(word, phrase);
       }
+    }
+  }
+
+  /** Marks what the rules of proximity match, once it has been given the whole text. */
+  void markRules(FieldText text) {
+    for (SoughtRule.Candidates each : candidates) {
+      int clause = each.rule().clause();
+      counts[clause] = each.mark(text, word -> mark(word, clause));
     }
   }
 

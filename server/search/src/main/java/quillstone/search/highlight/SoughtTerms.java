@@ -6,19 +6,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.search.WildcardQuery;
-import org.apache.lucene.util.automaton.CharacterRunAutomaton;
-import org.apache.lucene.util.automaton.Operations;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Mapping;
-import quillstone.model.search.HitOrder;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
 
 /**
- * What a query looks for in one field, as numbered <em>clauses</em>: terms, patterns and phrases.
- * What it forbids is never marked.
+ * What a query looks for in one field, as numbered <em>clauses</em>: terms, patterns, phrases and
+ * rules of proximity. What it forbids is never marked.
  */
 final class SoughtTerms {
   static final int NO_CLAUSE = -1;
@@ -57,6 +52,7 @@ final class SoughtTerms {
   private final Map<String, Integer> terms = new HashMap<>();
   private final List<Pattern> patterns = new ArrayList<>();
   private final Map<String, List<Phrase>> phrasesByTerm = new HashMap<>();
+  private final List<SoughtRule> rules = new ArrayList<>(0);
   private final List<Opening> openings = new ArrayList<>();
   private boolean skims;
   private int clauses;
@@ -98,6 +94,10 @@ final class SoughtTerms {
     return clause == null ? NO_CLAUSE : clause;
   }
 
+  List<SoughtRule> rules() {
+    return rules;
+  }
+
   List<Phrase> phrasesWith(String term) {
     return phrasesByTerm.getOrDefault(term, List.of());
   }
@@ -108,13 +108,10 @@ final class SoughtTerms {
       case Query.Term term when isOfField(term.field()) -> addTerm(term.text());
       case Query.Terms any when isOfField(any.field()) -> any.texts().forEach(this::addTerm);
       case Query.Phrase phrase when isOfField(phrase.field()) -> addPhrase(phrase);
-      case Query.Wildcard like when isOfField(like.field()) -> addWildcard(like.pattern());
-      case Query.TermRange range when isOfField(range.field()) ->
-          addPattern(
-              "",
-              term ->
-                  isOrdered(range.from(), term, range.fromIncluded())
-                      && isOrdered(term, range.to(), range.toIncluded()));
+      case Query.Wildcard like when isOfField(like.field()) -> addPattern(like);
+      case Query.Regexp like when isOfField(like.field()) -> addPattern(like);
+      case Query.Proximity near when isOfField(near.field()) -> addRule(near);
+      case Query.TermRange range when isOfField(range.field()) -> addPattern(range);
       case Query.Bool bool -> {
         bool.must().forEach(this::add);
         bool.should().forEach(this::add);
@@ -160,28 +157,19 @@ final class SoughtTerms {
     return opening(phrase.query.terms().get(term), true, next, phrase.clause);
   }
 
-  private void addWildcard(String pattern) {
-    int literal = 0;
-    while (literal < pattern.length() && "*?\\".indexOf(pattern.charAt(literal)) < 0) {
-      literal++;
-    }
-    String prefix = pattern.substring(0, literal);
-    if (pattern.substring(literal).equals("*")) {
-      addPattern(prefix, term -> term.startsWith(prefix));
-    } else {
-      account.poll();
-      var automaton =
-          new CharacterRunAutomaton(
-              WildcardQuery.toAutomaton(
-                  new Term(field.name(), pattern), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
-      account.charge(automaton.ramBytesUsed());
-      addPattern(prefix, automaton::run);
-    }
+  private void addPattern(Query query) {
+    TermPattern pattern = TermPattern.of(query, account);
+    patterns.add(new Pattern(pattern.fits(), clauses));
+    openings.add(opening(pattern.start(), false, null, clauses++));
   }
 
-  private void addPattern(String prefix, Predicate<String> fits) {
-    patterns.add(new Pattern(fits, clauses));
-    openings.add(opening(prefix, false, null, clauses++));
+  private void addRule(Query.Proximity query) {
+    var rule = new SoughtRule(query, clauses++, account);
+    rules.add(rule);
+    for (TermPattern word : rule.words()) {
+      account.charge(TERM_BYTES);
+      openings.add(opening(word.start(), word.whole(), null, rule.clause()));
+    }
   }
 
   /** A match with no known start could be anywhere, and its opening is never used. */
@@ -200,9 +188,5 @@ final class SoughtTerms {
 
   private boolean isOfField(String name) {
     return anyField || name.equals(field.name());
-  }
-
-  private static boolean isOrdered(@Nullable String low, @Nullable String high, boolean orEqual) {
-    return low == null || high == null || HitOrder.compareText(low, high) < (orEqual ? 1 : 0);
   }
 }

@@ -73,7 +73,9 @@ final class IntervalFinder extends RuleFinder {
 
   private IntervalsSource sourceOf(Query terms) {
     int number = shape().numberOf(terms);
-    return new WordSource(number, word(number), account);
+    // To OpenSearch, text with only stop words has no length, and so lowers its rivals' scores.
+    int length = terms instanceof Query.Terms any && any.texts().isEmpty() ? 0 : 1;
+    return new WordSource(number, length, word(number), account);
   }
 
   private IntervalsSource within(IntervalsSource source, Passage passage) {

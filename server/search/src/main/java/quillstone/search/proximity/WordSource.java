@@ -19,11 +19,13 @@ final class WordSource extends IntervalsSource {
   static final int DOCS_PER_TEXT = 2;
 
   private final int number;
+  private final int length;
   private final WordPositions word;
   private final SearchAccount account;
 
-  WordSource(int number, WordPositions word, SearchAccount account) {
+  WordSource(int number, int length, WordPositions word, SearchAccount account) {
     this.number = number;
+    this.length = length;
     this.word = word;
     this.account = account;
   }
@@ -45,7 +47,7 @@ final class WordSource extends IntervalsSource {
 
   @Override
   public int minExtent() {
-    return 1;
+    return length;
   }
 
   @Override

@@ -26,6 +26,7 @@ import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.highlight.SnippetCutter.Span;
+import quillstone.testkit.search.RandomRules;
 
 class MatchFinderTest {
   private static final List<String> WORDS =
@@ -213,10 +214,49 @@ class MatchFinderTest {
             .toList());
   }
 
+  @ParameterizedTest
+  @EnumSource(value = Mapping.Analysis.class, names = "CUSTOM", mode = EnumSource.Mode.EXCLUDE)
+  void skimmingMarksForSpansAndIntervalsWhatAnalyzingEverythingWould(Mapping.Analysis analysis)
+      throws IOException {
+    var random = new SplittableRandom(1);
+    var field = new Mapping.Field("body", "body", Mapping.Type.TEXT, analysis, Integer.MAX_VALUE);
+    List<String> terms =
+        Analyzers.tokens(Analyzers.of(field), text(random, 100), 100).stream()
+            .map(Token::term)
+            .toList();
+    int marked = 0;
+    for (int i = 0; i < 1500; i++) {
+      String text = text(random, 120);
+      var rules =
+          new RandomRules(
+              random,
+              () -> new Query.Term("body", terms.get(random.nextInt(terms.size()))),
+              i % 2 == 0);
+      var query = new Query.Proximity("body", rules.rule(1 + i % 3), rules.spans(), 0);
+      var sought = new SoughtTerms(field, query, false, SearchAccount.alone());
+      var values = new FieldText();
+      List.of(text.split("\0", -1)).forEach(values::addValue);
+      Matches all = analyzeAll(sought, text);
+      all.markRules(values);
+
+      Matches skimmed =
+          MatchFinder.find(
+              sought,
+              values,
+              new Span(0, values.length()),
+              Integer.MAX_VALUE,
+              SearchAccount.alone());
+
+      assertThat(marks(skimmed, text)).as("%s in %s", query, text).isEqualTo(marks(all, text));
+      marked += all.marked().isEmpty() ? 0 : 1;
+    }
+    assertThat(marked).isGreaterThan(200);
+  }
+
   private static Matches analyzeAll(SoughtTerms sought, String text) throws IOException {
     var matches = new Matches(sought, Integer.MAX_VALUE, SearchAccount.alone());
     int start = 0;
-    int position = 0;
+    int position = -1;
     for (String value : text.split("\0", -1)) {
       try (TokenStream stream = Analyzers.of(sought.field()).tokenStream("", value)) {
         var term = stream.addAttribute(CharTermAttribute.class);

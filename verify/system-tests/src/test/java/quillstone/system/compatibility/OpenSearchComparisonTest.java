@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -72,8 +73,18 @@ class OpenSearchComparisonTest {
   @Test
   void generatedSearchesGetTheSameAnswerOrAKnownRefusal(@TempDir Path folder) throws IOException {
     var generator = new RequestGenerator(Long.getLong("seed", 1));
-    int requests = Integer.getInteger("requests", 10_000);
-    List<String> lines = Stream.generate(generator::next).distinct().limit(requests).toList();
+    compare(folder, generator::next, Integer.getInteger("requests", 10_000));
+  }
+
+  @Test
+  void soDoIntervalsAndSpans(@TempDir Path folder) throws IOException {
+    var generator = new ProximityGenerator(Long.getLong("seed", 1));
+    compare(folder, generator::next, Integer.getInteger("requests", 3000));
+  }
+
+  private static void compare(Path folder, Supplier<String> generator, int requests)
+      throws IOException {
+    List<String> lines = Stream.generate(generator).distinct().limit(requests).toList();
     var answered = new AtomicInteger();
     List<String> surprises;
     try (var both = new SideBySide(folder, 16, 1)) {

@@ -16,11 +16,11 @@ import quillstone.model.search.ProximityRule.Word;
 import quillstone.model.search.Query;
 
 /** Seeded rules of all the shapes that span queries or {@code intervals} can have. */
-record RandomRules(RandomGenerator random, Supplier<Query> words, boolean spans) {
+public record RandomRules(RandomGenerator random, Supplier<Query> words, boolean spans) {
   private static final List<Integer> GAPS = List.of(0, 0, 1, 2, 5, 20, 102, ProximityRule.ANY_GAPS);
   private static final int SPAN_RELATIONS = 3;
 
-  ProximityRule rule(int depth) {
+  public ProximityRule rule(int depth) {
     return switch (depth == 0 ? -1 : random.nextInt(8)) {
       case -1 -> new Word(words.get());
       case 0 -> new AnyOf(List.of(part(depth), part(depth)));

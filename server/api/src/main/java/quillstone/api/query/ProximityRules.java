@@ -1,0 +1,105 @@
+package quillstone.api.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.queries.intervals.Intervals;
+import org.apache.lucene.search.IndexSearcher;
+import quillstone.http.ApiException;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Field;
+import quillstone.model.search.LuceneIntervals;
+import quillstone.model.search.ProximityRule;
+import quillstone.model.search.ProximityRule.AnyOf;
+import quillstone.model.search.ProximityRule.Near;
+import quillstone.model.search.ProximityRule.Order;
+import quillstone.model.search.ProximityRule.Widened;
+import quillstone.model.search.ProximityRule.Word;
+import quillstone.model.search.Query;
+import quillstone.model.search.QueryDraft;
+
+/** What {@code intervals}, the span queries and a search box's connectors share. */
+final class ProximityRules {
+  private ProximityRules() {}
+
+  static Query intervals(Field field, ProximityRule rule) {
+    requirePositions(field);
+    List<Query> words = ProximityRule.wordsOf(rule);
+    try {
+      var _ =
+          new LuceneIntervals(
+                  word -> Intervals.term(Integer.toString(words.indexOf(word))),
+                  (source, _) -> source)
+              .of(rule);
+    } catch (IllegalArgumentException | IndexSearcher.TooManyClauses _) {
+      throw new ApiException(
+          400,
+          "too_many_clauses",
+          "a proximity query has too many ways to match: give fewer alternatives of several words, and fewer parts that may not overlap");
+    }
+    var query = new Query.Proximity(field.name(), rule, /* spans= */ false, 0);
+    return words.stream().anyMatch(Query.Draft.class::isInstance)
+        ? new Query.Draft(new QueryDraft.OpenProximity(query))
+        : query;
+  }
+
+  static Query spans(Field field, ProximityRule rule) {
+    requirePositions(field);
+    return new Query.Draft(
+        new QueryDraft.OpenProximity(
+            new Query.Proximity(field.name(), rule, /* spans= */ true, 0)));
+  }
+
+  static void requirePositions(Field field) {
+    if (field.type() != Mapping.Type.TEXT) {
+      throw new InvalidValueException("only a text field knows how near its words are");
+    }
+  }
+
+  /** The rule for what {@link TextQueries} makes of a word, a prefix or a phrase. */
+  static ProximityRule of(Field field, Query words) {
+    return switch (words) {
+      case Query.Phrase phrase -> phrase(phrase);
+      case Query.Bool all when !all.must().isEmpty() ->
+          near(each(field, all.must()), Order.ORDERED, 0);
+      case Query.Bool any -> anyOf(each(field, any.should()));
+      case Query.DisMax any -> anyOf(each(field, any.clauses()));
+      case Query.ConstantScore(Query inner) -> of(field, inner);
+      case Query.Exists _ ->
+          throw ApiException.badRequest("a proximity query cannot look for any word at all");
+      case Query.MatchNone _ -> nothing(field);
+      default -> new Word(words);
+    };
+  }
+
+  static ProximityRule nothing(Field field) {
+    return new Word(new Query.Terms(field.name(), List.of()));
+  }
+
+  static ProximityRule near(List<ProximityRule> parts, Order order, int maxGaps) {
+    return parts.size() == 1 ? parts.getFirst() : new Near(parts, order, maxGaps);
+  }
+
+  static ProximityRule anyOf(List<ProximityRule> parts) {
+    return parts.size() == 1 ? parts.getFirst() : new AnyOf(parts);
+  }
+
+  /** The rule, with the places of so many stop words before it. */
+  static ProximityRule after(int skipped, ProximityRule rule) {
+    return skipped > 0 ? new Widened(rule, skipped, 0) : rule;
+  }
+
+  private static List<ProximityRule> each(Field field, List<Query> queries) {
+    return queries.stream().map(query -> of(field, query)).toList();
+  }
+
+  private static ProximityRule phrase(Query.Phrase phrase) {
+    var parts = new ArrayList<ProximityRule>();
+    List<Integer> positions = phrase.positions();
+    for (int i = 0; i < positions.size(); i++) {
+      var word = new Word(new Query.Term(phrase.field(), phrase.terms().get(i)));
+      parts.add(after(i == 0 ? 0 : positions.get(i) - positions.get(i - 1) - 1, word));
+    }
+    return near(parts, Order.ORDERED, 0);
+  }
+}
