@@ -49,6 +49,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   /** Whether it comes from a {@link SearchBox}, whose user has no options to set. */
   private final boolean typed;
 
+  /** What a search box has in the place of regular expressions. */
+  private final List<ConnectorChain> chains;
+
   private final boolean all;
   private final boolean analyzeWildcard;
   private final boolean leadingWildcards;
@@ -72,11 +75,12 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
       List<String> specs,
       Values options,
       WordMode mode,
-      boolean typed) {
+      @Nullable List<ConnectorChain> ofBox) {
     super(defaultField, null);
     this.context = context;
     this.mode = mode;
-    this.typed = typed;
+    this.typed = ofBox != null;
+    this.chains = ofBox == null ? List.of() : ofBox;
     this.defaultFields =
         context.queryStringFields(defaultField == null ? specs : List.of(defaultField), options);
     this.all = Context.isAnd(options, "default_operator");
@@ -114,12 +118,12 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
         context,
         options,
         options.flag("escape", false) ? escape(given) : CurlyQuotes.straighten(given),
-        /* typed= */ false);
+        /* ofBox= */ null);
   }
 
   /** The caller has held the text to its limits, as it was before any escaping. */
   static quillstone.model.search.Query fromText(
-      Context context, Options options, String text, boolean typed) {
+      Context context, Options options, String text, @Nullable List<ConnectorChain> ofBox) {
     List<String> specs = options.texts("fields");
     String defaultField = options.text("default_field");
     if (defaultField != null && !specs.isEmpty()) {
@@ -133,13 +137,13 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     return withMinimum(
         WordMode.parse(
             options,
-            mode -> new QueryString(context, field, specs, options, mode, typed).read(text)),
+            mode -> new QueryString(context, field, specs, options, mode, ofBox).read(text)),
         Queries.minimumOf(options));
   }
 
   static quillstone.model.search.Query fromUrl(Context context, Parameters url) {
     return new QueryString(
-            context, url.text("df", "*"), List.of(), url, WordMode.STANDARD, /* typed= */ false)
+            context, url.text("df", "*"), List.of(), url, WordMode.STANDARD, /* ofBox= */ null)
         .read(CurlyQuotes.straighten(QueryLimits.checkedText(url.required("q"), "(")));
   }
 
@@ -294,6 +298,11 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   @Override
   protected @Nullable Query getRegexpQuery(@Nullable String name, String text) {
+    if (typed) {
+      return embed(
+          ConnectorRules.query(
+              context, fieldsOf(name), tieBreaker, chains.get(Integer.parseInt(text))));
+    }
     return best(
         fieldsOf(name),
         text.length(),

@@ -1,6 +1,7 @@
 package quillstone.api.query;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.MatchResult;
@@ -25,7 +26,7 @@ final class SearchBox {
   /** A sign that a sentence may have after a prefix, as in {@code e-mai*,}. */
   static final String AFTER_PREFIX = "[\\p{Po}\\p{Pe}\\p{Pf}~&&[^*\\\\]]";
 
-  private static final String WORD_END = "(?![^\\s()\"|])";
+  static final String WORD_END = "(?![^\\s()\"|])";
   private static final String BOOST = "\\^[0-9]{1,6}+(?:\\.[0-9]++)?+" + WORD_END;
 
   /** With no field named, {@code 10^6} is a number. */
@@ -35,23 +36,24 @@ final class SearchBox {
   private static final String DATE_MATH = "(?<=[0-9Z])\\|\\|(?=[+/-])";
 
   /** A field's name before a value, which neither a URL nor a title with a colon has. */
-  private static final String NAME = "[\\p{L}_][\\p{L}\\p{N}_.-]*+:(?=[^\\s/)|])";
+  static final String NAME = "[\\p{L}_][\\p{L}\\p{N}_.-]*+:(?=[^\\s/)|])";
 
   /** An escaped quote ends one only if no other does. */
-  private static final Pattern PHRASE =
+  static final Pattern PHRASE =
       pattern("\"((?:[^\"\\\\]|\\\\.)*+|[^\"]*+)\"(~[0-9]{1,9}+(?:\\.[0-9]++)?+)?");
 
   private static final Pattern FIELD = pattern(NAME);
   private static final Pattern IDLE = pattern("\\s++|\\++|AND" + WORD_END);
-  private static final Pattern OR = pattern("\\|++|OR" + WORD_END);
+  static final Pattern OR = pattern("\\|++|OR" + WORD_END);
 
   /** The hyphen of {@code 1(a)-(j)} starts no word, and so excludes nothing. */
   private static final Pattern NOT =
       pattern("NOT" + WORD_END + "|(?<![^\\s(|+])-(?=[^\\s)|-])|(?<![^\\s(])!(?=" + NAME + ")");
 
   private static final Pattern BANG = pattern("(?<![^\\s(])!(?=[\\p{L}\\p{N}(\"])");
-  private static final Pattern OPEN = pattern("\\(");
-  private static final Pattern CLOSE = pattern("\\)");
+  private static final Pattern BUT_NOT = pattern("(?<!\\S)%(?=\\s)");
+  static final Pattern OPEN = pattern("\\(");
+  static final Pattern CLOSE = pattern("\\)");
   private static final Pattern BRACKETED = pattern("[\\[{][^\\]}]*+[\\]}]");
   private static final Pattern TO = pattern("(?i)[ \\[{]to[ \\]}]");
   private static final Pattern RANGE =
@@ -59,7 +61,7 @@ final class SearchBox {
   private static final Pattern BOOSTED = pattern(BOOST);
 
   /** A quote starts one only where it has no partner. */
-  private static final Pattern WORD =
+  static final Pattern WORD =
       pattern("\"|(?:%s|(?!%s)[^\\s()\"|])++".formatted(ESCAPE, WORD_BOOST));
 
   /** The same, in a named field. */
@@ -99,6 +101,12 @@ final class SearchBox {
   /** No range starts after this, which saves looking for its end at every bracket. */
   private final int lastRangeEnd;
 
+  /** Null unless connectors were asked for. */
+  private final @Nullable ConnectorReader connectors;
+
+  /** The query string has each as its number between slashes, which typed text cannot give. */
+  private final List<ConnectorChain> chains = new ArrayList<>();
+
   private boolean namesField;
 
   /** The first name that is no field, and was taken as text. */
@@ -111,21 +119,26 @@ final class SearchBox {
   private int at;
   private MatchResult taken;
 
-  private SearchBox(Mapping mapping, String text) {
+  private SearchBox(Mapping mapping, String text, boolean hasConnectors) {
+    connectors = hasConnectors ? new ConnectorReader(text) : null;
     this.mapping = mapping;
     this.text = text;
     lastRangeEnd = Math.max(text.lastIndexOf(']'), text.lastIndexOf('}'));
     taken = FIELD.matcher(text);
   }
 
-  private static Pattern pattern(String regex) {
+  static Pattern pattern(String regex) {
     return Pattern.compile(regex, Pattern.UNICODE_CHARACTER_CLASS | Pattern.DOTALL);
   }
 
   /** Tells {@code ifNoMatch} what the user is to hear in place of an empty result. */
   static Query fromClause(Context context, Options options, Consumer<ApiException> ifNoMatch) {
     String typed = QueryLimits.checkedText(options.required("query"), "(");
-    var box = new SearchBox(context.mapping(), CurlyQuotes.straighten(typed));
+    // Connectors give lawyers /5, /s and neglig!. They are off by default so that "Yahoo!" and
+    // "+1 555" stay text: turn them on for legal research (journal/proximity.md).
+    var box =
+        new SearchBox(
+            context.mapping(), CurlyQuotes.straighten(typed), options.flag("connectors", false));
     String text = box.queryString();
     if (box.strangeName != null) {
       var refusal =
@@ -147,7 +160,7 @@ final class SearchBox {
             .put("words_in_any_field", true);
     clause.putArray("fields").add("*");
     return orId(
-        QueryString.fromText(context, Options.of("search_box", clause), text, /* typed= */ true),
+        QueryString.fromText(context, Options.of("search_box", clause), text, box.chains),
         typed.strip());
   }
 
@@ -167,6 +180,9 @@ final class SearchBox {
     if (namesField) {
       // A field gives more signs a meaning, also before it.
       at = 0;
+      if (connectors != null) {
+        connectors.rewind();
+      }
       read = clauses(/* nested= */ false, /* inField= */ false);
     }
     return read.isEmpty() && !namesField ? unspelled(escaped(text.strip(), "")) : read;
@@ -184,15 +200,18 @@ final class SearchBox {
         }
       } else if (take(OR)) {
         or = true;
-      } else if (take(NOT) || (namesField && take(BANG))) {
+      } else if (take(NOT) || (namesField && take(BANG)) || (connectors != null && take(BUT_NOT))) {
         not = !not;
+      } else if (connectors != null && take(ConnectorReader.CONNECTOR)) {
+        throw ConnectorReader.unjoined(taken.group());
       } else if (!take(IDLE) && !take(BOOSTED)) {
         String field = take(FIELD) ? taken.group() : "";
         negations += not ? 1 : 0;
         String operand = field.isEmpty() ? "" : textWithColon(field);
         if (operand.isEmpty()) {
           namesField |= !field.isEmpty();
-          operand = operand(inField || !field.isEmpty());
+          operand = chain(field);
+          operand = operand.isEmpty() ? operand(inField || !field.isEmpty()) : operand;
         } else {
           field = "";
         }
@@ -234,6 +253,24 @@ final class SearchBox {
     return (oneWord ? "" : TITLE + ":") + phrase(nameAndColon + taken.group());
   }
 
+  /** Takes what connectors join from here on, or else nothing. A name governs one operand. */
+  private String chain(String nameAndColon) {
+    if (connectors == null) {
+      return "";
+    }
+    Mapping.Field named = mapping.field(nameAndColon.replace(":", ""));
+    ConnectorChain chain =
+        nameAndColon.isEmpty()
+            ? connectors.chainAt(at)
+            : named != null && named.type() == Mapping.Type.TEXT ? connectors.phraseAt(at) : null;
+    if (chain == null) {
+      return "";
+    }
+    at = connectors.end();
+    chains.add(chain);
+    return "/" + (chains.size() - 1) + "/";
+  }
+
   private String operand(boolean inField) {
     if (take(OPEN)) {
       String inner = clauses(/* nested= */ true, inField);
@@ -250,7 +287,12 @@ final class SearchBox {
     if (inField && at < lastRangeEnd && take(BRACKETED)) {
       return rangeOrPhrase(SPACE.matcher(taken.group()).replaceAll(" "));
     }
-    return take(inField ? VALUE : WORD) ? unspelled(word(taken.group(), inField)) : "";
+    if (!take(inField ? VALUE : WORD)) {
+      return "";
+    }
+    boolean truncated = connectors != null && taken.group().contains("!");
+    return unspelled(
+        word(truncated ? ConnectorReader.withAsterisks(taken.group()) : taken.group(), inField));
   }
 
   private static String rangeOrPhrase(String bracketed) {

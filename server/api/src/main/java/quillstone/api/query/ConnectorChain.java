@@ -1,0 +1,20 @@
+package quillstone.api.query;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.search.ProximityRule.Passage;
+
+/** Words that the connectors of legal research join, as in {@code (car OR auto!) /5 accident}. */
+sealed interface ConnectorChain {
+  /** One word, or those of a phrase, as typed. A truncated one ends in an asterisk. */
+  record Words(String text) implements ConnectorChain {}
+
+  record Either(List<ConnectorChain> alternatives) implements ConnectorChain {}
+
+  /** Operands with a connector between each two. Those are all of one passage, or of none. */
+  record Joined(List<ConnectorChain> operands, List<Connector> connectors)
+      implements ConnectorChain {}
+
+  /** Its operands are at most so many words apart, which is 1 for neighbours. */
+  record Connector(boolean ordered, int distance, @Nullable Passage passage) {}
+}

@@ -1,0 +1,189 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.RunningCluster;
+
+/** The connectors of legal research, with their snippets, on a real cluster. */
+class ConnectorsTest {
+  private static final List<String> TEXTS =
+      List.of(
+          "The driver was negligent. The city was not. A second driver came much later.",
+          "In Smith v. Acme Corp. Holdings, 410 U.S. 113, negligence was found.\n\nThe city appealed.",
+          "Negligently, the\ntruck driver ran a red light on 9/11. Yahoo! said so.",
+          "Yahoos drove a car");
+
+  private static RunningCluster cluster;
+  private static Http api;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) {
+    cluster = new RunningCluster(folder, 3, 2, "--heap", "512m");
+    api = cluster.http("n1");
+    String english =
+        "{\"mappings\":{\"properties\":{\"body\":{\"type\":\"text\",\"analyzer\":\"english\"}}}}";
+    assertThat(api.send("PUT", "/stemmed?timeout=30s", english).status()).isEqualTo(200);
+    for (int i = 0; i < TEXTS.size(); i++) {
+      put("archive", "d" + i, TEXTS.get(i));
+      put("stemmed", "d" + i, TEXTS.get(i));
+    }
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          archive => driver /2 neglig! => d0 driver negligent
+          archive => driver w/3 neglig! => d0 driver negligent d2 Negligently driver
+          archive => neglig! +3 driver => d2 Negligently driver
+          archive => driver /1 neglig! => ``
+          archive => city /s neglig! => ``
+          archive => city /p neglig! => d0 negligent city
+          archive => smith +s neglig! => d1 Smith negligence
+          archive => neglig! +s smith => ``
+          archive => (car OR truck) /s "red light" /s neglig! => d2 Negligently truck red light
+          archive => car OR truck /2 dr! => d2 truck driver d3 drove car
+          archive => driver /3 neglig! % truck => d0 driver negligent
+          archive => city -(city /p neglig!) => d1 city
+          archive => body:(red /1 light)^2 => d2 red light
+          archive => title:(red /1 light) => ``
+          archive => "neglig! was found" => d1 negligence was found
+          archive => yahoo! => d2 Yahoo d3 Yahoos
+          archive => light /2 9/11 => d2 light 9 11
+          stemmed => "drivers was neglig!" => d0 driver negligent
+          stemmed => "neglig! was found" => d1 negligence found
+          stemmed => negligence! /s drivers /s the => d0 driver negligent d2 Negligently driver
+          """)
+  void findsAndMarksOnlyWhatIsNear(String index, String typed, String idsAndMarks) {
+    var found = new ArrayList<String>();
+    for (JsonNode hit : hits(search(index, typed, true))) {
+      found.add(hit.path("_id").asText());
+      Pattern.compile("<em>(.*?)</em>")
+          .matcher(hit.path("highlight").toString())
+          .results()
+          .forEach(mark -> found.add(mark.group(1)));
+    }
+
+    assertThat(String.join(" ", found)).isEqualTo(idsAndMarks);
+  }
+
+  @Test
+  void theyAreTextUnlessAskedFor() {
+    assertThat(search("archive", "Yahoo! 9 /11", false).ids()).containsExactly("d2");
+    assertThat(search("archive", "Yahoo!", false).ids()).containsExactly("d2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/5 car",
+        "car /s",
+        "(car truck) /5 red",
+        "car /5 -red",
+        "title:car +2 red",
+        "kind:(a /2 b)"
+      })
+  void oneThatJoinsNothingIsRefused(String typed) {
+    assertThat(search("archive", typed, true).status()).isEqualTo(400);
+  }
+
+  @Test
+  void aChainMatchesWhereverEachWordIsNearTheNext() {
+    var random = new Random(1);
+    var texts = new TreeMap<String, String>();
+    for (int i = 0; i < 40; i++) {
+      String text =
+          random
+              .ints(24, 0, 7)
+              .mapToObj(n -> "xyzqqq.".substring(n, n + 1))
+              .collect(Collectors.joining())
+              .replaceAll("^\\.+|(?<=\\.)\\.+", "");
+      texts.put("r" + i, text);
+      put("archive", "r" + i, text.replaceAll("[a-z]", " W$0"));
+    }
+    List<String> connectors = List.of("/1", "/3", "+2", "+4", "/s", "+s");
+    for (String first : connectors) {
+      for (String second : connectors) {
+        if (first.endsWith("s") == second.endsWith("s")) {
+          String typed = "wx %s wy %s wz".formatted(first, second);
+          assertThat(search("archive", typed, true).ids())
+              .as(typed)
+              .isEqualTo(
+                  texts.entrySet().stream()
+                      .filter(text -> hasChain(text.getValue(), first, second))
+                      .map(Map.Entry::getKey)
+                      .toList());
+        }
+      }
+    }
+  }
+
+  /** The text has a letter for each word. */
+  private static boolean hasChain(String text, String first, String second) {
+    return places(text, 'y')
+        .anyMatch(
+            y ->
+                places(text, 'x').anyMatch(x -> joins(text, x, first, y))
+                    && places(text, 'z').anyMatch(z -> joins(text, y, second, z)));
+  }
+
+  private static IntStream places(String text, char word) {
+    return IntStream.range(0, text.length()).filter(i -> text.charAt(i) == word);
+  }
+
+  private static boolean joins(String text, int left, String connector, int right) {
+    String between = text.substring(Math.min(left, right), Math.max(left, right));
+    return (left < right || connector.startsWith("/"))
+        && (connector.endsWith("s")
+            ? !between.contains(".")
+            : between.replace(".", "").length() <= Integer.parseInt(connector.substring(1)));
+  }
+
+  private static void put(String index, String id, String text) {
+    String source = Http.JSON.createObjectNode().put("body", text).toString();
+    assertThat(api.send("PUT", "/" + index + "/_doc/" + id + "?timeout=30s", source).status())
+        .isEqualTo(201);
+  }
+
+  private static Http.Reply search(String index, String typed, boolean connectors) {
+    ObjectNode body = Http.JSON.createObjectNode();
+    body.putObject("query")
+        .putObject("search_box")
+        .put("query", typed)
+        .put("connectors", connectors);
+    body.putObject("highlight").putObject("fields").putObject("body");
+    return api.post("/" + index + "/_search?timeout=30s&sort=_id&size=50", body.toString());
+  }
+
+  private static Iterable<JsonNode> hits(Http.Reply reply) {
+    assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+    return reply.hits();
+  }
+}
