@@ -2,12 +2,11 @@ package quillstone.index.format;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.schema.Mapping;
@@ -20,12 +19,16 @@ public final class DocOrder {
   /** The new number of a document that is left out. */
   public static final int DROPPED = -1;
 
-  private record Origin(int source, int doc, byte[] id) {}
+  private record Origin(int source, int doc, int shard, byte[] id) {}
 
   private final List<Segment> segments;
   private final int[][] newDocs;
   private final int[] sources;
   private final int[] oldDocs;
+
+  /** In the order of ids alone, the places in the order of keys. */
+  private final int[] placesById;
+
   private final @Nullable DocOrder byKey;
   private final List<SortField> sortFields;
 
@@ -36,42 +39,50 @@ public final class DocOrder {
   public DocOrder(List<SegmentView> views, IntPredicate keepsShard) {
     segments = views.stream().map(SegmentView::segment).toList();
     newDocs = new int[views.size()][];
-    var byShard = new TreeMap<Integer, List<Origin>>();
-    int size = 0;
-    for (int source = 0; source < newDocs.length; source++) {
-      Segment segment = segments.get(source);
-      newDocs[source] = new int[segment.size()];
-      Arrays.fill(newDocs[source], DROPPED);
-      for (int rank = 0; rank < segment.size(); rank++) {
-        // In order of id, so that the sort has only runs to merge.
-        int doc = segment instanceof WrittenSegment written ? written.idOrder().doc(rank) : rank;
-        int shard = segment.shard(doc);
-        if (keepsShard.test(shard) && !views.get(source).deletions().contains(doc)) {
-          var origin = new Origin(source, doc, segment.id(doc));
-          byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(origin);
-          size++;
-        }
-      }
-    }
+    Arrays.setAll(newDocs, source -> new int[segments.get(source).size()]);
+    Arrays.stream(newDocs).forEach(each -> Arrays.fill(each, DROPPED));
+    List<Origin> byId = byId(views, keepsShard);
+    int size = byId.size();
     if (size > Segment.MAX_DOCUMENTS) {
       throw new IllegalArgumentException(size + " documents are too many for one segment");
     }
     sources = new int[size];
     oldDocs = new int[size];
+    placesById = new int[size];
     byKey = null;
     sortFields = List.of();
-    shardEnds = new int[byShard.size()];
-    int shards = 0;
-    int doc = 0;
-    for (List<Origin> origins : byShard.values()) {
-      origins.sort(Comparator.comparing(Origin::id, Arrays::compareUnsigned));
-      for (Origin origin : origins) {
-        sources[doc] = origin.source;
-        oldDocs[doc] = origin.doc;
-        newDocs[origin.source][origin.doc] = doc++;
-      }
-      shardEnds[shards++] = doc;
+    int[] next = new int[byId.stream().mapToInt(Origin::shard).max().orElse(0) + 2];
+    byId.forEach(origin -> next[origin.shard + 1]++);
+    Arrays.setAll(next, shard -> shard == 0 ? 0 : next[shard - 1] + next[shard]);
+    shardEnds = Arrays.stream(next).distinct().skip(1).toArray();
+    for (int rank = 0; rank < size; rank++) {
+      Origin origin = byId.get(rank);
+      int doc = next[origin.shard]++;
+      sources[doc] = origin.source;
+      oldDocs[doc] = origin.doc;
+      newDocs[origin.source][origin.doc] = doc;
+      placesById[rank] = doc;
     }
+  }
+
+  private static List<Origin> byId(List<SegmentView> views, IntPredicate keepsShard) {
+    var origins = new ArrayList<Origin>();
+    boolean sorted = views.size() == 1 && views.getFirst().segment() instanceof WrittenSegment;
+    byte[] unread = new byte[0];
+    for (int source = 0; source < views.size(); source++) {
+      Segment segment = views.get(source).segment();
+      Deletions dead = views.get(source).deletions();
+      for (int rank = 0; rank < segment.size(); rank++) {
+        // In order of id, so that the sort has only runs to merge.
+        int doc = segment instanceof WrittenSegment written ? written.idOrder().doc(rank) : rank;
+        if (!dead.contains(doc) && keepsShard.test(segment.shard(doc))) {
+          origins.add(
+              new Origin(source, doc, segment.shard(doc), sorted ? unread : segment.id(doc)));
+        }
+      }
+    }
+    origins.sort((first, second) -> Arrays.compareUnsigned(first.id, second.id));
+    return origins;
   }
 
   private DocOrder(DocOrder byKey, List<SortField> sortFields) {
@@ -79,6 +90,7 @@ public final class DocOrder {
     this.sortFields = sortFields;
     segments = byKey.segments;
     shardEnds = byKey.shardEnds;
+    placesById = byKey.placesById;
     int[] places = IntStream.range(0, byKey.size()).toArray();
     for (SortField field : sortFields.reversed()) {
       sortShards(places, field.ranks(byKey));
@@ -117,6 +129,10 @@ public final class DocOrder {
     return sources[newDoc];
   }
 
+  public byte[] id(int newDoc) {
+    return segmentOf(newDoc).id(oldDocs[newDoc]);
+  }
+
   public int oldDoc(int newDoc) {
     return oldDocs[newDoc];
   }
@@ -126,11 +142,30 @@ public final class DocOrder {
     return newDocs[source][oldDoc];
   }
 
+  /** {@link #newDoc} for each document of a source. The caller must not change it. */
+  int[] newDocs(int source) {
+    return newDocs[source];
+  }
+
+  /** The document that has this place in the order of ids alone. */
+  int docOfId(int rank) {
+    return docOfKey(placesById[rank]);
+  }
+
   /** Whether it has some documents of one segment, in the order that they have there. */
   boolean onlyDrops() {
-    return segments.size() == 1
-        && size() > 0
-        && IntStream.range(1, size()).allMatch(doc -> oldDocs[doc - 1] < oldDocs[doc]);
+    return segments.size() == 1 && size() > 0 && keepsOrderOf(0);
+  }
+
+  boolean keepsOrderOf(int source) {
+    int last = DROPPED;
+    for (int doc : newDocs[source]) {
+      if (doc != DROPPED && doc < last) {
+        return false;
+      }
+      last = Math.max(last, doc);
+    }
+    return true;
   }
 
   boolean isSorted() {

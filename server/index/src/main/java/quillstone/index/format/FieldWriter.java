@@ -9,7 +9,6 @@ import quillstone.index.io.SectionOutput;
 import quillstone.index.segment.DocumentRows;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.ImpactScale;
-import quillstone.index.segment.ListPostings;
 import quillstone.model.schema.Mapping;
 
 /** Writes one {@link WrittenField}. */
@@ -25,6 +24,7 @@ final class FieldWriter {
   private final int[] lengths;
   private final byte[] norms;
   private final ImpactScale scale;
+  private final EntryMaker maker;
 
   private final PostingsWriter postings;
   private final PositionsWriter positions;
@@ -62,6 +62,7 @@ final class FieldWriter {
             ? old
             : null;
     scale = carried == null ? new ImpactScale(mapping.b(), average) : carried.impactScale();
+    maker = new EntryMaker(norms, scale);
     postings = new PostingsWriter(order.size(), out);
     positions = new PositionsWriter(out);
 
@@ -74,7 +75,7 @@ final class FieldWriter {
     PairSource pairs =
         carried != null && source instanceof TermCarrier carrier
             ? new PairCarrier(order, carried, carrier, lengths)
-            : new PairWriter(lengths, norms, scale);
+            : new PairWriter(lengths, maker);
     try (pairs) {
       while (source.next()) {
         if (type == Mapping.Type.TEXT) {
@@ -117,7 +118,7 @@ final class FieldWriter {
     long occurrences = 0;
     for (int i = 0; i < size; i++) {
       occurrences += frequencies[i];
-      entries[i] = entryOf(docs[i], frequencies[i]);
+      entries[i] = maker.entryOf(docs[i], frequencies[i]);
     }
     PositionsWriter.Source watched =
         hasPairs ? pairs.start(source, docs, frequencies, size, occurrences) : source;
@@ -130,12 +131,8 @@ final class FieldWriter {
     int[] docs = source.docs();
     for (int i = 0; i < source.size(); i++) {
       column.addKeyword(docs[i], terms.size());
-      entries[i] = entryOf(docs[i], 1);
+      entries[i] = maker.entryOf(docs[i], 1);
     }
     postings.write(entries, source.size(), 0, terms.add(source.term()));
-  }
-
-  private int entryOf(int doc, int frequency) {
-    return ListPostings.entryOf(doc, scale.impact(frequency, Byte.toUnsignedInt(norms[doc])));
   }
 }

@@ -3,7 +3,6 @@ package quillstone.index.format;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.util.MSBRadixSorter;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.PackedArray;
 import quillstone.index.io.Section;
@@ -44,18 +43,18 @@ final class IdTable implements IdOrder {
     int size = order.size();
     long[] idStarts = new long[size + 1];
     int[] shards = new int[size];
-    byte[][] ids = new byte[size][];
+
     directory.writeVLong(out.position());
     for (int doc = 0; doc < size; doc++) {
-      byte[] id = order.segmentOf(doc).id(order.oldDoc(doc));
-      ids[doc] = id;
+      byte[] id = order.id(doc);
+
       out.writeBytes(id, id.length);
       idStarts[doc + 1] = idStarts[doc] + id.length;
       shards[doc] = order.segmentOf(doc).shard(order.oldDoc(doc));
     }
     PackedArray.write(size + 1, doc -> idStarts[doc], out, directory);
     PackedArray.write(size, doc -> shards[doc], out, directory);
-    writeOrder(ids, out, directory);
+    writeOrder(order, out, directory);
     int shardLimit = size == 0 ? 0 : shards[size - 1] + 1;
     directory.writeVInt(shardLimit + 1);
     for (int shard = 0, doc = 0; shard <= shardLimit; shard++) {
@@ -70,24 +69,10 @@ final class IdTable implements IdOrder {
     }
   }
 
-  private static void writeOrder(byte[][] ids, SectionOutput out, DataOutput directory)
+  private static void writeOrder(DocOrder order, SectionOutput out, DataOutput directory)
       throws IOException {
-    int[] docs = new int[ids.length];
-    Arrays.setAll(docs, doc -> doc);
-    new MSBRadixSorter(Integer.MAX_VALUE) {
-      @Override
-      protected int byteAt(int rank, int index) {
-        byte[] id = ids[docs[rank]];
-        return index < id.length ? Byte.toUnsignedInt(id[index]) : -1;
-      }
-
-      @Override
-      protected void swap(int first, int second) {
-        int doc = docs[first];
-        docs[first] = docs[second];
-        docs[second] = doc;
-      }
-    }.sort(0, docs.length);
+    int[] docs = new int[order.size()];
+    Arrays.setAll(docs, order::docOfId);
     int[] ranks = new int[docs.length];
     for (int rank = 0; rank < docs.length; rank++) {
       ranks[docs[rank]] = rank;

@@ -10,8 +10,6 @@ import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.PoolScratch;
 import quillstone.index.io.SectionOutput;
-import quillstone.index.segment.ImpactScale;
-import quillstone.index.segment.ListPostings;
 import quillstone.model.runtime.HeapShare;
 
 /**
@@ -37,8 +35,7 @@ final class PairWriter implements PairSource {
   private static final long MAX_HEAP_BYTES = Math.min(1 << 30, HeapShare.MERGES.bytes() / 2);
 
   private final int[] lengths;
-  private final byte[] norms;
-  private final ImpactScale scale;
+  private final EntryMaker maker;
   private final long words;
 
   /** An erasure must rewrite a segment even if the node has less memory than when it wrote it. */
@@ -66,10 +63,12 @@ final class PairWriter implements PairSource {
   private final long[] sides = new long[PIECE];
   private final long[] neighbours = new long[2 * PIECE];
 
-  PairWriter(int[] lengths, byte[] norms, ImpactScale scale) {
+  /** For each gap that has been read, -1 if it is its posting's first. All zero between reads. */
+  private byte[] firsts = new byte[0];
+
+  PairWriter(int[] lengths, EntryMaker maker) {
     this.lengths = lengths;
-    this.norms = norms;
-    this.scale = scale;
+    this.maker = maker;
     words = wordsOf(lengths);
     hasRoom = PoolScratch.canTake(words * Character.BYTES);
   }
@@ -156,8 +155,7 @@ final class PairWriter implements PairSource {
       list = list == null ? new int[8] : Arrays.copyOf(list, size + size / 2);
       lists[slot] = list;
     }
-    list[size - 1] =
-        ListPostings.entryOf(doc, scale.impact(frequency, Byte.toUnsignedInt(norms[doc])));
+    list[size - 1] = maker.entryOf(doc, frequency);
     sizes[slot] = size;
     frequencies[slot] = frequency;
     lastDocs[slot] = doc;
@@ -169,8 +167,8 @@ final class PairWriter implements PairSource {
     private final CodedText coded;
     private final int[] docs;
     private final int[] counts;
-    private int posting;
-    private int seenOfPosting;
+    private int posting = -1;
+    private int position;
 
     Watcher(PositionsWriter.Source source, CodedText coded, int[] docs, int[] counts) {
       this.source = source;
@@ -180,11 +178,18 @@ final class PairWriter implements PairSource {
     }
 
     @Override
-    public void readPositions(int count, int[] into) {
-      source.readPositions(count, into);
+    public void readGaps(int wanted, int count, int[] into) {
+      source.readGaps(wanted, count, into);
+      if (!isPaired) {
+        return;
+      }
+      firsts = ArrayUtil.growNoCopy(firsts, count);
+      for (int i = 1, start = 0; i <= wanted; start += counts[posting + i++]) {
+        firsts[start] = -1;
+      }
       for (int done = 0; done < count && isPaired; done += PIECE) {
         int size = Math.min(PIECE, count - done);
-        System.arraycopy(into, done, positions, 0, size);
+        locate(into, done, size);
         for (int i = 0, found = findNeighbours(size); i < found; i++) {
           add((int) (neighbours[i] >> Integer.SIZE), (int) neighbours[i]);
         }
@@ -193,20 +198,25 @@ final class PairWriter implements PairSource {
           dropLongLists();
         }
       }
+      Arrays.fill(firsts, 0, count, (byte) 0);
     }
 
-    /** It has no branch on the text, or on where a posting ends. */
-    private int findNeighbours(int count) {
+    /** It has no branch on where a posting ends. */
+    private void locate(int[] gaps, int from, int count) {
       int at = posting;
-      int seen = seenOfPosting;
+      int last = position;
       for (int i = 0; i < count; i++) {
+        at -= firsts[from + i];
+        last = (last | firsts[from + i]) + gaps[from + i];
         owners[i] = docs[at];
-        int goesOn = (++seen - counts[at]) >> 31;
-        seen &= goesOn;
-        at += 1 + goesOn;
+        positions[i] = last;
       }
       posting = at;
-      seenOfPosting = seen;
+      position = last;
+    }
+
+    /** It has no branch on the text. */
+    private int findNeighbours(int count) {
       coded.put(code, owners, positions, count, sides);
       int found = 0;
       for (int i = 0; i < count; i++) {

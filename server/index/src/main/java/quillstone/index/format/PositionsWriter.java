@@ -17,10 +17,18 @@ final class PositionsWriter {
   /** A block is gathered on the heap. Only one of a single posting has more. */
   private static final int MAX_BLOCK_POSITIONS = 1 << 18;
 
-  /** Gives one term's positions, posting after posting. */
+  /** Blocks are read together until they have so many positions, since short loops cost more. */
+  private static final int BATCH_POSITIONS = 1 << 10;
+
+  /**
+   * Gives one term's positions, posting after posting, as <em>gaps</em>: how far each is from the
+   * one before, or from -1 if it is its document's first. Those are the same in any block.
+   */
   interface Source {
-    /** Copies the next so many, which end with a posting. */
-    void readPositions(int count, int[] into);
+    /**
+     * Copies so many postings, which have so many gaps. It may spoil {@link EliasFano#SLACK} more.
+     */
+    void readGaps(int postings, int count, int[] into);
   }
 
   private final SectionOutput out;
@@ -33,19 +41,11 @@ final class PositionsWriter {
   private long drainedBytes;
   private long drainedUpTo = -1;
 
-  // The block at hand: where each posting's positions end, and those.
-  private final int[] ends = new int[1 << WrittenPositions.MAX_SHIFT];
-  private int[] positions = new int[BLOCK_POSITIONS];
-  private int[] buckets = new int[BLOCK_POSITIONS];
+  private final EliasFanoWriter numbers = new EliasFanoWriter();
+  private int[] gaps = new int[0];
 
-  /** At the start of each of its postings, the span of the one before. All zero between blocks. */
-  private int[] steps = new int[BLOCK_POSITIONS];
-
-  private int postingCount;
-  private int positionCount;
-
-  /** The lengths of its documents, each up to the term's last position. */
-  private long span;
+  /** Where the gaps of each posting at hand start, and where the last one's end. */
+  private final int[] starts = new int[BATCH_POSITIONS + (1 << WrittenPositions.MAX_SHIFT) + 1];
 
   PositionsWriter(SectionOutput out) {
     this.out = out;
@@ -54,10 +54,11 @@ final class PositionsWriter {
   /** Writes a term with so many postings, and returns its {@link TermEntry#positions}. */
   long write(int[] frequencies, int postings, Source source) throws IOException {
     int shift = shiftFor(frequencies, postings);
-    for (int from = 0; from < postings; from += postingCount) {
-      postingCount = Math.min(1 << shift, postings - from);
-      readBlock(frequencies, from, source);
-      writeBlock();
+    for (int from = 0, batch; from < postings; from += batch) {
+      batch = readBatch(frequencies, from, postings - from, 1 << shift, source);
+      for (int first = 0; first < batch; first += 1 << shift) {
+        writeBlock(first, Math.min(1 << shift, batch - first));
+      }
     }
     long start = blockStarts.get(0);
     long table = blockStarts.size() == 1 ? start : size();
@@ -85,6 +86,9 @@ final class PositionsWriter {
   }
 
   private static int shiftFor(int[] frequencies, int postings) {
+    if (postings == 1 && frequencies[0] <= BLOCK_POSITIONS >> WrittenPositions.MAX_SHIFT) {
+      return WrittenPositions.MAX_SHIFT;
+    }
     long occurrences = 0;
     int maxFrequency = 1;
     for (int i = 0; i < postings; i++) {
@@ -97,68 +101,50 @@ final class PositionsWriter {
     return Math.clamp(BitPacker.widthOf(most) - 1, 0, WrittenPositions.MAX_SHIFT);
   }
 
-  private void readBlock(int[] frequencies, int from, Source source) {
-    int end = 0;
-    for (int i = 0; i < postingCount; i++) {
-      end += frequencies[from + i];
-      ends[i] = end;
+  /** Reads whole blocks of so many postings that are left, and returns how many those have. */
+  private int readBatch(int[] frequencies, int from, int left, int blockPostings, Source source) {
+    int postings = 0;
+    int count = 0;
+    while (postings < left && count < BATCH_POSITIONS) {
+      for (int end = Math.min(left, postings + blockPostings); postings < end; postings++) {
+        count += frequencies[from + postings];
+        starts[postings + 1] = count;
+      }
     }
-    positionCount = end;
-    positions = ArrayUtil.growNoCopy(positions, end);
-    source.readPositions(end, positions);
-    span = postingCount;
-    for (int i = 0; i < postingCount; i++) {
-      span += positions[ends[i] - 1];
-    }
+    gaps = ArrayUtil.growNoCopy(gaps, count + EliasFano.SLACK);
+    source.readGaps(postings, count, gaps);
+    return postings;
   }
 
-  private void writeBlock() throws IOException {
-    int width = EliasFano.lowWidth(positionCount, span - 1);
+  private void writeBlock(int first, int postings) throws IOException {
+    int from = starts[first];
+    int count = starts[first + postings] - from;
+    int width = EliasFanoWriter.widthFor(gaps, from, count);
     blockStarts.add(size());
     packer.add(width, WrittenPositions.WIDTH_BITS);
-    writeRepeats();
-    writeNumbers(width);
+    writeRepeats(first, postings, count - postings);
+    numbers.write(gaps, from, count, width, packer);
     packer.finish();
     if (packer.size() >= EXTENT_BYTES) {
       drain();
     }
   }
 
-  private void writeRepeats() {
-    int repeats = positionCount - postingCount;
+  private void writeRepeats(int first, int postings, int repeats) {
     int width = 0;
-    while (postingCount + (repeats >> width) > WrittenPositions.MAX_REPEAT_HIGHS) {
+    while (postings + (repeats >> width) > WrittenPositions.MAX_REPEAT_HIGHS) {
       width++;
     }
+    int before = starts[first] + 1;
     long highs = 0;
-    for (int i = 0; i < postingCount; i++) {
-      highs |= 1L << (((ends[i] - i - 1) >> width) + i);
+    for (int i = 0; i < postings; i++) {
+      highs |= 1L << (((starts[first + i + 1] - before - i) >> width) + i);
     }
     packer.add(width, WrittenPositions.WIDTH_BITS);
     packer.add(highs, BitPacker.widthOf(highs));
-    for (int i = 0; i < postingCount && width > 0; i++) {
-      packer.add((ends[i] - i - 1) & ((1 << width) - 1), width);
+    for (int i = 0; i < postings && width > 0; i++) {
+      packer.add((starts[first + i + 1] - before - i) & ((1 << width) - 1), width);
     }
-  }
-
-  /** Each position gives way to its number, of which the low bits are enough. */
-  private void writeNumbers(int width) {
-    buckets = ArrayUtil.growNoCopy(buckets, positionCount);
-    steps = ArrayUtil.grow(steps, positionCount);
-    // No processor could predict where a posting ends.
-    for (int posting = 0; posting < postingCount - 1; posting++) {
-      steps[ends[posting]] = positions[ends[posting] - 1] + 1;
-    }
-    long base = 0;
-    for (int i = 0; i < positionCount; i++) {
-      base += steps[i];
-      steps[i] = 0;
-      long number = base + positions[i];
-      positions[i] = (int) number;
-      buckets[i] = (int) (number >> width);
-    }
-    packer.addLows(positions, positionCount, width);
-    packer.addHighs(buckets, positionCount);
   }
 
   private void drain() throws IOException {

@@ -87,10 +87,9 @@ final class PostingsWriter {
     long[] presence = present.bits();
     Arrays.fill(presence, 0, groups, 0);
     Arrays.fill(groupEnds, 0, groups, 0);
+    setBits(entries, size, shift, presence);
     for (int i = 0; i < size; i++) {
-      int bit = docOf(entries[i]) >> shift;
-      presence[bit >> 6] |= 1L << bit;
-      groupEnds[bit >> 6] = i + 1;
+      groupEnds[docOf(entries[i]) >> shift >> 6] = i + 1;
       BitUtil.VH_LE_SHORT.set(bytes, i * Short.BYTES, (short) docOf(entries[i]));
     }
     for (int group = 0; group < groups; group++) {
@@ -107,9 +106,7 @@ final class PostingsWriter {
 
   private void writeBitmap(int[] entries, int size) throws IOException {
     present.clear();
-    for (int i = 0; i < size; i++) {
-      present.add(docOf(entries[i]));
-    }
+    setBits(entries, size, 0, present.bits());
     for (long word : present.bits()) {
       out.writeLong(word);
     }
@@ -119,6 +116,17 @@ final class PostingsWriter {
       rank += Long.bitCount(word);
     }
     writeImpacts(entries, size);
+  }
+
+  /** The word at hand stays in a register, so that no posting waits for the last one's store. */
+  private static void setBits(int[] entries, int size, int shift, long[] words) {
+    long word = 0;
+    for (int i = 0, last = 0; i < size; i++) {
+      int bit = docOf(entries[i]) >> shift;
+      word = (word & ~((last - (bit >> 6)) >> 31)) | 1L << bit;
+      last = bit >> 6;
+      words[last] = word;
+    }
   }
 
   private void writeImpacts(int[] entries, int size) throws IOException {

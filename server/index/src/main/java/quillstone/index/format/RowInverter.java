@@ -72,9 +72,13 @@ final class RowInverter implements TermSource {
   }
 
   @Override
-  public void readPositions(int count, int[] into) {
+  public void readGaps(int postings, int count, int[] into) {
+    long last = -1;
     for (int i = 0; i < count; i++) {
-      into[i] = (int) occurrences[nextOccurrence + i];
+      long occurrence = occurrences[nextOccurrence + i];
+      int isFirst = (int) ((last >> Integer.SIZE) - (occurrence >> Integer.SIZE)) >> 31;
+      into[i] = (int) occurrence - ((int) last | isFirst);
+      last = occurrence;
     }
     nextOccurrence += count;
   }

@@ -9,16 +9,16 @@ import quillstone.index.segment.TermCursor;
 
 /**
  * The terms of one written segment whose documents keep their order, as in an erasure. Nothing has
- * to be sorted, so positions are decoded a block at a time and copied in runs.
+ * to be sorted, so positions are copied in runs.
  */
 final class TermCarrier implements TermSource {
   private final WrittenField field;
   private final TermCursor terms;
   private final DocRenumbering kept;
   private final int[] frequencies;
-  private final PositionBlock block = new PositionBlock();
+  private final PositionWindow window = new PositionWindow(/* readInOrder= */ true);
   private @Nullable Postings postings;
-  private @Nullable WrittenPositions positions;
+
   private int size;
   private int nextPosting;
 
@@ -63,39 +63,24 @@ final class TermCarrier implements TermSource {
 
   @Override
   public int[] frequencies() {
-    var reader = (WrittenPositions) requireNonNull(postings).positions();
-    int[] ranks = kept.ranks;
-    for (int i = 0; i < size; ) {
-      reader.readStarts(ranks[i], block);
-      for (int[] starts = block.starts; i < size && ranks[i] < block.endRank; i++) {
-        int index = ranks[i] - block.firstRank;
-        frequencies[i] = starts[index + 1] - starts[index];
-      }
+    window.open(requireNonNull(postings), kept.ranks[0], kept.ranks[size - 1] + 1);
+    for (int i = 0; i < size; i++) {
+      frequencies[i] = window.frequency(kept.ranks[i]);
     }
-    positions = reader;
     nextPosting = 0;
-    block.endRank = 0;
     return frequencies;
   }
 
   @Override
-  public void readPositions(int count, int[] into) {
+  public void readGaps(int wanted, int count, int[] into) {
     int[] ranks = kept.ranks;
-    int[] starts = block.starts;
-    for (int at = 0; at < count; ) {
+    for (int at = 0, end = nextPosting + wanted; nextPosting < end; ) {
       int rank = ranks[nextPosting];
-      if (rank >= block.endRank) {
-        requireNonNull(positions).readBlock(rank, block);
+      int run = Math.min(window.cover(rank), end - nextPosting);
+      while (ranks[nextPosting + run - 1] != rank + run - 1) {
+        run /= 2;
       }
-      int first = rank - block.firstRank;
-      int run = Math.min(block.endRank - rank, size - nextPosting);
-      while (ranks[nextPosting + run - 1] != rank + run - 1
-          || starts[first + run] - starts[first] > count - at) {
-        run--;
-      }
-      int length = starts[first + run] - starts[first];
-      System.arraycopy(block.positions, starts[first], into, at, length);
-      at += length;
+      at = window.copy(rank, run, into, at);
       nextPosting += run;
     }
   }

@@ -1,41 +1,37 @@
 package quillstone.index.format;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.PriorityQueue;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.FieldIndex;
-import quillstone.index.segment.Positions;
 import quillstone.index.segment.Postings;
-import quillstone.index.segment.TermCursor;
 
 /** The terms of several segments. */
 final class TermMerger implements TermSource {
   private static final int DOC_SHIFT = 40;
   private static final int SOURCE_SHIFT = 24;
 
-  /** For a term in more than one document of so many, a pass over a bitmap beats a sort. */
+  /** For a term in more than one document of so many, ranks in a bitmap beat a sort. */
   private static final int BITMAP_SORT_FROM = 512;
 
-  private record Source(int number, FieldIndex field, TermCursor terms) {}
-
   private final DocOrder order;
-  private final PriorityQueue<Source> ahead =
-      new PriorityQueue<>(Comparator.comparing(source -> source.terms.term()));
-  private final List<Source> current = new ArrayList<>();
+  private final TermQueue terms;
+  private int holders;
+
+  // By source.
   private final Postings[] postings;
-  private final @Nullable Positions[] positions;
+  private final PositionWindow[] windows;
+  private final boolean[] inOrder;
 
   /** For each posting: the new document, the source, and the rank there. */
-  private final long[] keys;
+  private long[] keys;
 
-  private final long[] keysByDoc;
-  private final DocWindow present;
-  private final int[] oldDocs;
+  private long[] spareKeys;
+
+  // For each 64 new documents, a bit for each that has the term, and how many before them do.
+  private final long[] present;
+  private final int[] presentBefore;
+
   private final int[] docs;
   private final int[] frequencies;
   private int size;
@@ -43,51 +39,49 @@ final class TermMerger implements TermSource {
 
   TermMerger(DocOrder order, @Nullable FieldIndex[] fields) {
     this.order = order;
-    int largest = 0;
-    for (int i = 0; i < fields.length; i++) {
-      FieldIndex field = fields[i];
-      if (field != null) {
-        current.add(new Source(i, field, field.sortedTerms()));
-        largest = Math.max(largest, order.segments().get(i).size());
-      }
-    }
+    terms = new TermQueue(fields);
     postings = new Postings[fields.length];
-    positions = new Positions[fields.length];
-    keys = new long[order.size()];
-    keysByDoc = new long[order.size()];
-    present = new DocWindow(0, order.size());
-    oldDocs = new int[largest];
-    docs = new int[order.size()];
+    windows = new PositionWindow[fields.length];
+    inOrder = new boolean[fields.length];
+    int largest = order.size();
+    for (int source = 0; source < fields.length; source++) {
+      inOrder[source] = order.keepsOrderOf(source);
+      windows[source] = new PositionWindow(inOrder[source]);
+      largest = Math.max(largest, order.segments().get(source).size());
+    }
+    keys = new long[order.size() + 1];
+    spareKeys = new long[order.size() + 1];
+    present = new long[Math.ceilDiv(order.size(), Long.SIZE)];
+    presentBefore = new int[present.length];
+    docs = new int[largest];
     frequencies = new int[order.size()];
   }
 
   @Override
   public boolean next() {
-    size = 0;
-    while (size == 0) {
-      for (Source source : current) {
-        var _ = WrittenField.trim(source.field);
-        if (source.terms.next()) {
-          ahead.add(source);
-        }
-      }
-      current.clear();
-      if (ahead.isEmpty()) {
+    for (size = 0; size == 0; ) {
+      holders = terms.next();
+      if (holders == 0) {
         return false;
       }
-      do {
-        current.add(ahead.remove());
-        gather(current.getLast());
-      } while (!ahead.isEmpty() && ahead.element().terms.term().bytesEquals(term()));
+      for (int i = 0; i < holders; i++) {
+        int source = terms.holder(i);
+        Postings list = terms.postings(source);
+        postings[source] = list;
+        list.readDocs(docs);
+        gather(source, list.size());
+      }
     }
-    sortKeys();
+    if (holders > 1 || !inOrder[terms.holder(0)]) {
+      sortKeys();
+    }
     nextPosting = 0;
     return true;
   }
 
   @Override
   public BytesRef term() {
-    return current.getFirst().terms.term();
+    return terms.term();
   }
 
   @Override
@@ -98,73 +92,83 @@ final class TermMerger implements TermSource {
   @Override
   public int[] docs() {
     for (int i = 0; i < size; i++) {
-      docs[i] = doc(i);
+      docs[i] = docOf(keys[i]);
     }
     return docs;
   }
 
   @Override
   public int[] frequencies() {
+    for (int i = 0; i < holders; i++) {
+      int source = terms.holder(i);
+      windows[source].open(postings[source], 0, postings[source].size());
+    }
     for (int i = 0; i < size; i++) {
-      frequencies[i] = positions(i).seek(rank(i));
+      frequencies[i] = windows[sourceOf(keys[i])].frequency(rankOf(keys[i]));
     }
     return frequencies;
   }
 
   @Override
-  public void readPositions(int count, int[] into) {
-    for (int at = 0; at < count; nextPosting++) {
-      Positions source = positions(nextPosting);
-      int frequency = source.seek(rank(nextPosting));
-      source.read(frequency, into, at);
-      at += frequency;
+  public void readGaps(int wanted, int count, int[] into) {
+    for (int i = nextPosting, at = 0; i < nextPosting + wanted; i++) {
+      PositionWindow window = windows[sourceOf(keys[i])];
+      var _ = window.cover(rankOf(keys[i]));
+      at = window.copy(rankOf(keys[i]), 1, into, at);
     }
+    nextPosting += wanted;
   }
 
-  private int doc(int index) {
-    return (int) (keys[index] >>> DOC_SHIFT);
+  private static int docOf(long key) {
+    return (int) (key >>> DOC_SHIFT);
   }
 
-  /** The rank of a posting in the segment that it comes from. */
-  private int rank(int index) {
-    return (int) keys[index] & ((1 << SOURCE_SHIFT) - 1);
+  private static int sourceOf(long key) {
+    return (char) (key >>> SOURCE_SHIFT);
   }
 
-  /** The term's positions in the segment that a posting comes from. */
-  private Positions positions(int index) {
-    int source = (char) (keys[index] >>> SOURCE_SHIFT);
-    Positions reader = positions[source];
-    if (reader == null) {
-      reader = postings[source].positions();
-      positions[source] = reader;
+  private static int rankOf(long key) {
+    return (int) key & ((1 << SOURCE_SHIFT) - 1);
+  }
+
+  /** Adds the keys of so many old documents, with no branch on which are dropped. */
+  private void gather(int source, int count) {
+    int[] newDocs = order.newDocs(source);
+    int end = size;
+    for (int rank = 0; rank < count; rank++) {
+      docs[rank] = newDocs[docs[rank]];
     }
-    return reader;
-  }
-
-  private void gather(Source source) {
-    Postings list = source.terms.postings();
-    postings[source.number] = list;
-    positions[source.number] = null;
-    list.readDocs(oldDocs);
-    for (int rank = 0; rank < list.size(); rank++) {
-      long doc = order.newDoc(source.number, oldDocs[rank]);
-      if (doc != DocOrder.DROPPED) {
-        keys[size++] = doc << DOC_SHIFT | (long) source.number << SOURCE_SHIFT | rank;
-      }
+    for (int rank = 0; rank < count; rank++) {
+      keys[end] = (long) docs[rank] << DOC_SHIFT | (long) source << SOURCE_SHIFT | rank;
+      end += ~docs[rank] >>> 31;
     }
+    size = end;
   }
 
   private void sortKeys() {
     if (size <= order.size() / BITMAP_SORT_FROM) {
       Arrays.sort(keys, 0, size);
-      return;
+    } else {
+      sortByRanks();
+    }
+  }
+
+  private void sortByRanks() {
+    long[] unsorted = keys;
+    long[] sorted = spareKeys;
+    for (int i = 0; i < size; i++) {
+      present[docOf(unsorted[i]) >> 6] |= 1L << docOf(unsorted[i]);
+    }
+    for (int word = 0, before = 0; word < present.length; word++) {
+      presentBefore[word] = before;
+      before += Long.bitCount(present[word]);
     }
     for (int i = 0; i < size; i++) {
-      keysByDoc[doc(i)] = keys[i];
-      present.add(doc(i));
+      int doc = docOf(unsorted[i]);
+      sorted[presentBefore[doc >> 6] + Long.bitCount(present[doc >> 6] << ~doc) - 1] = unsorted[i];
     }
-    size = 0;
-    present.forEach(doc -> keys[size++] = keysByDoc[doc]);
-    present.clear();
+    Arrays.fill(present, 0);
+    keys = sorted;
+    spareKeys = unsorted;
   }
 }

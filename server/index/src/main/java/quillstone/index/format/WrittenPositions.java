@@ -1,7 +1,6 @@
 package quillstone.index.format;
 
 import java.util.Arrays;
-import org.apache.lucene.util.ArrayUtil;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.io.Section;
 import quillstone.index.segment.Positions;
@@ -172,29 +171,46 @@ final class WrittenPositions implements Positions {
     return end;
   }
 
-  /** Tells which postings the block of this rank has, and where their positions start. */
-  void readStarts(int rank, PositionBlock block) {
-    open(rank >> shift);
-    block.firstRank = openBlock << shift;
-    block.endRank = Math.min(size, (openBlock + 1) << shift);
-    long rest = repeatHighs >>> 1;
-    for (int i = 0; i < block.endRank - block.firstRank; i++, rest &= rest - 1) {
-      int low =
-          repeatWidth == 0
-              ? 0
-              : (int) section.getBits(repeatLows + (long) i * repeatWidth, repeatWidth);
-      block.starts[i + 1] = i + 1 + ((Long.numberOfTrailingZeros(rest) - i) << repeatWidth | low);
+  int blockPostings() {
+    return 1 << shift;
+  }
+
+  /**
+   * For the blocks from one rank up to another, sets each next start a frequency above the last.
+   */
+  void readStarts(int fromRank, int toRank, int[] starts) {
+    for (int block = fromRank >> shift; block << shift < toRank; block++) {
+      open(block);
+      readStartsOfBlock(starts, block << shift, Math.min(1 << shift, size - (block << shift)));
     }
   }
 
-  /** Likewise, and decodes all the positions. */
-  void readBlock(int rank, PositionBlock block) {
-    readStarts(rank, block);
-    int count = block.positionCount();
-    block.positions = ArrayUtil.growNoCopy(block.positions, count + EliasFano.SLACK);
-    var _ = EliasFano.readOnes(section, highs, count, 0, block.positions, 0);
-    EliasFano.addLows(section, lows, width, count, 0, block.positions, 0);
-    block.splitIntoPostings();
+  private void readStartsOfBlock(int[] starts, int rank, int postings) {
+    int before = starts[rank] + 1;
+    int lowWidth = repeatWidth;
+    long rest = repeatHighs >>> 1;
+    for (int i = 0; i < postings; i++, rest &= rest - 1) {
+      starts[rank + i + 1] = before + i + ((Long.numberOfTrailingZeros(rest) - i) << lowWidth);
+    }
+    for (int i = 0; i < postings && lowWidth > 0; i++) {
+      starts[rank + i + 1] += (int) section.getBits(repeatLows + (long) i * lowWidth, lowWidth);
+    }
+  }
+
+  /**
+   * Decodes the blocks from one rank up to another as one text, whose numbers go on from the first
+   * that is there. It takes what {@link #readStarts} wrote.
+   */
+  void readNumbers(int fromRank, int toRank, int[] starts, int[] numbers) {
+    for (int rank = fromRank; rank < toRank; rank += 1 << shift) {
+      if (rank >> shift != openBlock) {
+        open(rank >> shift);
+      }
+      int at = starts[rank] - starts[fromRank] + 1;
+      int count = starts[Math.min(toRank, rank + (1 << shift))] - starts[rank];
+      var _ = EliasFano.readOnes(section, highs, count, 0, numbers, at);
+      EliasFano.addLows(section, lows, width, count, -(numbers[at - 1] + 1), numbers, at);
+    }
   }
 
   private void moveTo(int index) {

@@ -80,9 +80,11 @@ class WrittenPositionsTest {
     var out = new SectionOutput(bytes);
     var writer = new PositionsWriter(out);
     int[] frequencies = Arrays.stream(postings).mapToInt(own -> own.length).toArray();
-    var all = IntBuffer.wrap(Arrays.stream(postings).flatMapToInt(Arrays::stream).toArray());
+    var all =
+        IntBuffer.wrap(
+            Arrays.stream(postings).flatMapToInt(WrittenPositionsTest::gapsOf).toArray());
     long place =
-        writer.write(frequencies, postings.length, (count, into) -> all.get(into, 0, count));
+        writer.write(frequencies, postings.length, (_, count, into) -> all.get(into, 0, count));
     var directory = new ByteBuffersDataOutput();
     writer.finish(directory);
     long root = out.position();
@@ -92,5 +94,10 @@ class WrittenPositionsTest {
     section.pin(root, section.size());
     var extents = new PositionExtents(new SectionInput(section, root));
     return extents.open(section, place, postings.length);
+  }
+
+  private static IntStream gapsOf(int[] positions) {
+    return IntStream.range(0, positions.length)
+        .map(i -> positions[i] - (i == 0 ? -1 : positions[i - 1]));
   }
 }

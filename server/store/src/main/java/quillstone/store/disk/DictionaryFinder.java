@@ -4,11 +4,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import quillstone.index.io.Section;
 import quillstone.index.io.SectionInput;
 
 /**
- * Finds a segment's only dictionary in its damaged directory.
+ * Finds the only dictionary of a segment of f9b1651 in its damaged directory.
  *
  * <p>That copy has no checksum of its own, and a wrong byte in it would change sources unnoticed.
  * So it is believed only if the sources that it unpacks train the very same dictionary again. Its
@@ -20,6 +21,9 @@ final class DictionaryFinder {
 
   /** The length that comes before it takes two bytes or three. */
   private static final int MAX_LENGTH_BYTES = 3;
+
+  private static final int SAMPLE_BYTES = 256 << 10;
+  private static final int MEASURED_DOCS = 256;
 
   private final Section versions;
 
@@ -77,15 +81,35 @@ final class DictionaryFinder {
 
   private boolean trainsItself(byte[] candidate) {
     try (var dictionary = new SourceDictionary(candidate)) {
-      var sample =
-          new DictionarySample(
-              places.size(),
-              doc -> places.get(doc).length(),
-              doc -> places.get(doc).readBody(versions, dictionary));
-      return Arrays.equals(sample.train(), candidate);
+      return Arrays.equals(SourceDictionary.train(sample(dictionary)), candidate);
     } catch (RuntimeException _) {
       // A source is damaged, or Zstandard refuses the dictionary.
       return false;
     }
+  }
+
+  /** As f9b1651 chose it. */
+  private List<byte[]> sample(SourceDictionary dictionary) {
+    double meanBytes =
+        shortAmong(MEASURED_DOCS).stream().mapToInt(BodyPlace::length).sum()
+            / (double) Math.min(places.size(), MEASURED_DOCS);
+    var sample = new ArrayList<byte[]>();
+    int sampleBytes = 0;
+    for (BodyPlace place : shortAmong((int) (SAMPLE_BYTES / meanBytes))) {
+      sampleBytes += place.length();
+      if (sampleBytes <= 2 * SAMPLE_BYTES) {
+        sample.add(place.readBody(versions, dictionary));
+      }
+    }
+    return sample;
+  }
+
+  /** The short ones among so many documents, which are spread evenly. */
+  private List<BodyPlace> shortAmong(int among) {
+    int docs = Math.min(among, places.size());
+    return IntStream.range(0, docs)
+        .mapToObj(i -> places.get((int) ((long) i * places.size() / docs)))
+        .filter(place -> !BodyPlace.isLong(place.length()))
+        .toList();
   }
 }

@@ -1,65 +1,45 @@
 package quillstone.store.disk;
 
 import java.util.ArrayList;
-import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
+import java.util.Iterator;
+import org.apache.lucene.util.StringHelper;
 
 /**
- * The sources from which a segment's dictionary is made. The same documents always give the same
- * dictionary, which is how {@link DictionaryFinder} checks one that f9b1651 made.
+ * The sources from which a segment's dictionary is made: the short ones among the documents whose
+ * ids have a hash of at most a <em>bound</em>. The dictionary carries that bound, so a later
+ * rewrite can tell whether it may hold scraps of a document.
  */
-final class DictionarySample {
-  private static final int SAMPLE_BYTES = 256 << 10;
+record DictionarySample(int bound) {
+  /** More would pack hardly better, and fewer dictionaries would outlast an erasure. */
+  private static final int SAMPLE_BYTES = 64 << 10;
 
-  /** So many documents show how long the sources are. */
-  private static final int MEASURED_DOCS = 256;
+  /** Not the seed that picks the shard, or a shard would be sampled wholly or not at all. */
+  private static final int HASH_SEED = 0x2C1B3C6D;
 
-  private final int size;
-  private final IntUnaryOperator lengthOf;
-  private final IntFunction<byte[]> sourceOf;
-
-  /** Of short sources, for each document. */
-  private final double meanBytes;
-
-  DictionarySample(int size, IntUnaryOperator lengthOf, IntFunction<byte[]> sourceOf) {
-    this.size = size;
-    this.lengthOf = lengthOf;
-    this.sourceOf = sourceOf;
-    meanBytes = measured().map(lengthOf).sum() / (double) Math.clamp(size, 1, MEASURED_DOCS);
+  /** For a segment whose short sources take so much. */
+  static DictionarySample forBytes(double shortBytes) {
+    return new DictionarySample((int) (SAMPLE_BYTES / shortBytes * Integer.MAX_VALUE));
   }
 
-  /** Some of the documents that have short sources. */
-  IntStream measured() {
-    return shortAmong(MEASURED_DOCS);
+  boolean includes(byte[] id) {
+    return StringHelper.murmurhash3_x86_32(id, 0, id.length, HASH_SEED) >>> 1 <= bound;
   }
 
-  /** About what all the short sources take. */
-  double shortBytes() {
-    return meanBytes * size;
+  /** Whether the other's segment has over twice as much, and so may well be unlike this one's. */
+  boolean isOutgrownBy(DictionarySample other) {
+    return bound / 2 > other.bound;
   }
 
-  /** Empty if there are too few short sources. */
-  byte[] train() {
-    if (meanBytes == 0) {
-      return new byte[0];
-    }
-    var sample = new ArrayList<byte[]>();
-    int sampleBytes = 0;
-    for (int doc : shortAmong((int) (SAMPLE_BYTES / meanBytes)).toArray()) {
-      sampleBytes += lengthOf.applyAsInt(doc);
-      if (sampleBytes <= 2 * SAMPLE_BYTES) {
-        sample.add(sourceOf.apply(doc));
+  /** Takes documents that it {@link #includes}. Empty if too few of them are short. */
+  byte[] train(Iterator<StoredVersion> included) {
+    var sources = new ArrayList<byte[]>();
+    for (int bytes = 0; bytes < 2 * SAMPLE_BYTES && included.hasNext(); ) {
+      StoredVersion document = included.next();
+      if (!BodyPlace.isLong(document.bodyBytes())) {
+        sources.add(document.body());
+        bytes += document.bodyBytes();
       }
     }
-    return SourceDictionary.train(sample);
-  }
-
-  /** The short ones among so many documents, which are spread evenly. */
-  private IntStream shortAmong(int among) {
-    int docs = Math.min(among, size);
-    return IntStream.range(0, docs)
-        .map(i -> (int) ((long) i * size / docs))
-        .filter(doc -> !BodyPlace.isLong(lengthOf.applyAsInt(doc)));
+    return SourceDictionary.labelled(SourceDictionary.train(sources), this);
   }
 }

@@ -135,6 +135,10 @@ public final class SegmentFile implements VersionSource {
     return index;
   }
 
+  SourceDictionary dictionary() {
+    return contents.dictionary();
+  }
+
   /** Its index for one merge, which needs no lease. It shares the memory that searches read. */
   public WrittenSegment copyOfIndex(OwnedSections copies) {
     return new WrittenSegment(mapping, copies.forLongReader(requireNonNull(index).section()));

@@ -21,7 +21,8 @@ import quillstone.index.io.SectionOutput;
  * yet well. Thread-safe, and it holds native memory until it is closed.
  *
  * <p>Invariant: a dictionary holds scraps of documents. So it is made only of those that its own
- * segment keeps, and is never copied to another, or erased text would outlive its erasure.
+ * segment keeps, and is copied only to one that keeps all of its {@link DictionarySample}, or
+ * erased text would outlive its erasure.
  */
 final class SourceDictionary implements AutoCloseable {
   /** Four times as much would save 3% of the sources' disk, and miss the cache more often. */
@@ -29,6 +30,12 @@ final class SourceDictionary implements AutoCloseable {
 
   /** Level 3 would save 6 to 9%, and take a third longer in every large merge. */
   private static final int LEVEL = 1;
+
+  /**
+   * Where Zstandard keeps a dictionary's number, which no frame here names. It gives none that is
+   * negative, so those stand for the bounds of samples.
+   */
+  private static final int NUMBER_OFFSET = 4;
 
   private static final PerThread<ZstdDecompressCtx> UNPACKER =
       new PerThread<>(ZstdDecompressCtx::new);
@@ -79,6 +86,25 @@ final class SourceDictionary implements AutoCloseable {
     } catch (ZstdException _) {
       return new byte[0];
     }
+  }
+
+  /** Writes into a new dictionary what it was made of. */
+  static byte[] labelled(byte[] dictionary, DictionarySample sample) {
+    if (dictionary.length > 0) {
+      BitUtil.VH_LE_INT.set(dictionary, NUMBER_OFFSET, ~sample.bound());
+    }
+    return dictionary;
+  }
+
+  /** Null if it is empty, or of a release that did not say. */
+  @Nullable DictionarySample sample() {
+    int number = bytes.length == 0 ? 0 : (int) BitUtil.VH_LE_INT.get(bytes, NUMBER_OFFSET);
+    return number < 0 ? new DictionarySample(~number) : null;
+  }
+
+  /** The caller must not change them. */
+  byte[] bytes() {
+    return bytes;
   }
 
   /**
