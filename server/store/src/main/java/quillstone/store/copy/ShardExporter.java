@@ -15,21 +15,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.format.DocOrder;
-import quillstone.index.io.OwnedSections;
-import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.store.ShardExport;
 import quillstone.store.disk.Listing;
 import quillstone.store.disk.SegmentFile;
-import quillstone.store.disk.SegmentFileWriter;
 import quillstone.store.disk.SegmentFiles;
 import quillstone.store.disk.StoredVersion;
 import quillstone.store.disk.VersionCursor;
 import quillstone.store.disk.VersionKey;
-import quillstone.store.disk.VersionSource;
 import quillstone.store.state.Catalog;
+import quillstone.store.state.LiveDocuments;
 import quillstone.store.state.MaskedSource;
 import quillstone.store.upkeep.Pace;
 import quillstone.store.upkeep.Upkeep;
@@ -116,10 +112,15 @@ public final class ShardExporter implements ShardExport {
   private void sendAll() throws IOException {
     sendLoose();
     release(looseFiles.sources());
-    for (List<MaskedSource> sources : cuts) {
-      upkeep.merger().runBesideMerges(sources, queue::hasFailed, () -> sendCut(sources));
-      release(sources);
-    }
+    upkeep
+        .merger()
+        .runCuts(
+            cuts,
+            queue::hasFailed,
+            sources -> {
+              sendCut(sources);
+              release(sources);
+            });
     send(ShardPiece.Kind.END_OF_EXPORT, new byte[0], 0);
   }
 
@@ -145,16 +146,9 @@ public final class ShardExporter implements ShardExport {
   }
 
   private void sendCut(List<MaskedSource> sources) throws IOException {
-    try (var copies = new OwnedSections(files.pool())) {
-      List<SegmentView> views =
-          sources.stream()
-              .map(each -> new SegmentView(each.file().copyOfIndex(copies), each.deletions()))
-              .toList();
-      List<VersionSource> origins = sources.stream().map(MaskedSource::source).toList();
+    try (var documents = new LiveDocuments(sources, files)) {
       var stream = new SegmentStream();
-      SegmentFileWriter.documents(
-              files.mapping(), new DocOrder(views, _ -> true).sortedFor(files.mapping()), origins)
-          .write(stream, SegmentFiles.newIdentity());
+      documents.content().write(stream, SegmentFiles.newIdentity());
       stream.sendAs(ShardPiece.Kind.END_OF_SEGMENT);
     }
   }

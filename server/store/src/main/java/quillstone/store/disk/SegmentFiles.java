@@ -102,6 +102,11 @@ public final class SegmentFiles implements AutoCloseable {
     return List.copyOf(open);
   }
 
+  /** Of the segments that go once their readers are done. */
+  public long retiredBytes() {
+    return open.stream().filter(SegmentFile::isRetired).mapToLong(SegmentFile::bytes).sum();
+  }
+
   /** The segments in the folder, those of format 1 included. */
   public List<String> list() throws IOException {
     return folder.list().stream().filter(NAME_IN_ANY_FORMAT.asMatchPredicate()).toList();

@@ -69,6 +69,15 @@ public record MaskedSource(
         deadSinceMillis);
   }
 
+  /** Masks all but one of so many equal stretches of its documents. */
+  MaskedSource part(int part, int parts) {
+    long size = requireNonNull(source.index()).size();
+    BitSet dead = deletions.toBitSet();
+    dead.set(0, (int) (size * part / parts));
+    dead.set((int) (size * (part + 1) / parts), (int) size);
+    return new MaskedSource(source, Deletions.of(dead), shards, deadSinceMillis);
+  }
+
   MaskedSource without(int doc, long nowMillis) {
     return new MaskedSource(source, deletions.with(doc), shards, deadSince(nowMillis));
   }

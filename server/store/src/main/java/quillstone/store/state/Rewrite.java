@@ -5,12 +5,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import quillstone.index.format.DocOrder;
-import quillstone.index.io.OwnedSections;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
-import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.Mapping;
 import quillstone.store.IndexFollower;
 import quillstone.store.disk.Listing;
 import quillstone.store.disk.SegmentFile;
@@ -18,7 +15,6 @@ import quillstone.store.disk.SegmentFileWriter;
 import quillstone.store.disk.SegmentFiles;
 import quillstone.store.disk.VersionCursor;
 import quillstone.store.disk.VersionKey;
-import quillstone.store.disk.VersionSource;
 
 /**
  * New files with all that counted of some sources when the writing began. A flush, a merge and an
@@ -30,29 +26,38 @@ public final class Rewrite {
   private final long startMillis = System.currentTimeMillis();
   private final List<MaskedSource> sources;
   private final List<MaskedSource> indexed;
-  private final DocOrder order;
+
+  /** Those of the files of documents, which come first. */
+  private final List<DocOrder> orders = new ArrayList<>();
+
   private final List<SegmentFile> files = new ArrayList<>();
 
-  private Rewrite(Mapping mapping, List<MaskedSource> sources, OwnedSections copies) {
+  private Rewrite(List<MaskedSource> sources) {
     this.sources = sources;
     indexed = sources.stream().filter(MaskedSource::hasIndex).toList();
-    order =
-        new DocOrder(indexed.stream().map(each -> viewOf(each, copies)).toList(), _ -> true)
-            .sortedFor(mapping);
   }
 
   /** Writes a file of documents and one of tombstones, or as many of those as have content. */
   public static Rewrite write(List<MaskedSource> sources, SegmentFiles folder) throws IOException {
-    try (var copies = new OwnedSections(folder.pool())) {
-      var rewrite = new Rewrite(folder.mapping(), sources, copies);
-      try {
-        rewrite.writeFiles(folder);
-      } catch (IOException | RuntimeException | Error e) {
-        rewrite.files.forEach(SegmentFile::release);
-        throw e;
+    return write(sources, 1, folder);
+  }
+
+  /** Likewise, but shares the documents among so many files. */
+  public static Rewrite write(List<MaskedSource> sources, int parts, SegmentFiles folder)
+      throws IOException {
+    var rewrite = new Rewrite(sources);
+    try {
+      for (int part = 0; part < parts; part++) {
+        rewrite.writeDocuments(part, parts, folder);
       }
-      return rewrite;
+      if (rewrite.tombstones(Listing.ALL).next() != null) {
+        rewrite.files.add(folder.write(SegmentFileWriter.tombstones(rewrite::tombstones)));
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      rewrite.files.forEach(SegmentFile::release);
+      throw e;
     }
+    return rewrite;
   }
 
   /** Whoever has the rewrite owns their first references. */
@@ -72,7 +77,7 @@ public final class Rewrite {
     }
     var results = new ArrayList<MaskedSource>();
     for (SegmentFile file : files) {
-      BitSet dead = file.index() == null ? new BitSet() : diedSince(catalog);
+      BitSet dead = file.index() == null ? new BitSet() : diedSince(catalog, orderOf(file));
       long since = dead.isEmpty() ? 0 : startMillis;
       var result = new MaskedSource(file, Deletions.of(dead), file.shards(), since);
       if (!dropped.containsAll(file.shards())) {
@@ -90,7 +95,7 @@ public final class Rewrite {
     for (SegmentFile file : files) {
       Segment result = file.index();
       if (result != null) {
-        follower.rewritten(origins, order, result);
+        follower.rewritten(origins, orderOf(file), result);
       }
     }
   }
@@ -99,32 +104,32 @@ public final class Rewrite {
     return sources.stream().allMatch(then -> catalog.maskOf(then.source()) != null);
   }
 
-  private static SegmentView viewOf(MaskedSource source, OwnedSections copies) {
-    return source.isFile()
-        ? new SegmentView(source.file().copyOfIndex(copies), source.deletions())
-        : source.view();
+  private DocOrder orderOf(SegmentFile file) {
+    return orders.get(files.indexOf(file));
   }
 
-  private BitSet diedSince(Catalog catalog) {
+  private BitSet diedSince(Catalog catalog, DocOrder order) {
     var dead = new BitSet();
     for (int source = 0; source < indexed.size(); source++) {
       MaskedSource now = catalog.maskOf(indexed.get(source).source());
       BitSet died = now == null ? new BitSet() : now.deletions().toBitSet();
       died.andNot(indexed.get(source).deletions().toBitSet());
       for (int doc = died.nextSetBit(0); doc >= 0; doc = died.nextSetBit(doc + 1)) {
-        dead.set(order.newDoc(source, doc));
+        if (order.newDoc(source, doc) != DocOrder.DROPPED) {
+          dead.set(order.newDoc(source, doc));
+        }
       }
     }
     return dead;
   }
 
-  private void writeFiles(SegmentFiles folder) throws IOException {
-    if (order.size() > 0) {
-      List<VersionSource> origins = indexed.stream().map(MaskedSource::source).toList();
-      files.add(folder.write(SegmentFileWriter.documents(folder.mapping(), order, origins)));
-    }
-    if (tombstones(Listing.ALL).next() != null) {
-      files.add(folder.write(SegmentFileWriter.tombstones(this::tombstones)));
+  private void writeDocuments(int part, int parts, SegmentFiles folder) throws IOException {
+    List<MaskedSource> shares = indexed.stream().map(each -> each.part(part, parts)).toList();
+    try (var documents = new LiveDocuments(shares, folder)) {
+      if (documents.order().size() > 0) {
+        orders.add(documents.order());
+        files.add(folder.write(documents.content()));
+      }
     }
   }
 

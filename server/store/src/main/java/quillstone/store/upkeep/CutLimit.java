@@ -12,7 +12,12 @@ public final class CutLimit {
     long heap = Math.min(own.heapBytes(), MergeLimit.large(receiversMergeBytes).heapBytes());
     ofMerge =
         new MergeLimit(
-            heap, own.documentBytes(), own.documents(), own.tombstones(), own.pinnedBytes());
+            heap,
+            own.documentBytes(),
+            own.documents(),
+            own.tombstones(),
+            own.pinnedBytes(),
+            own.splitBytes());
     // An erasure may take twice the heap of a merge, from the shares that are seldom full.
     ofErasure = MergeLimit.large(2 * Math.min(receiversMergeBytes, Long.MAX_VALUE / 2));
   }

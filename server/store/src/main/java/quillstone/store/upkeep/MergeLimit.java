@@ -6,38 +6,59 @@ import quillstone.index.io.BlockPool;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.store.state.MaskedSource;
 
-/** The most that one merge may take on. The disk sets its bytes of documents: see {@link #on}. */
+/**
+ * The most that one merge may take on. The disk sets its bytes of documents: see {@link #on}.
+ *
+ * @param splitBytes a larger segment is to be split, or it would soon stop puts
+ */
 record MergeLimit(
-    long heapBytes, long documentBytes, int documents, int tombstones, long pinnedBytes) {
+    long heapBytes,
+    long documentBytes,
+    int documents,
+    int tombstones,
+    long pinnedBytes,
+    long splitBytes) {
   /** Merges of small segments must go on however short memory is, since they free some. */
   private static final long MIN_PINNED_BYTES = 24 << 20;
 
+  /** A load fills so much before a segment could be split. */
+  private static final long SMALL_DISK_BYTES = 6L << 30;
+
+  /** Even a flush can be this large. */
+  private static final long MIN_SPLIT_BYTES = 256 << 20;
+
   /** For the thread that may be busy for minutes. */
   static MergeLimit large(long mergeBytes) {
-    return new MergeLimit(mergeBytes / 8 * 7, Long.MAX_VALUE, 3 << 20, 1 << 30, Long.MAX_VALUE);
+    return new MergeLimit(
+        mergeBytes / 8 * 7, Long.MAX_VALUE, 3 << 20, 1 << 30, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   /** For the thread that keeps up with flushes meanwhile. */
   static MergeLimit small(long mergeBytes) {
-    return new MergeLimit(mergeBytes / 8, Long.MAX_VALUE, 1 << 17, 1 << 20, Long.MAX_VALUE);
+    return new MergeLimit(
+        mergeBytes / 8, Long.MAX_VALUE, 1 << 17, 1 << 20, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   /**
    * Peers with smaller segments take puts until their disks are down to the reserve. A replica that
    * follows them that far must still be able to rewrite what it has joined, with room to spare. The
-   * reserve is too small for a full shard, so a large disk that is far from full allows more. If
-   * that one fills, its node stops following a little before its peers.
+   * reserve is too small for a full shard, so a large disk that is far from full allows more, and
+   * splits those segments again as it fills.
+   *
+   * @param disk as it will be once the sources of merges have gone
    */
   MergeLimit on(Space disk) {
     long erasable = (disk.reserveBytes() - disk.floorBytes()) * 2 / 3;
-    long ample = Math.min(disk.totalBytes() / 32, disk.freeBytes() / 8) - disk.floorBytes();
-    return new MergeLimit(heapBytes, Math.max(erasable, ample), documents, tombstones, pinnedBytes);
+    long ample = Math.min((disk.totalBytes() - SMALL_DISK_BYTES) / 6, disk.freeBytes() / 5);
+    long split = Math.max(Math.max(MIN_SPLIT_BYTES, erasable * 5 / 4), disk.freeBytes() / 7 * 2);
+    return new MergeLimit(
+        heapBytes, Math.max(erasable, ample), documents, tombstones, pinnedBytes, split);
   }
 
   /** Its result and its scratch leave searches half the room. So no segment pins over a quarter. */
   MergeLimit in(BlockPool pool) {
     long room = Math.max(MIN_PINNED_BYTES, (pool.budgetBytes() - pool.pinnedBytes()) / 2);
-    return new MergeLimit(heapBytes, documentBytes, documents, tombstones, room);
+    return new MergeLimit(heapBytes, documentBytes, documents, tombstones, room, splitBytes);
   }
 
   boolean admits(List<MaskedSource> sources) {
@@ -77,5 +98,11 @@ record MergeLimit(
   /** Whether two segments like this one are too much. */
   boolean isFull(MaskedSource source) {
     return !admits(List.of(source, source));
+  }
+
+  boolean splits(MaskedSource source) {
+    return source.hasIndex()
+        && source.keptVersions() > 1
+        && MergeRoom.keptBytes(source) > splitBytes;
   }
 }

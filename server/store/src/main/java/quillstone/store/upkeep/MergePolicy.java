@@ -36,7 +36,7 @@ record MergePolicy(
     return ofEitherKind(
         segments,
         bySize -> {
-          List<MaskedSource> chosen = room.lendsTo(limit.firstOf(expired(bySize)));
+          List<MaskedSource> chosen = due(bySize, room);
           chosen = chosen.isEmpty() ? peersThatFit(bySize, room) : chosen;
           chosen = chosen.isEmpty() ? room.lendsTo(limit.firstOf(wasteful(bySize))) : chosen;
           return chosen.isEmpty() ? room.lendsTo(firstOutdated(bySize)) : chosen;
@@ -46,6 +46,16 @@ record MergePolicy(
   /** Like {@link #choose}, but only a merge that speeds searches up. */
   List<MaskedSource> choosePeers(List<MaskedSource> segments, MergeRoom room) {
     return ofEitherKind(segments, bySize -> peersThatFit(bySize, room));
+  }
+
+  /** Like {@link #choose}, but only a rewrite that must not wait. */
+  List<MaskedSource> chooseDue(List<MaskedSource> segments, MergeRoom room) {
+    return ofEitherKind(segments, bySize -> due(bySize, room));
+  }
+
+  private List<MaskedSource> due(List<MaskedSource> bySize, MergeRoom room) {
+    List<MaskedSource> chosen = room.lendsTo(limit.firstOf(expired(bySize)));
+    return chosen.isEmpty() ? room.lendsTo(largestToSplit(bySize)) : chosen;
   }
 
   private static List<MaskedSource> ofEitherKind(
@@ -115,6 +125,10 @@ record MergePolicy(
     return dead <= MAX_WASTE * all
         ? List.of()
         : bySize.stream().filter(masked -> 1 - masked.keptShare() > MAX_WASTE / 2).toList();
+  }
+
+  private List<MaskedSource> largestToSplit(List<MaskedSource> bySize) {
+    return bySize.reversed().stream().filter(limit::splits).limit(1).toList();
   }
 
   private static List<MaskedSource> firstOutdated(List<MaskedSource> bySize) {

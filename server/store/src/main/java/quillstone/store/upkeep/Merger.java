@@ -12,12 +12,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import org.apache.lucene.util.IOConsumer;
-import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOSupplier;
 import quillstone.index.io.CorruptSectionException;
 import quillstone.model.runtime.Disk.Space;
@@ -81,6 +81,7 @@ public final class Merger implements AutoCloseable {
 
   private long claimedBytes;
   private final AtomicLong writingBytes = new AtomicLong();
+  private final AtomicInteger exports = new AtomicInteger();
 
   Merger(
       IndexState state,
@@ -143,21 +144,34 @@ public final class Merger implements AutoCloseable {
     return new CutLimit(limit, mergeBytes);
   }
 
-  /** Runs a cut of these sources on this thread, with the heap and at the pace of a merge. */
-  public void runBesideMerges(List<MaskedSource> sources, BooleanSupplier unwanted, IORunnable cut)
+  /**
+   * Runs an export's cuts on this thread, each with the heap and at the pace of a merge. Large
+   * merges that can wait do, or each cut would queue behind one.
+   */
+  public void runCuts(
+      List<List<MaskedSource>> cuts,
+      BooleanSupplier unwanted,
+      IOConsumer<List<MaskedSource>> cutter)
       throws IOException {
-    IOSupplier<IORunnable> work =
-        () -> {
-          cut.run();
-          return cut;
-        };
-    heap.lend(
-        RewriteHeap.bytesOf(sources),
-        limit.heapBytes(),
-        unwanted,
-        () -> {
-          var _ = pace.run(() -> 0, work);
-        });
+    exports.incrementAndGet();
+    try {
+      for (List<MaskedSource> sources : cuts) {
+        IOSupplier<?> cut =
+            () -> {
+              cutter.accept(sources);
+              return sources;
+            };
+        heap.lend(
+            RewriteHeap.bytesOf(sources),
+            limit.heapBytes(),
+            unwanted,
+            () -> {
+              var _ = pace.run(() -> 0, cut);
+            });
+      }
+    } finally {
+      exports.decrementAndGet();
+    }
   }
 
   /** Waits for the merges that are under way. */
@@ -197,7 +211,10 @@ public final class Merger implements AutoCloseable {
   }
 
   private Choice byPolicy(int fanIn) {
-    return (free, room) -> policy(fanIn, limit).choose(free, room);
+    return (free, room) ->
+        exports.get() > 0 && backlog() < URGENT_BACKLOG
+            ? policy(fanIn, limit).chooseDue(free, room)
+            : policy(fanIn, limit).choose(free, room);
   }
 
   /** Waste and old text are left to the thread that can take any segment. */
@@ -318,7 +335,7 @@ public final class Merger implements AutoCloseable {
 
   private Rewrite rewrite(List<MaskedSource> sources) throws IOException {
     try {
-      return Rewrite.write(sources, files);
+      return Rewrite.write(sources, sources.stream().anyMatch(limit::splits) ? 2 : 1, files);
     } catch (CorruptSectionException | IOException | UncheckedIOException e) {
       verify(sources);
       throw e;
@@ -334,8 +351,11 @@ public final class Merger implements AutoCloseable {
   }
 
   private synchronized List<MaskedSource> claim(Choice choice, Space space) throws IOException {
-    limit = limit.on(space).in(files.pool());
-    smallLimit = smallLimit.on(space).in(files.pool());
+    var atRest =
+        new Space(
+            space.freeBytes() + files.retiredBytes() + writingBytes.get(), space.totalBytes());
+    limit = limit.on(atRest).in(files.pool());
+    smallLimit = smallLimit.on(atRest).in(files.pool());
     try (IndexSnapshot snapshot = state.pin()) {
       List<MaskedSource> free =
           snapshot.catalog().maskedFiles().stream()

@@ -151,8 +151,7 @@ public final class SegmentEraser implements AutoCloseable {
    */
   private void letOldFilesGo() throws IOException {
     committer.checkpoint().join();
-    if (files.all().stream().filter(SegmentFile::isRetired).mapToLong(SegmentFile::bytes).sum()
-        > roomBytes()) {
+    if (files.retiredBytes() > roomBytes()) {
       awaitRemovals(ShardSet.range(0, ShardSet.MAX_SHARDS)).join();
     }
   }

@@ -23,6 +23,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
+import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.Mapping;
 import quillstone.store.state.MaskedSource;

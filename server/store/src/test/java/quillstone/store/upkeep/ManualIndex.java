@@ -91,6 +91,10 @@ final class ManualIndex implements AutoCloseable {
     return Rewrite.write(segments(), files);
   }
 
+  Rewrite writeHalves(MaskedSource source) throws IOException {
+    return Rewrite.write(List.of(source), 2, files);
+  }
+
   List<MaskedSource> segments() {
     return state.peek().maskedFiles();
   }

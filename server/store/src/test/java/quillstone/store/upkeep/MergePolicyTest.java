@@ -10,7 +10,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.model.document.Key;
+import quillstone.model.runtime.Disk.Space;
+import quillstone.store.disk.SegmentFile;
+import quillstone.store.disk.VersionKey;
 import quillstone.store.state.MaskedSource;
+import quillstone.store.state.Rewrite;
 
 /** The merges that searches earn, among segments too unlike to be merged for their sizes. */
 class MergePolicyTest {
@@ -44,7 +49,9 @@ class MergePolicyTest {
 
   @Test
   void noSearchesEarnAMergeThatTheHeapOrTheDiskCannotTake() {
-    assertThat(chosenAfter(1L << 40, new MergeLimit(1L << 40, 1L << 40, 5_000, 0, 1L << 40), ROOMY))
+    assertThat(
+            chosenAfter(
+                1L << 40, new MergeLimit(1L << 40, 1L << 40, 5_000, 0, 1L << 40, 1L << 40), ROOMY))
         .containsExactly(10, 1_000);
     assertThat(chosenAfter(1L << 40, ANY, new MergeRoom(0, 1L << 40))).isEmpty();
   }
@@ -74,6 +81,46 @@ class MergePolicyTest {
     searches.update(index.segments(), new SegmentSearches.Totals(1_500, 900, 2_000));
 
     assertThat(index.segments().stream().map(searches::of)).containsExactly(1_000L, 100L, 100L);
+  }
+
+  @Test
+  void aRoomyDiskHasLargeSegmentsAndSplitsThemBeforeTheyStopPuts() {
+    long total = 30L << 30;
+    long reserve = new Space(0, total).reserveBytes();
+    assertThat(ANY.on(new Space(total / 2, total)).documentBytes()).isEqualTo(3L << 30);
+    for (long free = total; free > 0; free -= total / 100) {
+      MergeLimit limit = ANY.on(new Space(free, total));
+      assertThat(limit.documentBytes())
+          .as("what a merge makes is not split")
+          .isLessThan(limit.splitBytes() / 6 * 5);
+      if (free > 2 * reserve) {
+        assertThat(free - limit.splitBytes())
+            .as("the room during a split")
+            .isGreaterThan(MergeRoom.erasureBytes(limit.splitBytes()));
+      }
+    }
+  }
+
+  @Test
+  void aSplitKeepsEachDocumentOnceAndMasksThoseThatDieMeanwhile()
+      throws IOException, InterruptedException {
+    MaskedSource largest = index.segments().getFirst();
+    var tight = new MergeLimit(1L << 40, 0, 1 << 20, 0, 1L << 40, largest.file().bytes() / 4 * 3);
+    assertThat(chosenAfter(0, tight, ROOMY)).containsExactly(20_000);
+
+    Rewrite split = index.writeHalves(largest);
+    index.put(0, 4_000, 0);
+    index.state.install(split);
+
+    assertThat(index.segments())
+        .map(each -> each.file().size())
+        .containsExactly(10_000, 10_000, 1_000, 10);
+    assertThat(chosenAfter(0, tight, ROOMY)).isEmpty();
+    for (int id = 0; id < 20_000; id++) {
+      VersionKey key = VersionKey.of(new Key(0, "d" + id));
+      assertThat(index.state.peek().locate(key).source() instanceof SegmentFile)
+          .isEqualTo(id >= 4_000);
+    }
   }
 
   private List<Integer> chosenAfter(long searches, MergeLimit limit, MergeRoom room) {
