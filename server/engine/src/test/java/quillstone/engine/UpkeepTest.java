@@ -9,15 +9,21 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.document.Change;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.search.Query;
+import quillstone.model.store.ShardExport;
 import quillstone.store.StoreSettings;
 
 class UpkeepTest {
@@ -68,14 +74,64 @@ class UpkeepTest {
   }
 
   @Test
+  void aMergeThatKeepsAnExportWaitingIsGivenUp() throws IOException {
+    var largeMerge = new StallingGate();
+    var heapForOneMerge = new StoreSettings(2, 2, 1, 0.8, 2 * ROOMY, 300 << 10, Duration.ofDays(1));
+    var settings = new IndexSettings(1, 1, heapForOneMerge);
+    var random = new Random(1);
+    try (var index =
+        new TestIndex(folder, changes.collection, settings, forLargeMerges(largeMerge))) {
+      CompletableFuture<Void> merging = largeMerge.stall();
+      for (int from : List.of(0, 1_000)) {
+        // Too much for the export to end before it is read.
+        index.apply(
+            IntStream.range(from, from + 1_000)
+                .mapToObj(
+                    i ->
+                        changes.put(
+                            "d" + i,
+                            "sealed "
+                                + new String(random.ints(8_000, '#', '0').toArray(), 0, 8_000)))
+                .toList());
+        index.checkpoint();
+      }
+      await(merging);
+
+      try (ShardExport export = Copies.export(index, 0, 1, 2)) {
+        await(export.next());
+        Awaitility.await().atMost(Duration.ofMinutes(1)).until(UpkeepTest::anyThreadAwaitsHeap);
+        largeMerge.resume();
+        await(export.next());
+
+        assertThat(index.meters.get("quillstone.index.merged.rows").counter().count()).isZero();
+        assertThat(index.segmentFiles()).hasSize(2);
+      } finally {
+        largeMerge.resume();
+      }
+      await(index.node.tidy());
+      assertThat(index.meters.get("quillstone.index.merged.rows").counter().count())
+          .isEqualTo(2_000);
+    }
+  }
+
+  private static boolean anyThreadAwaitsHeap() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(frame -> frame.toString().contains("RewriteHeap.take"));
+  }
+
+  private static DiskGate forLargeMerges(DiskGate gate) {
+    return () -> {
+      if (Thread.currentThread().getName().matches("index-merge-[0-9]+")) {
+        gate.pass();
+      }
+    };
+  }
+
+  @Test
   void smallSegmentsAreMergedWhileALargeMergeRunsHoweverManyWait() throws IOException {
     var largeMerge = new StallingGate();
-    DiskGate gate =
-        () -> {
-          if (Thread.currentThread().getName().matches("index-merge-[0-9]+")) {
-            largeMerge.pass();
-          }
-        };
+    DiskGate gate = forLargeMerges(largeMerge);
     // A large merge takes some 27 of the segments below, and a small one 3.
     var store = new StoreSettings(2, 2, 1, 0.8, ROOMY, 56 << 10, Duration.ofDays(1));
     try (var index =

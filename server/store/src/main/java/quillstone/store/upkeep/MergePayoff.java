@@ -45,6 +45,6 @@ record MergePayoff(ToLongFunction<MaskedSource> searchesOf, Predicate<MaskedSour
 
   /** The second part is for the dictionary, and the third for the file and its commit. */
   private static double mergeCost(long documents) {
-    return 16.0 * documents + 1_150 * Math.sqrt((double) documents) + 10_000;
+    return 16.0 * documents + 400 * Math.sqrt((double) documents) + 10_000;
   }
 }

@@ -48,9 +48,14 @@ record MergePolicy(
     return ofEitherKind(segments, bySize -> peersThatFit(bySize, room));
   }
 
-  /** Like {@link #choose}, but only a rewrite that must not wait. */
+  /** Like {@link #choose}, but only a rewrite for the sake of old text or of the disk. */
   List<MaskedSource> chooseDue(List<MaskedSource> segments, MergeRoom room) {
-    return ofEitherKind(segments, bySize -> due(bySize, room));
+    return ofEitherKind(
+        segments,
+        bySize -> {
+          List<MaskedSource> chosen = due(bySize, room);
+          return chosen.isEmpty() ? room.lendsTo(limit.firstOf(wasteful(bySize))) : chosen;
+        });
   }
 
   private List<MaskedSource> due(List<MaskedSource> bySize, MergeRoom room) {

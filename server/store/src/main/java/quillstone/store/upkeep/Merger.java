@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,6 +49,9 @@ public final class Merger implements AutoCloseable {
   private static final long SLOWING_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_SLOWING_STEPS = 20;
 
+  /** A receiver has mostly asked for its next stream by then. */
+  private static final long BETWEEN_EXPORTS_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** Picks among the segments that no other merge has. */
   private interface Choice {
     List<MaskedSource> among(List<MaskedSource> free, MergeRoom room) throws IOException;
@@ -82,6 +86,7 @@ public final class Merger implements AutoCloseable {
   private long claimedBytes;
   private final AtomicLong writingBytes = new AtomicLong();
   private final AtomicInteger exports = new AtomicInteger();
+  private volatile long exportedNanos = System.nanoTime() - BETWEEN_EXPORTS_NANOS;
 
   Merger(
       IndexState state,
@@ -106,7 +111,7 @@ public final class Merger implements AutoCloseable {
     smallOnly.repeat(
         PAUSE,
         () -> {
-          while (merge(rested(small()), sources -> join(sources, this::urgency))) {}
+          while (merge(rested(small()), sources -> join(sources, this::urgency, () -> false))) {}
         });
   }
 
@@ -117,7 +122,8 @@ public final class Merger implements AutoCloseable {
           do {
             awaitMerges();
           } while (merge(
-              byPolicy(MergePolicy.QUIET_FAN_IN), sources -> joinLarge(sources, () -> 1)));
+              byPolicy(MergePolicy.QUIET_FAN_IN),
+              sources -> joinLarge(sources, () -> 1, () -> false)));
         });
   }
 
@@ -134,7 +140,7 @@ public final class Merger implements AutoCloseable {
       throws IOException, InterruptedException {
     if (!merge(
         (free, room) -> firstToRewrite(wanted, free, room),
-        sources -> joinLarge(sources, urgency))) {
+        sources -> joinLarge(sources, urgency, () -> false))) {
       awaitMerges();
     }
   }
@@ -146,7 +152,7 @@ public final class Merger implements AutoCloseable {
 
   /**
    * Runs an export's cuts on this thread, each with the heap and at the pace of a merge. Large
-   * merges that can wait do, or each cut would queue behind one.
+   * merges that can wait are given up for them, since one may keep that heap for minutes.
    */
   public void runCuts(
       List<List<MaskedSource>> cuts,
@@ -170,6 +176,7 @@ public final class Merger implements AutoCloseable {
             });
       }
     } finally {
+      exportedNanos = System.nanoTime();
       exports.decrementAndGet();
     }
   }
@@ -211,10 +218,12 @@ public final class Merger implements AutoCloseable {
   }
 
   private Choice byPolicy(int fanIn) {
-    return (free, room) ->
-        exports.get() > 0 && backlog() < URGENT_BACKLOG
-            ? policy(fanIn, limit).chooseDue(free, room)
-            : policy(fanIn, limit).choose(free, room);
+    return (free, room) -> policy(fanIn, limit).choose(free, room);
+  }
+
+  private boolean yieldsToExports() {
+    return (exports.get() > 0 || System.nanoTime() - exportedNanos < BETWEEN_EXPORTS_NANOS)
+        && backlog() < SLOWING_BACKLOG;
   }
 
   /** Waste and old text are left to the thread that can take any segment. */
@@ -262,7 +271,13 @@ public final class Merger implements AutoCloseable {
 
   private void mergeByPolicy() throws IOException {
     int fanIn = fanIn();
-    List<MaskedSource> sources = claim(rested(byPolicy(fanIn)), files.folder().space());
+    boolean onlyDue = yieldsToExports();
+    Choice choice =
+        onlyDue ? (free, room) -> policy(fanIn, limit).chooseDue(free, room) : byPolicy(fanIn);
+    // One that begins in spite of an export is not given up for it.
+    boolean mayYield = !onlyDue && exports.get() == 0;
+    BooleanSupplier unwanted = () -> mayYield && yieldsToExports() && heap.isAwaited();
+    List<MaskedSource> sources = claim(rested(choice), files.folder().space());
     if (sources.isEmpty()) {
       return;
     }
@@ -272,10 +287,12 @@ public final class Merger implements AutoCloseable {
       List<List<MaskedSource>> parts =
           MergeParts.of(sources, MaskedSource::keptVersions, awaited ? helpers.threads() : 1);
       var others =
-          parts.stream().skip(1).map(part -> helpers.run(() -> joinLarge(part, this::urgency)));
+          parts.stream()
+              .skip(1)
+              .map(part -> helpers.run(() -> joinLarge(part, this::urgency, unwanted)));
       var written = CompletableFuture.allOf(others.toArray(CompletableFuture<?>[]::new));
       try {
-        joinLarge(parts.getFirst(), this::urgency);
+        joinLarge(parts.getFirst(), this::urgency, unwanted);
       } finally {
         written.join();
       }
@@ -299,20 +316,25 @@ public final class Merger implements AutoCloseable {
   }
 
   /** Only the thread for small merges has heap of its own. */
-  private void joinLarge(List<MaskedSource> sources, DoubleSupplier urgency) throws IOException {
+  private void joinLarge(
+      List<MaskedSource> sources, DoubleSupplier urgency, BooleanSupplier unwanted)
+      throws IOException {
     heap.lend(
         RewriteHeap.bytesOf(sources),
         limit.heapBytes(),
         anySize::isClosed,
-        () -> join(sources, urgency));
+        () -> join(sources, urgency, unwanted));
   }
 
-  private void join(List<MaskedSource> sources, DoubleSupplier urgency) throws IOException {
+  private void join(List<MaskedSource> sources, DoubleSupplier urgency, BooleanSupplier unwanted)
+      throws IOException {
     try {
       // So that damage is found before the work is done, and is reported.
       verify(sources);
-      var _ = state.installIfCurrent(pace.run(urgency, () -> rewrite(sources)));
+      var _ = state.installIfCurrent(pace.run(urgency, unwanted, () -> rewrite(sources)));
       versionsWritten.increment(sources.stream().mapToInt(MaskedSource::keptVersions).sum());
+    } catch (CancellationException _) {
+      // The policy will choose it again.
     } catch (IOException | RuntimeException e) {
       noteFailure(sources, e);
       throw e;

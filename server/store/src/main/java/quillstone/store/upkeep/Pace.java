@@ -1,10 +1,12 @@
 package quillstone.store.upkeep;
 
 import java.io.IOException;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +104,7 @@ public final class Pace {
       @Override
       public void pass() {
         if (WORKER.isBound()) {
+          WORKER.get().stopIfUnwanted();
           WORKER.get().rest();
         }
         gate.pass();
@@ -118,7 +121,13 @@ public final class Pace {
    * @param urgency from 0, for the node's share, to 1 or more, for no rest at all
    */
   <T> T run(DoubleSupplier urgency, IOSupplier<T> work) throws IOException {
-    var worker = new Worker(urgency);
+    return run(urgency, () -> false, work);
+  }
+
+  /** Likewise, but the work ends with a {@link CancellationException} once it is unwanted. */
+  <T> T run(DoubleSupplier urgency, BooleanSupplier unwanted, IOSupplier<T> work)
+      throws IOException {
+    var worker = new Worker(urgency, unwanted);
     T result = ScopedValue.where(WORKER, worker).call(work::get);
     worker.rest();
     return result;
@@ -128,8 +137,19 @@ public final class Pace {
     private final DoubleSupplier urgency;
     private long restedNanos = System.nanoTime();
 
-    Worker(DoubleSupplier urgency) {
+    private BooleanSupplier unwanted;
+
+    Worker(DoubleSupplier urgency, BooleanSupplier unwanted) {
       this.urgency = urgency;
+      this.unwanted = unwanted;
+    }
+
+    void stopIfUnwanted() {
+      if (unwanted.getAsBoolean()) {
+        // It passes the gate again to remove what it has written.
+        unwanted = () -> false;
+        throw new CancellationException();
+      }
     }
 
     void rest() {

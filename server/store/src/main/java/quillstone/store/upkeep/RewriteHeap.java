@@ -38,6 +38,10 @@ final class RewriteHeap {
     }
   }
 
+  synchronized boolean isAwaited() {
+    return !waiting.isEmpty();
+  }
+
   private synchronized void take(long bytes, long ofBytes, BooleanSupplier unwanted) {
     Thread self = Thread.currentThread();
     waiting.add(self);
