@@ -105,6 +105,7 @@ public final class BackupCommand implements Callable<Integer> {
           shard -> {
             if (share.has(shard) && notes[shard] == null) {
               if (base != null) {
+                base.verifyIds(shard);
                 base.verify(shard);
               }
               notes[shard] =

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +33,7 @@ import quillstone.records.backup.Manifest;
         "Fills a cluster that was created with --restoring from a backup, or creates and fills the index that --collection names. The takedowns made since the backup go in first.")
 public final class RestoreCommand implements Callable<Integer> {
 
-  private static final int LEAST_WRITERS = 12;
+  private static final int LEAST_WRITERS = 32;
   private static final int WRITERS_PER_NODE = 2;
 
   @Parameters(paramLabel = "FOLDER", description = "A folder that the command backup filled.")
@@ -69,7 +70,7 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--parallel",
       paramLabel = "N",
       description =
-          "How many shards to write at once. Without it: two for each data node, and at least 12.")
+          "How many requests of 1 MB to send at once. Without it: two for each data node, and at least 32.")
   @Nullable Integer parallel;
 
   @Option(
@@ -128,27 +129,22 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       // Once these are acknowledged the cluster refuses their documents, and never stores the text.
       earlier.restore(session, writers);
-      Set<Integer> finished = session.beginRestore(manifest, listAsOf, true).finished();
+      Session.Progress progress = session.beginRestore(manifest, listAsOf, true);
+      Set<Integer> finished = progress.finished();
       if (!finished.isEmpty()) {
         System.out.printf(
             Locale.ROOT, "%,d of the backup's shards were restored earlier.%n", finished.size());
       }
       String name = manifest.fingerprint();
-      Session.forEach(
-          manifest.shards(),
-          writers,
-          shard -> {
-            if (share.has(shard) && !finished.contains(shard)) {
-              backup.read(
-                  shard,
-                  (number, bundle) -> {
-                    int refused =
-                        session.restore(new Place(name, shard, number), bundle, mapping.isOther());
-                    tally.done(bundle.writes().size() - refused);
-                    tally.skippedTakenDown(refused);
-                  });
-            }
-          });
+      List<Place> places =
+          IntStream.range(0, manifest.shards())
+              .filter(shard -> share.has(shard) && !finished.contains(shard))
+              .mapToObj(
+                  shard -> new Place(name, shard, progress.nextBundles().getOrDefault(shard, 0)))
+              .toList();
+      int ofEach = Math.max(1, writers / Math.max(1, places.size()));
+      var restorer = new ShardRestorer(session, backup, mapping.isOther(), ofEach, tally);
+      Session.forEach(places.size(), writers, i -> restorer.restore(places.get(i)));
       if (part == null || session.isRestored(manifest, listAsOf)) {
         session.endRestore(begun);
       } else {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,9 +53,11 @@ final class Session implements AutoCloseable {
    * How a restore stands.
    *
    * @param finished the backup's shards that are restored already
+   * @param nextBundles of the shards that were begun bundle by bundle, as by an earlier release
    * @param ofWholeCluster whether the cluster was created for it
    */
-  record Progress(Set<Integer> finished, boolean ofWholeCluster) {}
+  record Progress(
+      Set<Integer> finished, Map<Integer, Integer> nextBundles, boolean ofWholeCluster) {}
 
   /** The work on one of many items. */
   interface Job {
@@ -268,7 +271,12 @@ final class Session implements AutoCloseable {
     var finished = new HashSet<Integer>();
     JsonNode answer = insist(Request.write("PUT", target, new byte[0])).json();
     answer.required("finished").forEach(part -> finished.add(part.asInt()));
-    return new Progress(finished, answer.path("of_whole_cluster").asBoolean(true));
+    var nextBundles = new HashMap<Integer, Integer>();
+    answer
+        .path("next_bundles")
+        .properties()
+        .forEach(next -> nextBundles.put(Integer.valueOf(next.getKey()), next.getValue().asInt()));
+    return new Progress(finished, nextBundles, answer.path("of_whole_cluster").asBoolean(true));
   }
 
   /**
@@ -290,19 +298,22 @@ final class Session implements AutoCloseable {
     var _ = restore("", new Bundle(takedowns, true), false);
   }
 
-  /** Makes the bundle's writes, and says how many were refused as taken down. */
-  int restore(Place place, Bundle bundle, boolean otherMapping)
+  /** Makes some of a bundle's writes, and says how many were refused as taken down. */
+  int restorePiece(Place place, List<Write> writes, boolean otherMapping)
       throws IOException, InterruptedException {
     return restore(
-        "&backup="
-            + place.backup()
-            + "&part="
-            + place.part()
-            + "&bundle="
-            + place.bundle()
-            + (otherMapping ? "&other_mapping=true" : ""),
-        bundle,
-        false);
+        parametersOf(place) + (otherMapping ? "&other_mapping=true" : ""),
+        new Bundle(writes, false),
+        true);
+  }
+
+  /** Ends a shard with the bundle whose pieces have all been made. */
+  void finish(Place place) throws IOException, InterruptedException {
+    var _ = restore(parametersOf(place), new Bundle(List.of(), true), false);
+  }
+
+  private static String parametersOf(Place place) {
+    return "&backup=" + place.backup() + "&part=" + place.part() + "&bundle=" + place.bundle();
   }
 
   /** {@code more} tells whether further pieces of the same bundle follow these writes. */

@@ -43,6 +43,8 @@ public final class VerifyBackupCommand implements Callable<Integer> {
       throw new IOException(path + " cannot be restored");
     }
     backup.folder().verifyMapping(backup.manifest());
+    Session.forEach(
+        backup.manifest().shards(), Session.localParallel(), shard -> checkIds(backup, shard));
     System.out.println(BackupCommand.describe(path, backup.manifest()));
     backup.layers().stream()
         .skip(1)
@@ -50,6 +52,17 @@ public final class VerifyBackupCommand implements Callable<Integer> {
     System.out.println(
         "It is sound, and has every write acknowledged before " + backup.manifest().began() + ".");
     return 0;
+  }
+
+  private void checkIds(Backup backup, int shard) throws IOException {
+    try {
+      backup.verifyIds(shard);
+    } catch (IOException e) {
+      throw new IOException(
+          "%s can be restored, but cannot be a base, since the file .versions of its shard %d is damaged or missing. Take a full backup"
+              .formatted(path, shard),
+          e);
+    }
   }
 
   private static void check(Backup backup, int shard, Tally tally)

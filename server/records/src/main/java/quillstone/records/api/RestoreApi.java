@@ -94,17 +94,22 @@ public final class RestoreApi {
             url.list("restored_from"),
             url.number("list_as_of", 0, 0, Long.MAX_VALUE),
             url.flag("takedowns_in_place", false))
-        .thenApply(restore -> restore.finished().stream().toArray())
         .thenApply(
-            finished ->
+            restore ->
                 Response.json(
                     200,
                     json -> {
                       json.writeBooleanField(
                           "of_whole_cluster",
                           index.entry().id() == controllers.state().founding().firstShard());
+                      int[] finished = restore.finished().stream().toArray();
                       json.writeFieldName("finished");
                       json.writeArray(finished, 0, finished.length);
+                      json.writeObjectFieldStart("next_bundles");
+                      for (var next : restore.nextBundles().entrySet()) {
+                        json.writeNumberField(next.getKey().toString(), next.getValue());
+                      }
+                      json.writeEndObject();
                     }))
         .exceptionally(ControlFailures::explain);
   }

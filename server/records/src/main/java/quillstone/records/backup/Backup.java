@@ -54,11 +54,22 @@ public record Backup(List<Layer> layers) {
     return layers.getFirst().folder;
   }
 
-  /** Fails unless all the shard's files are exactly what was written. */
-  public void verify(int shard) throws IOException {
+  /**
+   * Fails unless the shard can be read exactly as it was written. That takes a list of ids only
+   * where a base has ids that the cluster has since lost.
+   */
+  public void verify(int shard) throws IOException, InterruptedException {
     for (Layer layer : layers) {
-      layer.folder.verify(shard, layer.manifest.parts().get(shard));
+      layer.folder.verifyBundles(shard, layer.manifest.parts().get(shard));
     }
+    if (layers.size() > 1 && !hasSoundIds(shard)) {
+      read(shard, (_, _) -> {});
+    }
+  }
+
+  /** Fails unless the shard's list of ids is sound, as that of a new backup's base must be. */
+  public void verifyIds(int shard) throws IOException {
+    folder().verifyVersions(shard, manifest().parts().get(shard));
   }
 
   /** Reads a shard that has been verified. It gives the same bundles each time. */
@@ -73,59 +84,90 @@ public record Backup(List<Layer> layers) {
       return;
     }
     var cursors = new ArrayList<WriteCursor>();
-    try (VersionList ids = folder().versions(shard)) {
+    try (VersionList ids = hasSoundIds(shard) ? folder().versions(shard) : null) {
       for (Layer layer : layers) {
         cursors.add(new WriteCursor(layer.folder.bundles(shard), new ArrayDeque<>()));
       }
-      merge(ids, cursors, sink);
+      merge(shard, ids, cursors, sink);
     } finally {
       IOUtils.close(cursors.stream().map(WriteCursor::bundles).toList());
     }
   }
 
-  private void merge(VersionList ids, List<WriteCursor> cursors, Sink sink)
+  private boolean hasSoundIds(int shard) {
+    try {
+      verifyIds(shard);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Gives each id's latest write, but only of the listed ids if there is a list. */
+  private void merge(int shard, @Nullable VersionList ids, List<WriteCursor> cursors, Sink sink)
       throws IOException, InterruptedException {
     var writes = new ArrayList<Write>();
     long bytes = 0;
     int number = 0;
-    for (VersionList.Entry entry; (entry = ids.next()) != null; ) {
+    Manifest.Part part = manifest().parts().get(shard);
+    long left = part.documents() + part.deletions() + part.takedowns();
+    for (String id; (id = ids == null ? leastId(cursors) : ids.nextId()) != null; ) {
+      if (left-- == 0) {
+        verifyIds(shard);
+        throw new IOException(
+            folder().path() + " has more ids in shard " + shard + " than it counts");
+      }
       if (writes.size() >= BackupFolder.BUNDLE_WRITES || bytes >= BackupFolder.BUNDLE_BYTES) {
         sink.accept(number++, new Bundle(writes, false));
         writes = new ArrayList<>();
         bytes = 0;
       }
-      writes.add(latest(entry.id(), cursors));
+      writes.add(latest(id, cursors));
       bytes += writes.getLast().body().length;
     }
     sink.accept(number, new Bundle(writes, true));
   }
 
-  private Write latest(String id, List<WriteCursor> cursors) throws IOException {
+  private static @Nullable String leastId(List<WriteCursor> cursors) throws IOException {
+    String least = null;
     for (WriteCursor cursor : cursors) {
-      Write write = cursor.seek(id);
-      if (write != null) {
-        return write;
+      Write next = cursor.peek();
+      if (next != null && (least == null || VersionList.ID_ORDER.compare(next.id(), least) < 0)) {
+        least = next.id();
       }
     }
-    throw new IOException(folder().path() + " lists an id that neither it nor its bases have");
+    return least;
+  }
+
+  private Write latest(String id, List<WriteCursor> cursors) throws IOException {
+    Write latest = null;
+    for (WriteCursor cursor : cursors) {
+      Write write = cursor.pass(id);
+      latest = latest == null ? write : latest;
+    }
+    if (latest == null) {
+      throw new IOException(folder().path() + " lists an id that neither it nor its bases have");
+    }
+    return latest;
   }
 
   private record WriteCursor(BundleStream.Reader bundles, ArrayDeque<Write> ahead) {
-    /** Takes the ids in order. */
-    @Nullable Write seek(String id) throws IOException {
-      while (true) {
-        while (!ahead.isEmpty() && VersionList.ID_ORDER.compare(ahead.element().id(), id) < 0) {
-          ahead.remove();
+    /** Moves past an id, and gives its write if there is one. */
+    @Nullable Write pass(String id) throws IOException {
+      for (Write next;
+          (next = peek()) != null && VersionList.ID_ORDER.compare(next.id(), id) <= 0; ) {
+        if (ahead.remove().id().equals(id)) {
+          return next;
         }
-        if (!ahead.isEmpty()) {
-          return ahead.element().id().equals(id) ? ahead.remove() : null;
-        }
-        Bundle next = bundles.next();
-        if (next == null) {
-          return null;
-        }
+      }
+      return null;
+    }
+
+    @Nullable Write peek() throws IOException {
+      for (Bundle next; ahead.isEmpty() && (next = bundles.next()) != null; ) {
         ahead.addAll(next.writes());
       }
+      return ahead.peek();
     }
   }
 }

@@ -143,7 +143,8 @@ public final class BackupFolder {
   public @Nullable Note soundNote(int shard) {
     try {
       Note note = JSON.readValue(Files.readAllBytes(fileOf(shard, NOTE)), Note.class);
-      verify(shard, note.part);
+      verifyBundles(shard, note.part);
+      verifyVersions(shard, note.part);
       return note;
     } catch (IOException _) {
       return null;
@@ -219,9 +220,13 @@ public final class BackupFolder {
     }
   }
 
-  /** Fails unless the shard's files are exactly what was written. */
-  void verify(int shard, Part part) throws IOException {
+  /** Fails unless the shard's writes are exactly what was written. */
+  void verifyBundles(int shard, Part part) throws IOException {
     verify(fileOf(shard, BUNDLES), part.sha256());
+  }
+
+  /** Likewise for its list of ids, if its release wrote one. */
+  void verifyVersions(int shard, Part part) throws IOException {
     if (part.versionsSha256() != null) {
       verify(fileOf(shard, VERSIONS), part.versionsSha256());
     }

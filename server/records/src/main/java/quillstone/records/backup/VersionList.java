@@ -63,9 +63,9 @@ public final class VersionList implements Closeable {
   }
 
   /** Null after the last. */
-  @Nullable Entry next() throws IOException {
+  @Nullable String nextId() throws IOException {
     fill(1);
-    return ahead.poll();
+    return ahead.isEmpty() ? null : ahead.remove().id;
   }
 
   /** Passes the ids up to this one, and gives what the shard's next page may have of the others. */

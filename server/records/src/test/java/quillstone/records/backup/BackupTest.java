@@ -17,8 +17,11 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
@@ -53,11 +56,7 @@ class BackupTest {
       states.add(shard.values().stream().map(Bundle::writeOf).map(BackupTest::describe).toList());
     }
     for (int day = 0; day < states.size(); day++) {
-      Backup backup = Backup.open(root.resolve("day" + day));
-      var read = new ArrayList<String>();
-      backup.verify(0);
-      backup.read(0, (_, bundle) -> bundle.writes().forEach(write -> read.add(describe(write))));
-      assertThat(read).isEqualTo(states.get(day));
+      assertThat(contentsOf("day" + day)).isEqualTo(states.get(day));
     }
   }
 
@@ -79,6 +78,45 @@ class BackupTest {
     take("full", null);
     assertThatThrownBy(() -> Backup.open(root.resolve("next")))
         .hasMessageContaining("now has another backup");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"full", "next"})
+  void itIsReadWithoutItsListsOfIds(String name) throws Exception {
+    IntStream.range(0, 3_000).forEach(i -> change("d" + i));
+    take("full", null);
+    IntStream.range(0, 2_000).forEach(_ -> change("d" + random.nextInt(5_000)));
+    take("next", "full");
+    List<String> whole = contentsOf(name);
+
+    Files.delete(root.resolve("full/shard-00000.versions"));
+    Files.write(root.resolve("next/shard-00000.versions"), new byte[] {1});
+
+    assertThat(contentsOf(name)).hasSizeGreaterThanOrEqualTo(3_000).isEqualTo(whole);
+    assertThatThrownBy(() -> Backup.open(root.resolve(name)).verifyIds(0))
+        .hasMessageContaining("shard-00000.versions");
+  }
+
+  @Test
+  void anIdThatWasLostDoesNotComeBackForWantOfTheList() throws Exception {
+    change("kept");
+    change("lost");
+    take("full", null);
+    shard.remove("lost");
+    take("next", "full");
+
+    Files.write(root.resolve("next/shard-00000.versions"), new byte[] {1});
+
+    assertThatThrownBy(() -> Backup.open(root.resolve("next")).verify(0))
+        .hasMessageContaining("next/shard-00000.versions is damaged");
+  }
+
+  private List<String> contentsOf(String name) throws Exception {
+    Backup backup = Backup.open(root.resolve(name));
+    var read = new ArrayList<String>();
+    backup.verify(0);
+    backup.read(0, (_, bundle) -> bundle.writes().forEach(write -> read.add(describe(write))));
+    return read;
   }
 
   /** Its stamp is as likely to be below those of earlier changes as above. */
