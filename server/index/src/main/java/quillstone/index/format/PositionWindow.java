@@ -32,6 +32,9 @@ final class PositionWindow {
   private int firstRank;
   private int endRank;
 
+  /** If not, the window is one posting, which goes straight to its reader. */
+  private boolean decoded;
+
   /** If the ranks will not ascend, it decodes only the posting that is asked for. */
   PositionWindow(boolean readInOrder) {
     this.readInOrder = readInOrder;
@@ -71,6 +74,9 @@ final class PositionWindow {
   int copy(int rank, int postings, int[] gaps, int at) {
     int from = starts[rank] - starts[firstRank];
     int count = starts[rank + postings] - starts[rank];
+    if (!decoded) {
+      return readAlone(rank, gaps, at);
+    }
     int done = 0;
     do {
       IntVector.fromArray(INTS, numbers, from + done + 1)
@@ -82,27 +88,43 @@ final class PositionWindow {
   }
 
   private void decode(int rank) {
-    if (positions instanceof WrittenPositions written
-        && (readInOrder || limitRank <= written.blockPostings())) {
-      int step = written.blockPostings();
-      firstRank = rank & -step;
-      endRank = firstRank;
-      do {
-        endRank = Math.min(limitRank, endRank + step);
-      } while (endRank < limitRank && starts[endRank] - starts[firstRank] < POSITIONS);
-      makeRoom();
-      written.readNumbers(firstRank, endRank, starts, numbers);
-    } else {
+    decoded =
+        positions instanceof WrittenPositions written
+            && (readInOrder || limitRank <= written.blockPostings())
+            && decodeBlocks(written, rank);
+    if (!decoded) {
       firstRank = rank;
       endRank = rank + 1;
-      makeRoom();
-      requireNonNull(positions).read(positions.seek(rank), numbers, 1);
     }
   }
 
-  private void makeRoom() {
+  /** False if the block is too large, since every source has a window. */
+  private boolean decodeBlocks(WrittenPositions written, int rank) {
+    int step = written.blockPostings();
+    firstRank = rank & -step;
+    endRank = firstRank;
+    while (endRank < limitRank
+        && Integer.compareUnsigned(
+                starts[Math.min(limitRank, endRank + step)] - starts[firstRank], POSITIONS)
+            <= 0) {
+      endRank = Math.min(limitRank, endRank + step);
+    }
+    if (endRank == firstRank) {
+      return false;
+    }
     numbers =
         ArrayUtil.growNoCopy(numbers, starts[endRank] - starts[firstRank] + 1 + EliasFano.SLACK);
-    numbers[0] = -1;
+    written.readNumbers(firstRank, endRank, starts, numbers);
+    return true;
+  }
+
+  private int readAlone(int rank, int[] gaps, int at) {
+    int count = requireNonNull(positions).seek(rank);
+    positions.read(count, gaps, at);
+    for (int i = at + count - 1; i > at; i--) {
+      gaps[i] -= gaps[i - 1];
+    }
+    gaps[at]++;
+    return at + count;
   }
 }

@@ -52,6 +52,9 @@ public final class Merger implements AutoCloseable {
   /** A receiver has mostly asked for its next stream by then. */
   private static final long BETWEEN_EXPORTS_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A shard lacks a replica meanwhile, and the thread has the lowest priority anyway. */
+  private static final double CUT_URGENCY = 0.75;
+
   /** Picks among the segments that no other merge has. */
   private interface Choice {
     List<MaskedSource> among(List<MaskedSource> free, MergeRoom room) throws IOException;
@@ -151,8 +154,8 @@ public final class Merger implements AutoCloseable {
   }
 
   /**
-   * Runs an export's cuts on this thread, each with the heap and at the pace of a merge. Large
-   * merges that can wait are given up for them, since one may keep that heap for minutes.
+   * Runs an export's cuts on this thread, each with the heap of a merge. Large merges that can wait
+   * are given up for them, since one may keep that heap for minutes.
    */
   public void runCuts(
       List<List<MaskedSource>> cuts,
@@ -172,7 +175,7 @@ public final class Merger implements AutoCloseable {
             limit.heapBytes(),
             unwanted,
             () -> {
-              var _ = pace.run(() -> 0, cut);
+              var _ = pace.run(() -> CUT_URGENCY, cut);
             });
       }
     } finally {
