@@ -43,6 +43,13 @@ final class Trial {
   @Option(names = "--dir", description = "A new folder for the run. Default: a temporary one.")
   private @Nullable Path dir;
 
+  /**
+   * Checks the promises about lineages. It is off since it leaves hidden shards in the cluster for
+   * good. Turn it on for one that will be thrown away. See journal/checking-lineages.md.
+   */
+  @Option(names = "--lineages", description = "Also create and delete indices, and move aliases.")
+  boolean lineages;
+
   /** Whatever is done to the cluster under load. */
   interface Harm {
     void run(Workload workload, Consumer<Event> history)
@@ -110,6 +117,9 @@ final class Trial {
 
     var workload = new Workload(clients, mix, subject.coordinators(), rate);
     try (workload) {
+      if (lineages) {
+workload.changeIndices();
+}
       harm.run(workload, history);
     }
     System.out.println(workload.summary());

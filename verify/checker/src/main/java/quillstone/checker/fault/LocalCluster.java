@@ -162,12 +162,12 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns a new folder that holds a backup. */
   Path backUp() throws IOException, InterruptedException {
     Path folder = newFolder("restore");
-    quillstone(List.of("backup"), List.of(folder.resolve(BACKUP)));
+    quillstone(List.of("backup", "--collection", "archive"), List.of(folder.resolve(BACKUP)));
     return folder;
   }
 
   void exportTakedowns(Path folder) throws IOException, InterruptedException {
-    quillstone(List.of("receipts"), List.of("--out", folder.resolve(TAKEDOWNS)));
+    quillstone(List.of("receipts", "--collection", "archive"), List.of("--out", folder.resolve(TAKEDOWNS)));
   }
 
   /** Another cluster, not yet started, in a folder that {@link #newFolder} gave. */

@@ -1,5 +1,7 @@
 package quillstone.checker.fault;
 
+import quillstone.checker.load.IndexChanges;
+
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -135,6 +137,9 @@ public record Status(Supplier<List<Endpoint>> nodes) {
   public Map<Integer, Set<String>> placement() {
     var placement = new TreeMap<Integer, Set<String>>();
     for (JsonNode replica : getFromAny("/_cat/shards?format=json")) {
+      if (replica.path("index").asText().startsWith(IndexChanges.PREFIX)) {
+        continue;
+      }
       placement
           .computeIfAbsent(replica.required("shard").asInt(), _ -> new TreeSet<>())
           .add(replica.required("node").asText());

@@ -62,6 +62,9 @@ public sealed interface Event {
   /** All that several clients asked of one id, which nothing else touches. */
   record Raced(String document, List<RaceStep> steps) implements Event {}
 
+  /** All that an operator and some clients asked of the indices whose names begin so. */
+  record IndicesChanged(String family, List<LineageStep> steps) implements Event {}
+
   /** A file in a node's folder has text of these keys. */
   record OnDisk(String file, List<Integer> keys) implements Event {}
 

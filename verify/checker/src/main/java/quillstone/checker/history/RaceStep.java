@@ -29,7 +29,11 @@ public record RaceStep(
     UPDATE_LEFT,
     UPSERT_RIGHT,
     PUT_EXTERNAL,
-    PUT_EXTERNAL_GTE
+    PUT_EXTERNAL_GTE;
+
+    public boolean isVersioned() {
+      return this == PUT_EXTERNAL || this == PUT_EXTERNAL_GTE;
+    }
   }
 
   /**

@@ -42,6 +42,7 @@ public final class Judge implements Consumer<Event> {
   private final LinkedHashMap<Long, Open> open = new LinkedHashMap<>();
   private final Map<String, Service> serviceByPhase = new TreeMap<>();
   private final Map<String, Long> struckUntil = new TreeMap<>();
+  private final LineageCheck lineages;
   private final Receipts receipts = new Receipts();
   private final BadInput badInput = new BadInput();
   private final Map<Integer, Long> writesByStatus = new TreeMap<>();
@@ -68,6 +69,7 @@ public final class Judge implements Consumer<Event> {
   public Judge(Consumer<String> out) {
     this.out = out;
     violations = new Violations(out);
+    lineages = new LineageCheck(violations);
     stretch = stretchOf(Phase.of("start"));
   }
 
@@ -88,6 +90,10 @@ public final class Judge implements Consumer<Event> {
         badInput.judge(mistaken, violations);
       }
       case Event.Raced race -> raced(race);
+      case Event.IndicesChanged changed -> {
+violations.about(this::where);
+lineages.judge(changed);
+}
       case Garbled garbled -> report(Promise.WELL_FORMED, garbled);
       case Breach breach -> report(breach.promise(), breach);
       case Stuck stuck -> report(Promise.PROGRESS, stuck);
@@ -264,6 +270,7 @@ public final class Judge implements Consumer<Event> {
     out.accept(
         "Checked %,d races of conditional writes, by status %s."
             .formatted(races, raceStepsByStatus));
+    out.accept(lineages.summary());
     out.accept(badInput.summary());
     out.accept(
         "By status (0: no reply, 1: not sent), searches %s and writes %s."

@@ -13,7 +13,8 @@ import quillstone.checker.history.RaceStep.Kind;
 /**
  * Looks for an order of a race's steps that agrees with real time, and in which a single copy of
  * the document would have given every answer. A write with no sure outcome may come anywhere after
- * it was sent, or nowhere.
+ * it was sent, or nowhere. But one that got 500 cannot follow a write that was sent after that,
+ * unless it has a higher external version.
  */
 final class RaceCheck {
   private record State(@Nullable Fields document, long external) {}
@@ -50,7 +51,7 @@ final class RaceCheck {
     for (int i = 0; i < steps.size(); i++) {
       if ((done >> i & 1) == 0 && steps.get(i).sentAt() < firstAnswerAt) {
         State next = after(steps.get(i), state);
-        if (next != null && canFinish(done | 1L << i, next)) {
+        if (next != null && canFinish(done | 1L << i | shutOutBy(steps.get(i), next), next)) {
           return true;
         }
       }
@@ -58,12 +59,27 @@ final class RaceCheck {
     return false;
   }
 
+  /** The steps that can no longer take effect, now that this one has led to that state. */
+  private long shutOutBy(RaceStep step, State next) {
+    long shutOut = 0;
+    for (int i = 0; step.kind() != Kind.GET && !isRefused(step) && i < steps.size(); i++) {
+      RaceStep other = steps.get(i);
+      boolean outranks = other.kind().isVersioned() && other.argument() > next.external;
+      if (other.status() == 500 && other.answeredAt() < step.sentAt() && !outranks) {
+        shutOut |= 1L << i;
+      }
+    }
+    return shutOut;
+  }
+
+  private static boolean isRefused(RaceStep step) {
+    return step.status() == 409 || (step.status() == 404 && step.kind() == Kind.UPDATE_LEFT);
+  }
+
   /** What the step leaves, or null if it cannot have had its answer in this state. */
   private static @Nullable State after(RaceStep step, State state) {
     State next = applied(step, state);
-    boolean refused =
-        step.status() == 409 || (step.status() == 404 && step.kind() == Kind.UPDATE_LEFT);
-    if (refused) {
+    if (isRefused(step)) {
       return next == null ? state : null;
     }
     boolean shows = step.kind() == Kind.GET || step.shown() != null;

@@ -71,6 +71,14 @@ public final class Clients {
             .run(new SplittableRandom(serial)));
   }
 
+  /** Has one set of indices after another created, changed and deleted. */
+  void changeIndices(Supplier<List<Endpoint>> coordinators, BooleanSupplier mayWrite, BooleanSupplier goesOn) {
+    for (long serial = 0; goesOn.getAsBoolean(); serial++) {
+      String name = requests.documents().tag() + "-" + serial;
+      new IndexChanges(name, coordinators, mayWrite, goesOn, history).run(new SplittableRandom(serial));
+    }
+  }
+
   /** Checks only the form of the answer, and leaves the record to the caller. */
   Answered send(Endpoint via, Call call) {
     return exchange(

@@ -106,12 +106,11 @@ final class Race {
               "?if_seq_no=%s&if_primary_term=%s"
                   .formatted(answer.body().get("_seq_no"), answer.body().get("_primary_term")));
     }
-    boolean versioned = kind == Kind.PUT_EXTERNAL || kind == Kind.PUT_EXTERNAL_GTE;
     steps.add(
         new RaceStep(
             number,
             kind,
-            versioned ? external : base.writer,
+            kind.isVersioned() ? external : base.writer,
             sentAt,
             answeredAt,
             answer.status(),

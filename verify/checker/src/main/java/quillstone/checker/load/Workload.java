@@ -69,6 +69,11 @@ public final class Workload implements AutoCloseable {
     this.writing = writing;
   }
 
+  /** Creates and deletes indices, and moves aliases, until it is closed. */
+  public void changeIndices() {
+    senders.execute(() -> clients.changeIndices(coordinators, () -> writing, () -> !closed));
+  }
+
   public BackupReader beforeBackup() {
     return new BackupReader(clients, mix.keys());
   }
