@@ -297,9 +297,9 @@ class BallotRulesTest {
     assertThat(script.get().body()).isEqualTo(shown.body());
   }
 
-  @Test
-  @KnownBug("a-rival-on-a-returned-disk-replaces-what-a-get-showed")
-  void aRivalOnADiskThatComesBackCannotReplaceWhatAGetShowed() {
+  @ParameterizedTest(name = "all restart before it has recovered: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRivalOnADiskThatComesBackCannotReplaceWhatAGetShowed(boolean interrupted) {
     Condition unchanged = putAndRead();
     Write shown = script.put().onCondition(unchanged);
     script.strandOn(A, shown);
@@ -311,7 +311,15 @@ class BallotRulesTest {
     script.healAndRecover();
     assertThat(script.get().body()).isEqualTo(shown.body());
 
+    if (interrupted) {
+      List.of(A, B).forEach(script::crash);
+    }
     script.restart(C, () -> script.drive(C).restore(takenOut));
+    if (interrupted) {
+      script.world.runFor(5 * SECONDS);
+      List.of(C, B).forEach(script::restart);
+      script.world.runFor(5 * SECONDS);
+    }
     script.healAndRecover();
 
     assertThat(script.get().body()).isEqualTo(shown.body());

@@ -15,13 +15,16 @@ import quillstone.model.wire.Added;
  * @param doubted the cursors of a log that may have lost a file unnoticed, or null if there are
  *     none. They are shown to nobody until their shards have recovered
  * @param lost null if there are no such copies
+ * @param superseded the shards whose files are from before the node last ran on another disk, or
+ *     null if there are none
  */
 public record CopyClaims(
     Cursors cursors,
     ShardSet recovered,
     @Added(1) @Nullable Cursors doubted,
-    @Added(2) @Nullable Lost lost) {
-  public static final CopyClaims NONE = new CopyClaims(Cursors.NONE, ShardSet.EMPTY, null, null);
+    @Added(2) @Nullable Lost lost,
+ @Added(3) @Nullable ShardSet superseded) {
+  public static final CopyClaims NONE = new CopyClaims(Cursors.NONE, ShardSet.EMPTY, null, null, null);
 
   /**
    * The copies that damage took from seats which relied on them, and that do not serve again yet.
@@ -46,6 +49,7 @@ public record CopyClaims(
   public CopyClaims {
     doubted = Cursors.NONE.equals(doubted) ? null : doubted;
     lost = Lost.NONE.equals(lost) ? null : lost;
+    superseded = ShardSet.EMPTY.equals(superseded) ? null : superseded;
   }
 
   /**
@@ -59,11 +63,19 @@ public record CopyClaims(
   }
 
   public CopyClaims with(Cursors newCursors) {
-    return new CopyClaims(newCursors, recovered, doubted, lost);
+    return new CopyClaims(newCursors, recovered, doubted, lost, superseded);
   }
 
   public CopyClaims with(Lost newLost) {
-    return new CopyClaims(cursors, recovered, doubted, newLost);
+    return new CopyClaims(cursors, recovered, doubted, newLost, superseded);
+  }
+
+  public CopyClaims withSuperseded(ShardSet shards) {
+    return new CopyClaims(cursors, recovered, doubted, lost, shards);
+  }
+
+  public ShardSet supersededShards() {
+    return superseded == null ? ShardSet.EMPTY : superseded;
   }
 
   public Lost losses() {
@@ -75,7 +87,7 @@ public record CopyClaims(
   }
 
   public CopyClaims doubting(Cursors more) {
-    return new CopyClaims(cursors, recovered, inDoubt().merged(more), lost);
+    return new CopyClaims(cursors, recovered, inDoubt().merged(more), lost, superseded);
   }
 
   /** A recovery has made up for whatever was lost, so it ends the doubt. */
@@ -84,7 +96,8 @@ public record CopyClaims(
         cursors.merged(inDoubt().about(shards)),
         recovered.union(shards),
         inDoubt().without(shards, _ -> true),
-        lost);
+        lost,
+ superseded);
   }
 
   public CopyClaims without(ShardSet shards) {
@@ -92,6 +105,7 @@ public record CopyClaims(
         cursors.without(shards, _ -> true),
         recovered.minus(shards),
         inDoubt().without(shards, _ -> true),
-        lost);
+        lost,
+ superseded);
   }
 }

@@ -49,6 +49,7 @@ final class Duties {
   void start() {
     new Responder(local).listen();
     local.placement.watch(this::reconcile);
+    local.supersededCopies.watch(this::reconcile);
     local.imports.watch(this::reconcile);
     local.intake.watch(
         () -> {
@@ -168,6 +169,7 @@ final class Duties {
     ShardSet serving = local.serving();
     ShardSet overridden = local.overridden();
     local.store.noteOverridden(overridden);
+    local.supersededCopies.forget(overridden);
     local.keptLogs.noteOverridden(overridden);
     local.store.noteRecovered(local.repaired());
     handOver.review();

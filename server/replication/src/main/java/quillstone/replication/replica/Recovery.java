@@ -169,7 +169,12 @@ final class Recovery implements Duty {
         given
             .recovered(group, cursors)
             .union(given.recoveredAmong(local.lostCopies.regained(), group, cursors));
-    if (!ready.isEmpty()) {
+    ShardSet superseded = ready.intersect(local.supersededCopies.shards());
+    if (!superseded.isEmpty()) {
+      // That ends this duty, and the next starts from nothing.
+      finishing = true;
+      local.supersededCopies.discard(superseded);
+    } else if (!ready.isEmpty()) {
       finishing = true;
       local.holdings.markRecovered(ready);
       local.intake.recordKnowledge(() -> announce(ready));

@@ -225,6 +225,7 @@ public final class Replica implements Prover {
 
   private void begin(Opened opened, ShardOutcome.Booted booted) {
     var local = new ReplicaContext(outside, opened, booted.boot(), holdings, history);
+    local.supersededCopies.recall(opened, booted);
     // An old disk may have been copied file by file, so that its log and its index are of different
     // moments. Its data is of use, but not what its log claims.
     if (!booted.diskIsOld()) {

@@ -62,6 +62,7 @@ final class ReplicaContext {
   final Imports imports;
   final KeptLogs keptLogs;
   final LostCopies lostCopies;
+  final SupersededCopies supersededCopies;
   final PeerPlaces peerPlaces;
   final EarlierOverrides earlierOverrides;
 
@@ -106,6 +107,7 @@ final class ReplicaContext {
     this.imported = meters.counter("quillstone.replica.imported.shards");
     this.imports = new Imports(loop, intake);
     this.lostCopies = new LostCopies(store, holdings);
+    this.supersededCopies = new SupersededCopies(this);
     this.peerPlaces = new PeerPlaces(self, placement);
     this.earlierOverrides = new EarlierOverrides(this);
     this.seatedIn = placement.groups();

@@ -90,6 +90,11 @@ final class Responder {
         decline(obstacle);
         return;
       }
+      Reply ofNothing = local.supersededCopies.answerInPlace(call.request(), shards);
+      if (ofNothing != null) {
+        send(ofNothing);
+        return;
+      }
       switch (call.request()) {
         case Request.ReadVersions readVersions -> readVersions(readVersions);
         case Request.Raise(List<Key> keys, long clock) -> {

@@ -48,7 +48,7 @@ final class ShardReconciler {
     if (!surplus.isEmpty()) {
       local.holdings.release(surplus);
       lastHeld = local.holdings.held();
-      change(surplus, () -> drop(surplus), () -> {});
+      change(surplus, () -> drop(surplus), () -> local.supersededCopies.forget(surplus));
       return;
     }
     ShardSet missing = seating.handingOver().minus(held);
@@ -85,7 +85,8 @@ final class ShardReconciler {
   private ShardSet surplus() {
     // An import puts its files in place even if the shard was found corrupt meanwhile.
     ShardSet present = local.holdings.held().union(stored());
-    return present.minus(local.seating().wanted()).minus(local.imports.replacing());
+    ShardSet wanted = local.seating().wanted().minus(local.supersededCopies.discarded());
+    return present.minus(wanted).minus(local.imports.replacing());
   }
 
   private CompletableFuture<Boolean> drop(ShardSet shards) {

@@ -93,6 +93,10 @@ public final class Holdings {
     knowledge = knowledge.with(losses);
   }
 
+  public void setSuperseded(ShardSet shards) {
+    knowledge = knowledge.withSuperseded(shards);
+  }
+
   /** Drops the cursors on nodes that no longer matter to the shards. */
   public void prune(ShardSet shards, Predicate<NodeId> gone) {
     knowledge = knowledge.with(knowledge.cursors().without(shards, gone));
@@ -142,8 +146,7 @@ public final class Holdings {
           new CopyClaims(
               ofLost.cursors().merged(knowledge.cursors().about(lost)),
               ofLost.recovered().union(knowledge.recovered().intersect(lost)),
-              null,
-              null);
+null, null, null);
       release(lost);
       loop.execute(onLoss);
     }
