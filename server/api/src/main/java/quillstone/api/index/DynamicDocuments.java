@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import quillstone.api.mapping.PutValidator;
 import quillstone.model.document.Documents;
+import quillstone.model.document.ForwardingDocuments;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.PartialWrites;
 import quillstone.model.document.Write;
@@ -17,7 +18,7 @@ import quillstone.model.store.CollectionAccess;
  * a put is not written: its caller finds that the index has changed, and checks it again.
  */
 record DynamicDocuments(Documents documents, CollectionAccess access, CollectionEntry collection)
-    implements Documents {
+    implements ForwardingDocuments {
   private static final Outcome CHANGED =
       new Outcome.Refused(
           Outcome.Reason.INDEX_CHANGED, "the index is gaining fields: send it again");
@@ -48,15 +49,5 @@ record DynamicDocuments(Documents documents, CollectionAccess access, Collection
     // The others need no controller, and there may be takedowns among them.
     return PartialWrites.write(
         documents, writes, terms, write -> !PutValidator.awaitsFields(write), refusal);
-  }
-
-  @Override
-  public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
-    return documents.get(ids, timeoutNanos);
-  }
-
-  @Override
-  public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
-    return documents.getWithoutSources(ids, timeoutNanos);
   }
 }

@@ -8,6 +8,7 @@ import quillstone.control.Controllers;
 import quillstone.control.state.Restoration;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
+import quillstone.model.document.ForwardingDocuments;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.PartialWrites;
 import quillstone.model.document.Write;
@@ -24,7 +25,7 @@ import quillstone.model.document.WriteTerms;
  * when a restore starts, and a coordinator's old news can only keep the gate shut.
  */
 public record RestoreGate(Documents documents, Controllers controllers, int collection)
-    implements Documents {
+    implements ForwardingDocuments {
   private static final Outcome REFUSED =
       new Outcome.Refused(
           Outcome.Reason.RESTORING,
@@ -51,16 +52,6 @@ public record RestoreGate(Documents documents, Controllers controllers, int coll
                     rest,
                     write -> admits(state, write),
                     completedFuture(REFUSED)));
-  }
-
-  @Override
-  public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
-    return documents.get(ids, timeoutNanos);
-  }
-
-  @Override
-  public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
-    return documents.getWithoutSources(ids, timeoutNanos);
   }
 
   private static boolean admits(Restoration state, Write write) {

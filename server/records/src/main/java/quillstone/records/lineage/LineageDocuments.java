@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import quillstone.api.document.Receipt;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
+import quillstone.model.document.ForwardingDocuments;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
@@ -36,10 +37,10 @@ record LineageDocuments(
     Function<CollectionEntry, Documents> members,
     Supplier<CollectionCatalog> catalogs,
     LongSupplier nanos)
-    implements Documents {
+    implements ForwardingDocuments {
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
-    CompletableFuture<List<Outcome>> own = members.apply(collection).write(writes, terms);
+    CompletableFuture<List<Outcome>> own = documents().write(writes, terms);
     if (writes.stream().noneMatch(write -> write.action() == Action.TAKEDOWN)) {
       return own;
     }
@@ -49,13 +50,8 @@ record LineageDocuments(
   }
 
   @Override
-  public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
-    return members.apply(collection).get(ids, timeoutNanos);
-  }
-
-  @Override
-  public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
-    return members.apply(collection).getWithoutSources(ids, timeoutNanos);
+  public Documents documents() {
+    return members.apply(collection);
   }
 
   /** The write that takes the id down in a collection which may still have its text. */

@@ -13,6 +13,7 @@ import quillstone.api.index.Indices;
 import quillstone.http.ApiException;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
+import quillstone.model.document.ForwardingDocuments;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
@@ -31,7 +32,7 @@ import quillstone.records.jobs.Retries;
  * copy that waits for it. Any other is found by the next walk of the source, which begins in a
  * later view.
  */
-public final class FollowedDocuments implements Documents {
+public final class FollowedDocuments implements ForwardingDocuments {
   private record Waiting(CollectionCatalog catalog, List<CollectionEntry> copies) {}
 
   private final CollectionEntry collection;
@@ -75,13 +76,8 @@ public final class FollowedDocuments implements Documents {
   }
 
   @Override
-  public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
-    return documents.get(ids, timeoutNanos);
-  }
-
-  @Override
-  public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
-    return documents.getWithoutSources(ids, timeoutNanos);
+  public Documents documents() {
+    return documents;
   }
 
   @SuppressWarnings("ReferenceEquality") // It is the same instance until it changes.

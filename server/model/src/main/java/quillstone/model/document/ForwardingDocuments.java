@@ -1,0 +1,20 @@
+package quillstone.model.document;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Documents that differ from others only in how they write. */
+public interface ForwardingDocuments extends Documents {
+  /** Those that answer its reads. */
+  Documents documents();
+
+  @Override
+  default CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
+    return documents().get(ids, timeoutNanos);
+  }
+
+  @Override
+  default CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
+    return documents().getWithoutSources(ids, timeoutNanos);
+  }
+}
