@@ -39,7 +39,8 @@ public record CollectionOrders(ControlClient client, Requester requester) {
                         place(spec, status),
                         nowMillis,
                         purpose.restoring(),
-                        purpose.predecessor())))
+                        purpose.predecessor(),
+                        purpose.aliases())))
         .thenApply(
             receipt -> {
               int id = ((ShardOutcome.Changed) receipt.outcome()).shards().next(0);

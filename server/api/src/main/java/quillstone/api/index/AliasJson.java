@@ -34,6 +34,10 @@ record AliasJson(String name, String filter, @Nullable Boolean writeIndex) {
   }
 
   Alias.Action addTo(CollectionEntry collection) {
-    return new Alias.Add(collection.id(), name, filter, writeIndex);
+    return addTo(collection.id());
+  }
+
+  Alias.Add addTo(int collection) {
+    return new Alias.Add(collection, name, filter, writeIndex);
   }
 }

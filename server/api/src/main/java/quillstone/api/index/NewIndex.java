@@ -41,13 +41,14 @@ record NewIndex(CollectionSpec spec, List<AliasJson> aliases) {
       CollectionAdmin.Purpose purpose,
       CollectionAdmin.Terms terms) {
     return admin
-        .create(spec, purpose, terms)
+        .create(spec, purpose.with(aliases.stream().map(alias -> alias.addTo(0)).toList()), terms)
         .thenCompose(
             opened ->
                 addAliases(admin, access.catalog().named(spec.name()), terms)
                     .thenApply(aliased -> new Created(opened, aliased)));
   }
 
+  /** Has every coordinator go by those that it was created with, and adds or refuses any others. */
   private CompletableFuture<Boolean> addAliases(
       CollectionAdmin admin, @Nullable CollectionEntry created, CollectionAdmin.Terms terms) {
     if (aliases.isEmpty() || created == null) {

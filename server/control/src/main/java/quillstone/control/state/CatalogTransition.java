@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Position;
 import quillstone.control.shards.Group;
@@ -240,7 +241,35 @@ final class CatalogTransition {
     put(CollectionEntry.opening(spec, lineage, create.createdMillis()));
     closeKeepers(lineage);
     unsettle(lineage);
+    if (!create.aliases().isEmpty()) {
+      giveFirstAliases(spec.firstShard(), create.aliases());
+    }
     return spec.shards();
+  }
+
+  /** It opens only once its lineage is settled, so a join need not come first. */
+  private void giveFirstAliases(int id, List<Alias.Add> aliases) {
+    List<Alias.Action> actions =
+        aliases.stream()
+            .<Alias.Action>map(
+                add -> new Alias.Add(id, add.alias(), add.filter(), add.writeIndex()))
+            .toList();
+    AliasChange change;
+    try {
+      change = new AliasChange(catalog(), actions, shards.groups().revision() + 1);
+    } catch (IllegalArgumentException _) {
+      return; // The creator learns why when it goes on to publish them.
+    }
+    List<AliasChange.Move> moves = change.moves();
+    if (moves.stream().allMatch(AliasChange.Move::plain)) {
+      change.updateFormerNames(formerNames, leftBehind);
+      renew(change.affected());
+      Stream<Integer> left =
+          moves.stream()
+              .flatMap(move -> membersOf(move.from().getFirst()).stream())
+              .map(CollectionEntry::id);
+      join(Stream.concat(Stream.of(id), left).toList());
+    }
   }
 
   private boolean isUnknown(String name) {

@@ -19,6 +19,7 @@ public sealed interface CollectionCommand {
    * @param restoring whether it is to be filled from a backup
    * @param predecessor the present or former name of the collection whose lineage it is to join, or
    *     empty. An unknown one becomes a former name of the new collection
+   * @param aliases see {@link quillstone.model.store.CollectionAdmin.Purpose#aliases}
    */
   @Tag(1)
   record Create(
@@ -26,10 +27,11 @@ public sealed interface CollectionCommand {
       List<Copyset> copysets,
       long createdMillis,
       boolean restoring,
-      String predecessor)
+      String predecessor,
+      @Added(1) List<Alias.Add> aliases)
       implements CollectionCommand {
     public Create(CollectionSpec spec, List<Copyset> copysets, long createdMillis) {
-      this(spec, copysets, createdMillis, false, "");
+      this(spec, copysets, createdMillis, false, "", List.of());
     }
   }
 

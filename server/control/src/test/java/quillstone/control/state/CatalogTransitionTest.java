@@ -297,6 +297,35 @@ class CatalogTransitionTest {
     assertThat(origin.awaitsWriteFrom(named("archive").revision())).isFalse();
   }
 
+  @Test
+  void aNewIndexHasItsAliasesBeforeItOpens() {
+    CollectionEntry created = createWithAlias("logs-1", "logs");
+
+    assertThat(created.isOpen()).isFalse();
+    assertThat(created.aliases()).containsOnlyKeys("logs");
+  }
+
+  @Test
+  void andJoinsTheLineageThatOneOfThemStoodFor() {
+    int old = open("logs-1");
+    apply(rename(add(old, "logs")));
+    apply(rename(new Alias.Remove(old, "logs")));
+
+    CollectionEntry created = createWithAlias("logs-2", "logs");
+
+    assertThat(created.lineage()).isEqualTo(named("logs-1").lineage());
+    assertThat(created.isOpen()).isFalse();
+    settle(created.lineage(), true);
+    assertThat(named("logs-2").isOpen()).isTrue();
+  }
+
+  private CollectionEntry createWithAlias(String name, String alias) {
+    var plain = (CollectionCommand.Create) creation(name, 1);
+    var aliases = List.of(new Alias.Add(0, alias, "", null));
+    apply(new CollectionCommand.Create(plain.spec(), plain.copysets(), 0, false, "", aliases));
+    return named(name);
+  }
+
   private List<Integer> takingOver(Alias.Action... actions) {
     return new AliasChange(ledger.catalog(), List.of(actions), Long.MAX_VALUE)
         .copiesTakingOver().stream().map(CollectionEntry::id).toList();

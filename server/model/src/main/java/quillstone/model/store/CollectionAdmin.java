@@ -24,9 +24,19 @@ public interface CollectionAdmin {
    * @param restoring whether it is to be filled from a backup
    * @param predecessor the present or former name of the collection whose lineage it is to join, or
    *     empty
+   * @param aliases those that it has from the start, unless they would be refused or may leave a
+   *     lineage behind. The collection that they name is ignored
    */
-  record Purpose(boolean restoring, String predecessor) {
+  record Purpose(boolean restoring, String predecessor, List<Alias.Add> aliases) {
     public static final Purpose PLAIN = new Purpose(false, "");
+
+    public Purpose(boolean restoring, String predecessor) {
+      this(restoring, predecessor, List.of());
+    }
+
+    public Purpose with(List<Alias.Add> added) {
+      return new Purpose(restoring, predecessor, added);
+    }
   }
 
   /** A name that was in use before joins the lineage that it had. */
