@@ -29,6 +29,7 @@ import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.model.store.ShardExport;
 import quillstone.model.store.ShardImport;
 import quillstone.model.store.ShardSearcher;
@@ -114,6 +115,11 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
   /** What an operator should know of the indexes. Any thread may call it. */
   public List<HealthProblem> problems() {
     return open.problems();
+  }
+
+  /** The collections whose stores have fields that the controllers have lost, each with those. */
+  public List<CollectionEntry> withLostFields() {
+    return open.withLostFields();
   }
 
   @Override
@@ -334,21 +340,26 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
           parts.forEach(
               (index, own) ->
                   applied.add(
-                      makeRoom(index.store(), own)
+                      prepare(index.store(), own)
                           .thenCompose(_ -> apply.apply(index.store(), index.inwardChanges(own)))));
           return allOf(applied);
         });
+  }
+
+  /** A put only counts the fields that index it, and the controllers may lose their record. */
+  private CompletableFuture<Void> prepare(SegmentStore target, List<Change> changes) {
+    return changes.stream().noneMatch(change -> change.action() == Action.PUT)
+        ? completedFuture(null)
+        : target.saveMapping().thenCompose(_ -> makeRoom(target));
   }
 
   /**
    * Each store keeps within the heap for write buffers by itself. So puts wait only for the others
    * to flush.
    */
-  private CompletableFuture<Void> makeRoom(SegmentStore target, List<Change> changes) {
+  private CompletableFuture<Void> makeRoom(SegmentStore target) {
     long all = sum(SegmentStore::bufferedBytes);
-    if (all <= bufferBytes
-        || all - target.bufferedBytes() <= bufferBytes / SPARED_PART
-        || changes.stream().noneMatch(change -> change.action() == Action.PUT)) {
+    if (all <= bufferBytes || all - target.bufferedBytes() <= bufferBytes / SPARED_PART) {
       return completedFuture(null);
     }
     return open.all().stream()

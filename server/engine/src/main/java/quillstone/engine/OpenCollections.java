@@ -24,6 +24,7 @@ import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 import quillstone.search.SearchThreads;
 import quillstone.search.SnapshotSearcher;
 import quillstone.store.SegmentStore;
@@ -124,6 +125,21 @@ final class OpenCollections implements AutoCloseable {
   /** The shards whose stores have other fields than the controllers say, as of the last lookup. */
   ShardSet contradicted() {
     return contradicted;
+  }
+
+  List<CollectionEntry> withLostFields() {
+    var found = new ArrayList<CollectionEntry>();
+    for (CollectionIndex index : all()) {
+      // In this order, or it might have just taken on a later catalog's.
+      Mapping own = index.store().mapping();
+      CollectionEntry entry = catalogs.get().ownerOf(index.spec().firstShard());
+      if (entry != null
+          && own.added().size() > entry.spec().mapping().added().size()
+          && own.continues(entry.spec().mapping())) {
+        found.add(entry.with(own));
+      }
+    }
+    return found;
   }
 
   int searchThreads() {

@@ -40,7 +40,6 @@ import quillstone.model.search.Task;
 import quillstone.model.store.ShardSearcher;
 import quillstone.store.StoreSettings;
 import quillstone.store.state.FieldsUnknownException;
-import quillstone.testkit.KnownBug;
 
 class IndexRouterTest {
   private static final CollectionSpec FIRST = new CollectionSpec("opinions", 2, Mapping.DEFAULT);
@@ -144,7 +143,6 @@ class IndexRouterTest {
   }
 
   @Test
-  @KnownBug("lost-fields-hold-up-a-nodes-whole-log")
   void aPutIsReplayedAfterTheControllersHaveLostItsFields() throws IOException {
     List<Change> logged =
         List.of(
@@ -160,7 +158,13 @@ class IndexRouterTest {
 
     catalog = catalogWith();
 
-    assertThat(start().apply(logged)).succeedsWithin(Duration.ofMinutes(1));
+    IndexRouter again = start();
+    assertThat(again.apply(logged)).succeedsWithin(Duration.ofMinutes(1));
+    assertThat(again.withLostFields())
+        .singleElement()
+        .satisfies(entry -> assertThat(entry.spec().mapping().added()).containsExactly("a"));
+    catalog = catalogWith("a");
+    assertThat(again.withLostFields()).isEmpty();
   }
 
   private static CollectionCatalog catalogWith(String... added) {

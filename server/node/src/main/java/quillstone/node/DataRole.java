@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.control.CollectionOrders;
 import quillstone.control.ControlClient;
 import quillstone.control.status.Fitness;
 import quillstone.engine.CollectionFolders;
@@ -16,6 +17,7 @@ import quillstone.engine.IndexRouter;
 import quillstone.engine.IndexSettings;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Requester;
 import quillstone.model.runtime.Loop;
 import quillstone.model.store.OpenOnlySearcher;
 import quillstone.records.erasure.Copies;
@@ -80,6 +82,8 @@ final class DataRole {
 
     // The leaf shares the replica's loop, so that nothing can come between a proof and its search.
     Loop loop = machine.newLoop("replica");
+    var orders = new CollectionOrders(controllers, Requester.INSIDE);
+    loop.execute(new LostFieldsReporter(loop, index, orders)::report);
     BadSectors.zeroIn(machine.folder().log(), settings.store().badSectorAge());
     var log = machine.disk(machine.folder().log());
     var replica =

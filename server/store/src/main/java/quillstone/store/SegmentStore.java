@@ -347,6 +347,11 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     }
   }
 
+  /** Completes once the folder has the fields that it has taken on. */
+  public CompletableFuture<Void> saveMapping() {
+    return upkeep.committer().saveMapping();
+  }
+
   @Override
   public double memoryFill() {
     return PoolStatus.fillOf(settings.pool(), state.peek().files());

@@ -118,8 +118,8 @@ final class Trial {
     var workload = new Workload(clients, mix, subject.coordinators(), rate);
     try (workload) {
       if (lineages) {
-workload.changeIndices();
-}
+        workload.changeIndices();
+      }
       harm.run(workload, history);
     }
     System.out.println(workload.summary());

@@ -23,8 +23,9 @@ public record CopyClaims(
     ShardSet recovered,
     @Added(1) @Nullable Cursors doubted,
     @Added(2) @Nullable Lost lost,
- @Added(3) @Nullable ShardSet superseded) {
-  public static final CopyClaims NONE = new CopyClaims(Cursors.NONE, ShardSet.EMPTY, null, null, null);
+    @Added(3) @Nullable ShardSet superseded) {
+  public static final CopyClaims NONE =
+      new CopyClaims(Cursors.NONE, ShardSet.EMPTY, null, null, null);
 
   /**
    * The copies that damage took from seats which relied on them, and that do not serve again yet.
@@ -97,7 +98,7 @@ public record CopyClaims(
         recovered.union(shards),
         inDoubt().without(shards, _ -> true),
         lost,
- superseded);
+        superseded);
   }
 
   public CopyClaims without(ShardSet shards) {
@@ -106,6 +107,6 @@ public record CopyClaims(
         recovered.minus(shards),
         inDoubt().without(shards, _ -> true),
         lost,
- superseded);
+        superseded);
   }
 }

@@ -4,11 +4,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
 import quillstone.replication.log.Cursors;
+import quillstone.replication.log.LogReader.Opened;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
-import quillstone.model.freshness.LogPosition;
-import quillstone.replication.log.LogReader.Opened;
 
 /**
  * The copies on a disk that was put back after its node had run on another.

@@ -146,7 +146,9 @@ public final class Holdings {
           new CopyClaims(
               ofLost.cursors().merged(knowledge.cursors().about(lost)),
               ofLost.recovered().union(knowledge.recovered().intersect(lost)),
-null, null, null);
+              null,
+              null,
+              null);
       release(lost);
       loop.execute(onLoss);
     }

@@ -51,6 +51,9 @@ public final class Committer implements AutoCloseable {
   /** The shards that may lack more than their damaged files have. */
   private volatile ShardSet unaccounted;
 
+  /** The manifest on disk has at least so many added fields. */
+  private volatile int savedFields;
+
   private boolean written;
   private long changesAtSweep;
   private volatile Consumer<ShardSet> onLoss = _ -> {};
@@ -133,6 +136,13 @@ public final class Committer implements AutoCloseable {
   /** Makes durable all that had been applied. */
   public CompletableFuture<Void> checkpoint() {
     return thread.run(this::commitLatest);
+  }
+
+  /** Makes the fields that the mapping has gained durable. It flushes nothing. */
+  public CompletableFuture<Void> saveMapping() {
+    return files.mapping().added().size() == savedFields
+        ? CompletableFuture.completedFuture(null)
+        : thread.run(this::write);
   }
 
   /** Commits if that gains enough, as it does by itself after each pause. */
@@ -276,14 +286,17 @@ public final class Committer implements AutoCloseable {
   }
 
   private void write() throws IOException {
-    if (!written) {
+    CollectionSpec spec = latestSpec();
+    int fields = spec.mapping().added().size();
+    if (!written || fields != savedFields) {
       var entries = committed.sources().stream().map(MaskedSource::entry).toList();
       var damage =
           new Manifest.Damage(
               committed.incomplete(), damaged.entries(), unaccounted.intersect(committed.held()));
-      new Manifest(latestSpec(), committed.whole(), entries, damage, unindexed.list())
+      new Manifest(spec, committed.whole(), entries, damage, unindexed.list())
           .write(files.folder());
       written = true;
+      savedFields = fields;
     }
     Set<SegmentFile> named = Set.copyOf(committed.files());
     durable.stream().filter(file -> !named.contains(file)).forEach(SegmentFile::release);

@@ -167,7 +167,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   void exportTakedowns(Path folder) throws IOException, InterruptedException {
-    quillstone(List.of("receipts", "--collection", "archive"), List.of("--out", folder.resolve(TAKEDOWNS)));
+    quillstone(
+        List.of("receipts", "--collection", "archive"),
+        List.of("--out", folder.resolve(TAKEDOWNS)));
   }
 
   /** Another cluster, not yet started, in a folder that {@link #newFolder} gave. */

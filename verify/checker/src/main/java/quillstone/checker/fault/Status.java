@@ -1,7 +1,5 @@
 package quillstone.checker.fault;
 
-import quillstone.checker.load.IndexChanges;
-
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -22,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import quillstone.checker.load.Endpoint;
+import quillstone.checker.load.IndexChanges;
 
 /** What some nodes say of their cluster, and whether they serve. */
 public record Status(Supplier<List<Endpoint>> nodes) {

@@ -91,9 +91,9 @@ public final class Judge implements Consumer<Event> {
       }
       case Event.Raced race -> raced(race);
       case Event.IndicesChanged changed -> {
-violations.about(this::where);
-lineages.judge(changed);
-}
+        violations.about(this::where);
+        lineages.judge(changed);
+      }
       case Garbled garbled -> report(Promise.WELL_FORMED, garbled);
       case Breach breach -> report(breach.promise(), breach);
       case Stuck stuck -> report(Promise.PROGRESS, stuck);

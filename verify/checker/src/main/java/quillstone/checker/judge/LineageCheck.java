@@ -46,7 +46,8 @@ final class LineageCheck {
   private void judge(LineageStep step, String family) {
     Optional<LineageStep> binding =
         acknowledgedBefore(step, Kind.TAKEDOWN, step.document())
-            .filter(other -> areRelated(other, step, acknowledgedBefore(step, Kind.CHANGE_ALIAS, 0)))
+            .filter(
+                other -> areRelated(other, step, acknowledgedBefore(step, Kind.CHANGE_ALIAS, 0)))
             .findFirst();
     if (binding.isPresent()) {
       bound++;

@@ -72,10 +72,12 @@ public final class Clients {
   }
 
   /** Has one set of indices after another created, changed and deleted. */
-  void changeIndices(Supplier<List<Endpoint>> coordinators, BooleanSupplier mayWrite, BooleanSupplier goesOn) {
+  void changeIndices(
+      Supplier<List<Endpoint>> coordinators, BooleanSupplier mayWrite, BooleanSupplier goesOn) {
     for (long serial = 0; goesOn.getAsBoolean(); serial++) {
       String name = requests.documents().tag() + "-" + serial;
-      new IndexChanges(name, coordinators, mayWrite, goesOn, history).run(new SplittableRandom(serial));
+      new IndexChanges(name, coordinators, mayWrite, goesOn, history)
+          .run(new SplittableRandom(serial));
     }
   }
 

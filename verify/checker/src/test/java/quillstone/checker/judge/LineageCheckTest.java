@@ -59,7 +59,8 @@ class LineageCheckTest {
   }
 
   private void add(Kind kind, Name name, int document, int status) {
-    steps.add(new LineageStep(kind, name, document, 2L * steps.size(), 2L * steps.size() + 1, status));
+    steps.add(
+        new LineageStep(kind, name, document, 2L * steps.size(), 2L * steps.size() + 1, status));
   }
 
   private void breaks(Promise promise, Kind kind, Name name, int status) {
