@@ -37,7 +37,7 @@ An uncontested plain write has the same messages and fsyncs as before. One that 
 Its claim has the next turn, so that a stream of updates cannot keep it out. A refused claim raises no clock, or rivals would spoil each other's next.
 
 The price is that a plain version can have rivals, so its `GET` needs two replicas that remember. A restarted replica therefore [learns from both peers](bugs/a-get-that-must-store-again-fails-on-full-disks.md) what it may have promised.
-Logging each promise would have cost every versioned write an fsync more, and would not have outlasted a lost disk.
+Logging each promise would have cost every versioned write an fsync more, and would not have outlasted a lost disk. A disk that comes back with a rival [is discarded](bugs/a-rival-on-a-returned-disk-replaces-what-a-get-showed.md).
 
 ## A lost race would be a 500
 
@@ -131,5 +131,4 @@ Seconds in the third round beside OpenSearch 3.9.0, by turns, each with three no
 
 ## Open bugs
 
-- [A rival on a disk that comes back replaces what a `GET` showed](bugs/a-rival-on-a-returned-disk-replaces-what-a-get-showed.md).
 - [A `GET` that must store a document again fails on full disks](bugs/a-get-that-must-store-again-fails-on-full-disks.md).

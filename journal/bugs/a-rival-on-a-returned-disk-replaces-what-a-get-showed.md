@@ -1,6 +1,6 @@
-# A rival on a disk that comes back replaces what a GET showed
+# A rival on a disk that came back replaced what a GET showed
 
-**Open. Found by** the author of conditional writes, a model, by reasoning, and then scripted. No seed has met it. Two rival writes each reach one replica, and each gets 500.
+**Found by** the author of conditional writes, a model, by reasoning, and then scripted. No seed has met it. Two rival writes each reach one replica, and each gets 500.
 The disk with the higher ballot is taken out, its node recovers on an empty one, and the other replica that promised that ballot restarts. A `GET` shows the lower one.
 Then the first disk is put back, and its write replaces that. So both have taken effect. No acknowledged write is lost.
 
@@ -9,11 +9,13 @@ Then the first disk is put back, and its write replaces that. So both have taken
 | fix | against it |
 | --- | --- |
 | Drop that rule | After two restarts or moves, the first `GET` of each versioned document would index it again, and [fail on full disks](a-get-that-must-store-again-fails-on-full-disks.md). |
-| Discard a disk that is known to be old | It may have the last copy of a write, which an override would want. |
-| Log each promise | An fsync more for every versioned write. It is the likeliest fix, if versioned writes can be spared. |
+| Log each promise | An fsync more for every versioned write. And the other promiser's disk may be old too, unnoticed. |
+| Discard such a disk at its start | It may have the last copy of a write, which an override would want. |
+| **Treat it as empty, and discard it once its peers are shown to have everything** | Chosen. The node copies its shards afresh, as it would on an empty disk. |
 
-None was built.
+A disk is *superseded* if its log ends in an earlier boot than the node last reported. The log keeps that until the copies are dropped, so a restart does not forget it.
+Peers that ask are shown an empty copy and are not refused, since a last sound replica must copy from both others. An override takes the disk as it is.
 
-**Until then,** do not put a disk back into a node that has since served from another.
+**Limit.** A disk whose log is also damaged or unreadable is not discarded, as it only seems to be that old.
 
-**Test.** `BallotRulesTest.aRivalOnADiskThatComesBackCannotReplaceWhatAGetShowed`, which is expected to fail.
+**Test.** `BallotRulesTest.aRivalOnADiskThatComesBackCannotReplaceWhatAGetShowed`.

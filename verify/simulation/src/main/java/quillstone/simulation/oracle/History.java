@@ -178,10 +178,16 @@ final class History {
     checkSuccession();
   }
 
-  /** A write that is acknowledged as replaced already needs another that could follow it. */
+  /**
+   * A write that is acknowledged as replaced already needs another that could follow it. Plain
+   * writes with one clock overlap, so either may follow the other.
+   */
   private Version leastThatMayReplace(Attempt attempt, Head own) {
+    boolean tied =
+        versions.headMap(own.version()).keySet().stream()
+            .anyMatch(v -> !v.hasBallot() && v.stamp().compareRounds(own.version().stamp()) == 0);
     Predicate<Attempt> mayFollow =
-        other -> !other.write.isExclusive() || Succession.mayFollow(other.write, own);
+        other -> tied || !other.write.isExclusive() || Succession.mayFollow(other.write, own);
     return versions.tailMap(own.version(), false).values().stream()
         .filter(later -> !isSameWrite(own.version(), later.version()))
         .filter(later -> authorsOf(later).stream().anyMatch(mayFollow))
