@@ -24,6 +24,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [What writes cost on a wide cluster](wide-writes.md)
 - [Where a bulk load waits](bulk-loads.md)
 - [One derived codec for every message and record](wire-format.md)
+- [Testing an upgrade before there is a next release](rolling-upgrades.md)
 
 ## Controllers and membership
 
