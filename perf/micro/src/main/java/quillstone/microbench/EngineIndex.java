@@ -1,6 +1,19 @@
 package quillstone.microbench;
 
+import java.util.function.Function;
+import quillstone.model.search.ScoredTerms;
+import org.apache.lucene.util.BytesRef;
+import quillstone.index.segment.Postings;
+import java.util.stream.Stream;
+import quillstone.index.segment.FieldIndex;
+import quillstone.model.search.Statistics;
+import java.util.stream.IntStream;
+import static java.util.Objects.requireNonNull;
+import java.util.HashMap;
+import quillstone.model.search.Answer;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import quillstone.model.search.Query;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.SegmentView;
@@ -28,6 +41,21 @@ record EngineIndex(CollectionSpec archive, List<SegmentView> views) implements C
     return () -> search(task, shards);
   }
 
+  /** What a coordinator would send with each query, if no document were dead. */
+  Function<Search, Statistics> statistics() {
+    var totals = new HashMap<String, Statistics.Field>();
+    return search -> {
+      var fields = new HashMap<String, Statistics.Field>();
+      var frequencies = new HashMap<Query.Term, Long>();
+      for (Query.Term term : ScoredTerms.of(search)) {
+        fields.put(term.field(), totals.computeIfAbsent(term.field(), this::totals));
+        Stream<@Nullable Postings> lists = inAllViews(term.field()).map(field -> field.postings(new BytesRef(term.text())));
+        frequencies.put(term, lists.mapToLong(list -> list == null ? 0 : list.size()).sum());
+      }
+      return new Statistics(fields, frequencies);
+    };
+  }
+
   Answer search(Task.Rank task, ShardSet shards) {
     var top = new TopScores(task.search().limit(), task.floor());
     long total = rank(task, shards, top);
@@ -38,6 +66,22 @@ record EngineIndex(CollectionSpec archive, List<SegmentView> views) implements C
     var top = new TopScores(task.search().limit(), task.floor());
     var _ = rank(task, shards, top);
     return top.hits();
+  }
+
+  private Statistics.Field totals(String name) {
+    LongSummaryStatistics lengths =
+        views.stream()
+            .flatMapToInt(view -> IntStream.range(0, view.segment().size()).map(field(view, name)::length))
+            .filter(length -> length > 0).asLongStream().summaryStatistics();
+    return new Statistics.Field(lengths.getCount(), lengths.getSum());
+  }
+
+  private Stream<FieldIndex> inAllViews(String name) {
+    return views.stream().map(view -> field(view, name));
+  }
+
+  private FieldIndex field(SegmentView view, String name) {
+    return requireNonNull(view.segment().field(archive.mapping().numberOf(name)));
   }
 
   /** Returns the number of matches, if the task counts them. */

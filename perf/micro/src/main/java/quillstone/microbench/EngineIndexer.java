@@ -36,7 +36,7 @@ import quillstone.model.schema.Mapping;
 final class EngineIndexer {
   private static final int FLUSHED_DOCUMENTS = 8192;
 
-  private final OwnedSections kept = new OwnedSections(BlockPool.ofProcess());
+  
   private final Workload workload;
   private final Mapping mapping;
   private final DocumentAnalyzer analyzer;
@@ -51,8 +51,8 @@ final class EngineIndexer {
     analyzer = new DocumentAnalyzer(mapping);
   }
 
-  /** Builds the segments that no earlier run has, and opens them all. */
-  EngineIndex open(List<Double> shares, int buffered, PrintStream out) throws IOException {
+  /** Builds the segments that no earlier run has. */
+  IndexFiles build(List<Double> shares, int buffered, PrintStream out) throws IOException {
     int written = workload.documents() - buffered;
     double whole = shares.stream().mapToDouble(Double::doubleValue).sum();
     int[] starts = new int[shares.size() + 1];
@@ -60,13 +60,12 @@ final class EngineIndexer {
       starts[i] = starts[i - 1] + (int) (written * shares.get(i - 1) / whole);
     }
     starts[shares.size()] = written;
-    List<WrittenSegment> opened =
+    List<Path> files =
         IntStream.range(0, shares.size())
             .parallel()
             .mapToObj(i -> segment(starts[i], starts[i + 1]))
             .toList();
-    long bytes = opened.stream().mapToLong(each -> each.section().size()).sum();
-    var segments = new ArrayList<Segment>(opened);
+    long bytes = files.stream().mapToLong(file -> file.toFile().length()).sum();
     out.printf("%d documents take %d bytes each%n", written, bytes / written);
     if (flushing.micros() > 0) {
       out.printf(
@@ -76,23 +75,15 @@ final class EngineIndexer {
           flushing.micros() / written,
           merging.micros() / written);
     }
-    segments.add(buffer(written, workload.documents(), segments.getFirst()));
-    return new EngineIndex(workload.archive(), segments.stream().map(this::withDead).toList());
+    return new IndexFiles(workload.shards(), workload.spacing(), workload.deletedPercent(),
+ files.stream().map(Path::toString).toList(),
+ IntStream.range(written, workload.documents()).mapToObj(i -> new IndexFiles.Fresh(workload.key(i), workload.source(i))).toList());
   }
 
-  private SegmentView withDead(Segment segment) {
-    var dead = new BitSet();
-    for (int doc = 0; doc < segment.size(); doc++) {
-      long number = Corpus.number(new String(segment.id(doc), UTF_8)) / workload.spacing();
-      dead.set(doc, workload.isDeleted((int) number));
-    }
-    return new SegmentView(segment, Deletions.of(dead));
-  }
-
-  private WrittenSegment segment(int from, int to) {
+  private Path segment(int from, int to) {
     Path file = workload.folder().resolve("%d-%d-in-%d".formatted(from, to, workload.shards()));
     if (Files.exists(file)) {
-      return read(file, kept);
+      return file;
     }
     try (var flushes = new OwnedSections(BlockPool.ofProcess())) {
       List<Segment> flushed =
@@ -101,14 +92,14 @@ final class EngineIndexer {
               .map(i -> from + i * FLUSHED_DOCUMENTS)
               .mapToObj(start -> flush(start, Math.min(to, start + FLUSHED_DOCUMENTS), flushes))
               .toList();
-      return merging.get(() -> write(flushed, file, kept));
+      return merging.get(() -> write(flushed, file));
     }
   }
 
   private Segment flush(int from, int to, OwnedSections sections) {
-    Segment buffer = buffer(from, to, null);
+    Segment buffer = buffer(from, to);
     Path file = workload.folder().resolve("flush-" + from);
-    Segment segment = flushing.get(() -> write(List.of(buffer), file, sections));
+    Segment segment = flushing.get(() -> IndexFiles.read(write(List.of(buffer), file), sections));
     try {
       Files.delete(file);
     } catch (IOException e) {
@@ -117,8 +108,8 @@ final class EngineIndexer {
     return segment;
   }
 
-  private Segment buffer(int from, int to, @Nullable Segment similar) {
-    var buffer = new WriteBuffer(mapping, similar);
+  private Segment buffer(int from, int to) {
+    var buffer = new WriteBuffer(mapping, null);
     for (int number : IntStream.range(from, to).toArray()) {
       byte[] source = workload.source(number);
       AnalyzedDocument document = analyzing.get(() -> analyzer.analyze(source));
@@ -127,26 +118,14 @@ final class EngineIndexer {
     return buffer.snapshot();
   }
 
-  private WrittenSegment write(List<Segment> sources, Path file, OwnedSections sections) {
+  private Path write(List<Segment> sources, Path file) {
     Path unfinished = Path.of(file + ".tmp");
     try {
       try (OutputStream out = Files.newOutputStream(unfinished)) {
         SegmentWriter.write(
             mapping, new DocOrder(views(sources), _ -> true).sortedFor(mapping), out);
       }
-      return read(Files.move(unfinished, file), sections);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** All of it is in memory, as on a node that has room, and stays so without a lease. */
-  private WrittenSegment read(Path file, OwnedSections sections) {
-    try (var source = new FileSource(file, DiskGate.OPEN)) {
-      Section section = sections.shared(SectionFile.read(source, 0, source.size(), Route.CACHED));
-      section.wantFrom(0);
-      section.pin(0, section.size());
-      return new WrittenSegment(mapping, section);
+      return Files.move(unfinished, file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package quillstone.microbench;
 
+import quillstone.model.search.Answer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -24,7 +25,7 @@ import quillstone.model.search.Task;
 
 /** Lucene at its best: one merged segment with no shards, whose ties need not break by id. */
 final class LuceneIndex implements Contender {
-  private static final List<String> TEXT_FIELDS = List.of("title", "body");
+  
 
   private final int shardCount;
   private final IndexReader reader;
@@ -42,21 +43,7 @@ final class LuceneIndex implements Contender {
     return "Lucene";
   }
 
-  /** What a coordinator would send with the query. */
-  Statistics statistics(TextQuery query) throws IOException {
-    var fields = new HashMap<String, Statistics.Field>();
-    var frequencies = new HashMap<Query.Term, Long>();
-    for (String field : TEXT_FIELDS) {
-      fields.put(
-          field,
-          new Statistics.Field(reader.getDocCount(field), reader.getSumTotalTermFreq(field)));
-      for (var word : query.clauses().stream().flatMap(each -> each.words().stream()).toList()) {
-        long holders = reader.docFreq(new Term(field, word.text()));
-        frequencies.put(new Query.Term(field, word.text()), holders);
-      }
-    }
-    return new Statistics(fields, frequencies);
-  }
+  
 
   @Override
   public Supplier<@Nullable Answer> prepare(Task.Rank task, ShardSet shards) {

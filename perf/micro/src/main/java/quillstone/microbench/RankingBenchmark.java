@@ -1,5 +1,6 @@
 package quillstone.microbench;
 
+import java.util.function.Function;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import quillstone.bench.workload.Clause;
 import quillstone.bench.workload.Corpus;
 import quillstone.bench.workload.QueryClass;
 import quillstone.bench.workload.QueryLines;
@@ -53,6 +55,7 @@ public final class RankingBenchmark implements Callable<Integer> {
   }
 
   private static final int FEW = 5;
+  private static final int LONG = 5;
 
   /** A pilot searches this share of the archive, with no floor. */
   private static final double PILOT_SHARE = 0.05;
@@ -106,7 +109,7 @@ public final class RankingBenchmark implements Callable<Integer> {
   @Option(names = "--pilot-rank", description = "With --archive: samples so many 105ths of it.")
   private int pilotRank = 5;
 
-  @Option(names = "--deleted", description = "With --archive: the percentage of dead documents.")
+  @Option(names = "--deleted", description = "With --archive or --save: the percentage of dead documents.")
   private int deleted = 5;
 
   @Option(names = "--rounds", description = "With --archive: how often the queries are timed.")
@@ -114,6 +117,12 @@ public final class RankingBenchmark implements Callable<Integer> {
 
   @Option(names = "--seed", description = "The workload's seed.")
   private long seed = 1;
+
+  @Option(names = "--long", description = "Only queries of five words or more, some of them sentences.")
+  private boolean onlyLong;
+
+  @Option(names = "--save", description = "Times nothing, and saves the first mode's searches for perf/scripts/compare-builds.")
+  private @Nullable Path saved;
 
   private final PrintStream out;
 
@@ -129,8 +138,12 @@ public final class RankingBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Workload workload = workload();
-    EngineIndex ours = new EngineIndexer(workload).open(segments, buffered, out);
-    if (archive > 0) {
+    IndexFiles files = new EngineIndexer(workload).build(segments, buffered, out);
+    EngineIndex ours = files.open();
+    if (saved != null) {
+      List<Comparison.Job> jobs = archive > 0 ? archiveJobs(workload.corpus()) : jobs(modes.getFirst(), mix(workload), ours, queries);
+      SavedSearches.write(files, jobs, saved);
+    } else if (archive > 0) {
       compareInArchive(workload, ours);
     } else {
       compareWithLucene(workload, ours);
@@ -167,7 +180,7 @@ public final class RankingBenchmark implements Callable<Integer> {
         IntStream.range(0, queries)
             .mapToObj(i -> task(drawn.get(i), 0, statistics.get(i)))
             .toList();
-    List<ScoreFloor> floors = sample.floors(tasks, pilotRank);
+    List<ScoreFloor> floors = saved == null ? sample.floors(tasks, pilotRank) : sample.floorsWithIds(tasks, pilotRank);
     var jobs = new ArrayList<Comparison.Job>();
     for (int i = 0; i < queries; i++) {
       if (onlyClass == null || onlyClass == drawn.get(i).queryClass()) {
@@ -181,21 +194,41 @@ public final class RankingBenchmark implements Callable<Integer> {
   private void compareWithLucene(Workload workload, EngineIndex ours) throws IOException {
     var lucene = new LuceneIndex(workload);
     List<Contender> contenders = List.of(ours, lucene);
-    Corpus corpus = workload.corpus();
-    var mix = new QueryMix(mixKind, corpus, workload.documents(), seed, Share.ALL, given(corpus));
-    var random = new Random(seed);
+    QueryMix mix = mix(workload);
     for (Mode mode : modes) {
-      var jobs = new ArrayList<Comparison.Job>();
-      while (jobs.size() < 2 * queries) {
-        TextQuery query = onlyClass == null ? mix.next() : mix.next(onlyClass);
-        jobs.add(job(mode, query, lucene.statistics(query), ours, random));
-      }
+      List<Comparison.Job> jobs = jobs(mode, mix, ours, 2 * queries);
       var _ = new Comparison(contenders, jobs.subList(queries, jobs.size()), luceneQueries);
       var comparison = new Comparison(contenders, jobs.subList(0, queries), luceneQueries);
       out.printf("%n%s, with every score equal%n", mode);
       comparison.print(out);
       comparison.printWorst(out, worst);
     }
+  }
+
+  private QueryMix mix(Workload workload) throws IOException {
+    Corpus corpus = workload.corpus();
+    return new QueryMix(mixKind, corpus, workload.documents(), seed, Share.ALL, given(corpus));
+  }
+
+  private List<Comparison.Job> jobs(Mode mode, QueryMix mix, EngineIndex ours, int count) {
+    var random = new Random(seed);
+    Function<Search, Statistics> statistics = ours.statistics();
+    return Stream.generate(() -> onlyClass != null ? mix.next(onlyClass) : onlyLong ? nextLong(mix, random) : mix.next())
+        .limit(count)
+        .map(query -> job(mode, query, statistics.apply(task(query, 0, Statistics.NONE).search()), ours, random))
+        .toList();
+  }
+
+  /** The mix has nothing between ten words and thirty, so half of its ORs give way to cut paragraphs. */
+  private static TextQuery nextLong(QueryMix mix, Random random) {
+    TextQuery query = Stream.generate(mix::next).filter(each -> each.wordCount() >= LONG).findFirst().orElseThrow();
+    if (query.queryClass() != QueryClass.OR || random.nextBoolean()) {
+      return query;
+    }
+    TextQuery whole = mix.next(QueryClass.PARAGRAPH);
+    List<Clause.Word> words = whole.clauses().getFirst().words().subList(0, random.nextInt(10, 30));
+    var sentence = new Clause(Clause.Occur.SHOULD, Clause.Match.ANY, words);
+    return new TextQuery(QueryClass.OR, List.of(sentence), whole.filter(), whole.fields(), whole.syntax(), whole.page());
   }
 
   private Workload workload() throws IOException {
@@ -208,7 +241,7 @@ public final class RankingBenchmark implements Callable<Integer> {
     long spacing = Math.max(1, archive / size);
     Path own = folder.resolve(name + "-" + size + (spacing > 1 ? "-every-" + spacing : ""));
     return new Workload(
-        corpus, size, shards, spacing, archive > 0 ? deleted : 0, Files.createDirectories(own));
+        corpus, size, shards, spacing, archive > 0 || saved != null ? deleted : 0, Files.createDirectories(own));
   }
 
   private static Task.Rank task(TextQuery drawn, long countUpTo, Statistics statistics) {

@@ -31,7 +31,5 @@ record Workload(
     return corpus.source(number * spacing, 0);
   }
 
-  boolean isDeleted(int number) {
-    return number % 100 < deletedPercent;
-  }
+  
 }
