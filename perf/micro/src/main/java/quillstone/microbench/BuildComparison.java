@@ -61,6 +61,9 @@ public final class BuildComparison implements Callable<Integer> {
   @Option(names = "--dearest", description = "Lists so many of the last build's dearest searches.")
   private int dearest = 0;
 
+  @Option(names = "--may-differ", description = "The files have different documents or floors.")
+  private boolean mayDiffer;
+
   private final PrintStream out;
   private final List<Build> builds = new ArrayList<>();
   private int[] searches = new int[0];
@@ -82,7 +85,7 @@ public final class BuildComparison implements Callable<Integer> {
         IntStream.range(0, builds.getFirst().all.size())
             .filter(i -> rowsOf(i).stream().anyMatch(row -> row.matches(rows)))
             .toArray();
-    if (!agree()) {
+    if (!mayDiffer && !agree()) {
       return 1;
     }
     for (int round = 0; round < warmUp; round++) {

@@ -75,6 +75,17 @@ final class BitmapPostings extends ImpactArrayPostings {
   }
 
   @Override
+  public boolean isBitmap() {
+    return true;
+  }
+
+  @Override
+  public void addPresence(ScoreSums sums, int units) {
+    long offset = bitmap + sums.from() / Byte.SIZE;
+    sums.addUnits(section.memoryAt(offset, (sums.to() - sums.from()) / Byte.SIZE), offset, units);
+  }
+
+  @Override
   public void readDocs(int[] docs) {
     for (int i = 0, rank = 0; i < words; i++) {
       rank = DocWindow.appendDocs(word(i), i, docs, rank);

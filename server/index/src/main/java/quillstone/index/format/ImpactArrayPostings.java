@@ -1,5 +1,6 @@
 package quillstone.index.format;
 
+import jdk.incubator.vector.VectorMask;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static quillstone.index.segment.Vectors.BYTES;
 import static quillstone.index.segment.Vectors.INTS;
@@ -19,6 +20,8 @@ import quillstone.index.segment.Postings;
 abstract class ImpactArrayPostings implements WrittenPostings {
   /** A longer list takes longer to load whole than the few places that a search may need. */
   private static final int MAX_PREFETCHED_BYTES = 4096;
+
+  private static final IntVector LANES = IntVector.zero(INTS).addIndex(1);
 
   final Section section;
   private final FieldData field;
@@ -97,10 +100,17 @@ abstract class ImpactArrayPostings implements WrittenPostings {
   final int sift(long bitmap, int shift, int[] docs, int count, int[] indexes) {
     // Where this loop stores does not depend on what it loads, so its cache misses overlap.
     for (int i = 0; i < count; i++) {
-      indexes[i] = section.getByte(bitmap + (docs[i] >> shift >> 3));
+      indexes[i] = section.getByte(bitmap + (docs[i] >> (shift + 3)));
     }
     int kept = 0;
-    for (int i = 0; i < count; i++) {
+    int i = 0;
+    for (; i + INTS.length() <= count; i += INTS.length()) {
+      IntVector places = IntVector.fromArray(INTS, docs, i).lanewise(VectorOperators.LSHR, shift).and(7);
+      VectorMask<Integer> set = IntVector.fromArray(INTS, indexes, i).lanewise(VectorOperators.LSHR, places).and(1).eq(1);
+      LANES.add(i).compress(set).intoArray(indexes, kept);
+      kept += set.trueCount();
+    }
+    for (; i < count; i++) {
       int bit = indexes[i] >> (docs[i] >> shift & 7) & 1;
       indexes[kept] = i;
       kept += bit;

@@ -1,5 +1,6 @@
 package quillstone.index.format;
 
+import quillstone.index.segment.ScoreSums;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static quillstone.index.segment.Vectors.INTS;
 
@@ -88,6 +89,16 @@ final class WrittenListPostings extends ListPostings implements WrittenPostings 
       passing |= some.and(ImpactScale.MAX).compare(VectorOperators.GE, minImpact).toLong() << lane;
     }
     return passing & (-1L >>> -count);
+  }
+
+  @Override
+  protected void addTo(ScoreSums sums, int from, int to) {
+    if (to - from <= TermEntry.MAX_INLINE_POSTINGS) {
+ super.addTo(sums, from, to);
+ return;
+}
+long first = offset + (long) from * Integer.BYTES;
+    sums.addEntries(section.memoryAt(first, (to - from) * Integer.BYTES), first, to - from);
   }
 
   private long end() {

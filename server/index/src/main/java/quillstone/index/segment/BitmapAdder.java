@@ -1,10 +1,11 @@
 package quillstone.index.segment;
 
+import jdk.incubator.vector.VectorMask;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.SUSUB;
 import static jdk.incubator.vector.VectorOperators.UMIN;
-import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_B2S;
+import static jdk.incubator.vector.VectorOperators.SUADD;
 import static quillstone.index.segment.Vectors.BYTES;
 import static quillstone.index.segment.Vectors.SHORTS;
 
@@ -17,8 +18,7 @@ import quillstone.index.io.Section;
 
 /**
  * Adds a bitmap's postings to {@link ScoreSums} with vectors, at a cost for each word and not for
- * each posting. It turns their impacts into <em>bounds</em> of one byte, which count so many units
- * each, and then spreads those over the places of the set bits. Owned by one thread.
+ * each posting. It turns their impacts into <em>bounds</em> of one byte, and then spreads those over the places of the set bits. Owned by one thread.
  */
 final class BitmapAdder {
   /**
@@ -33,8 +33,7 @@ final class BitmapAdder {
 
   // Only some processors can spread bytes by a mask, but all can shuffle 16 bytes.
   private static final VectorSpecies<Byte> SHUFFLED = ByteVector.SPECIES_128;
-  private static final VectorSpecies<Short> PLACES =
-      SHORTS.length() < 16 ? ShortVector.SPECIES_128 : ShortVector.SPECIES_256;
+  
 
   // By the low and by the high byte of 16 bits, two shuffles whose sum gives each set bit the
   // number of those below it, and each other bit a negative number.
@@ -44,17 +43,15 @@ final class BitmapAdder {
   private final byte[] table = new byte[BYTES.length()];
   private final byte[] bounds = new byte[DocWindow.MAX_DOCS + 2 * Long.SIZE];
 
-  /** Takes so many impacts, and returns the units that each step of their bounds stands for. */
-  short bound(MemorySegment memory, long impacts, int count, IntUnaryOperator unitsOf) {
-    int step = Math.max(1, Math.ceilDiv(unitsOf.applyAsInt(ImpactScale.MAX), 0xFF));
-    float inverse = 1f / step;
+  /** Takes so many impacts. */
+  void bound(MemorySegment memory, long impacts, int count, IntUnaryOperator unitsOf) {
     for (int i = 0; i < table.length; i++) {
       int impact =
           i == table.length - 1 ? ImpactScale.MAX : FIRST_IMPACT + (i + 1) * IMPACTS_PER_ENTRY - 1;
-      table[i] = (byte) (int) ((unitsOf.applyAsInt(impact) + step - 0.5f) * inverse);
+      table[i] = (byte) Math.min(ScoreSums.MAX, unitsOf.applyAsInt(impact));
     }
     lookUp(memory, impacts, count);
-    return (short) step;
+    
   }
 
   private void lookUp(MemorySegment memory, long impacts, int count) {
@@ -73,12 +70,29 @@ final class BitmapAdder {
   }
 
   /** Adds the bounds for so many words of a bitmap to the sums. */
-  void add(MemorySegment memory, long bitmap, int words, short step, short[] sums) {
-    int bytes = PLACES.length() / Byte.SIZE;
-    int parts = words * Long.BYTES / bytes;
+  void add(MemorySegment memory, long bitmap, int words, byte[] sums) {
+    if (Vectors.EXPAND_BYTES) {
+      addByExpanding(memory, bitmap, words, sums);
+    } else {
+      addByShuffling(memory, bitmap, words, sums);
+    }
+  }
+
+  private void addByExpanding(MemorySegment memory, long bitmap, int words, byte[] sums) {
+    for (int word = 0, next = 0; word < words; word++) {
+      long holders = memory.get(Section.LONG, bitmap + (long) word * Long.BYTES);
+      ByteVector.fromArray(BYTES, bounds, next)
+          .expand(VectorMask.fromLong(BYTES, holders))
+          .lanewise(SUADD, ByteVector.fromArray(BYTES, sums, word * Long.SIZE))
+          .intoArray(sums, word * Long.SIZE);
+      next += Long.bitCount(holders);
+    }
+  }
+
+  private void addByShuffling(MemorySegment memory, long bitmap, int words, byte[] sums) {
+    int parts = words * Long.BYTES / Character.BYTES;
     for (int part = 0, next = 0; part < parts; part++) {
-      int holders =
-          memory.get(Section.CHAR, bitmap + (long) part * bytes) & ~(-1 << PLACES.length());
+      int holders = memory.get(Section.CHAR, bitmap + (long) part * Character.BYTES);
       ByteVector shuffle =
           ByteVector.fromArray(SHUFFLED, LOW_SHUFFLES, (holders << 4) & 0xFF0)
               .add(ByteVector.fromArray(SHUFFLED, HIGH_SHUFFLES, (holders >> 4) & 0xFF0));
@@ -87,11 +101,8 @@ final class BitmapAdder {
               .selectFrom(ByteVector.fromArray(SHUFFLED, bounds, next & 0xFFFF))
               .blend((byte) 0, shuffle.lt((byte) 0));
       next += Integer.bitCount(holders);
-      int place = part * PLACES.length();
-      ((ShortVector) spread.convertShape(ZERO_EXTEND_B2S, PLACES, 0))
-          .mul(step)
-          .add(ShortVector.fromArray(PLACES, sums, place))
-          .intoArray(sums, place);
+      int place = part * SHUFFLED.length();
+      spread.lanewise(SUADD, ByteVector.fromArray(SHUFFLED, sums, place)).intoArray(sums, place);
     }
   }
 

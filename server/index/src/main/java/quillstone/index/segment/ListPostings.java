@@ -128,11 +128,14 @@ public abstract class ListPostings implements Postings {
 
   @Override
   public final void addTo(ScoreSums sums) {
-    int rank = seek(sums.from());
-    for (int end = sums.to(); rank < size && docOf(entry(rank)) < end; rank++) {
+    addTo(sums, seek(sums.from()), seek(sums.to()));
+  }
+
+  /** Adds the postings from one rank up to another. */
+  protected void addTo(ScoreSums sums, int from, int to) {
+    for (int rank = from; rank < to; rank++) {
       sums.add(docOf(entry(rank)), impactOf(entry(rank)));
     }
-    cursor = rank;
   }
 
   @Override

@@ -1,53 +1,65 @@
 package quillstone.index.segment;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static quillstone.index.segment.Vectors.BYTES;
-import static quillstone.index.segment.Vectors.INTS;
-import static quillstone.index.segment.Vectors.SHORTS;
-
-import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
-import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
+import java.util.Arrays;
+import java.lang.foreign.ValueLayout;
+import static quillstone.index.segment.Vectors.BYTES;
+import java.lang.foreign.MemorySegment;
+import quillstone.index.io.Section;
+import static quillstone.index.segment.Vectors.INTS;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import java.util.stream.IntStream;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.SUADD;
+import static jdk.incubator.vector.VectorOperators.UGE;
 
 /**
  * For each document of a window's stretch, a sum of bounds on its clauses' scores, in whole
- * <em>units</em>. Each thread has one, and reuses it.
+ * <em>units</em>. A sum is one byte, and stays at {@link #MAX} once it gets there. Each thread has
+ * one, and reuses it.
  */
 public final class ScoreSums {
-  /** The caller chooses the unit so that no sum can be higher. */
-  public static final int MAX = Short.MAX_VALUE;
+  public static final int MAX = 0xFF;
+
+  /** The most units in a term's weight. */
+  public static final int MAX_WEIGHT = 2000;
 
   private static final int CURVE_BITS = 15;
 
   /** A term's <em>curve</em> gives for each impact so many parts of its weight, or fewer. */
   public static final int CURVE_PARTS = 1 << CURVE_BITS;
 
-  /** With fewer documents in a word, they are sooner found one by one. */
-  private static final double FEW_PER_WORD = 0.25;
+  /** A weight is kept in sixteenths of a unit. */
+  private static final int WEIGHT_BITS = 4;
 
-  /** Adding this rounds a float to a whole number, which is then in its low bits. */
-  private static final float WHOLE = 0x1p23f;
+  private static final int PRODUCT_BITS = CURVE_BITS + WEIGHT_BITS;
 
-  /** A half, and more than the error of a float as high as {@link #MAX}. */
-  private static final float ROUNDING_UP = 0.55f;
+  /** Takes each of four bits to the start of a byte of its own, among other places. */
+  private static final int SPREADER = 0x0020_4081;
+
+  private static final int MIN_TABULATED = 48;
+
+  private static final int BYTE_STARTS = 0x0101_0101;
+  private static final IntVector NIBBLE_SHIFTS = IntVector.zero(INTS).addIndex(4);
 
   private static final ThreadLocal<ScoreSums> SUMS = ThreadLocal.withInitial(ScoreSums::new);
 
-  private final short[] sums = new short[DocWindow.MAX_DOCS];
+  private final byte[] sums = new byte[DocWindow.MAX_DOCS];
   private final BitmapAdder bitmaps = new BitmapAdder();
   private final PostingBatch batch = new PostingBatch(new int[PostingBatch.LENGTH]);
+  
+  /** What each impact adds, once a list is long enough to have that worked out. */
+  private final int[] units = new int[ImpactScale.MAX + 1];
+
   private int from;
   private int to;
 
   // The term whose postings are being added.
   private int weight;
-  private float densityFactor;
   private int[] curve = new int[0];
+  private int rounding;
 
   private ScoreSums() {}
 
@@ -56,7 +68,7 @@ public final class ScoreSums {
     ScoreSums own = SUMS.get();
     own.from = window.from();
     own.to = window.to();
-    Arrays.fill(own.sums, 0, own.to - own.from, (short) 0);
+    Arrays.fill(own.sums, 0, own.to - own.from, (byte) 0);
     return own;
   }
 
@@ -69,40 +81,45 @@ public final class ScoreSums {
   }
 
   public int get(int doc) {
-    return sums[doc - from];
+    return sums[doc - from] & MAX;
   }
 
   public void addUnits(int doc, int units) {
-    sums[doc - from] += (short) units;
+    add(sums, doc - from, units);
   }
 
   /** Adds the same to each document of a window over the same stretch. */
   public void addUnits(DocWindow holders, int units) {
-    if (holders.count() < FEW_PER_WORD * holders.words()) {
-      holders.forEach(doc -> addUnits(doc, units));
-      return;
-    }
     long[] bits = holders.bits();
-    for (int word = 0; word < holders.words(); word++) {
-      for (int lane = 0; lane < Long.SIZE; lane += SHORTS.length()) {
-        int place = word * Long.SIZE + lane;
-        ShortVector.fromArray(SHORTS, sums, place)
-            .add((short) units, VectorMask.fromLong(SHORTS, bits[word] >>> lane))
-            .intoArray(sums, place);
-      }
+    int each = Math.min(MAX, units);
+    for (int word = 0, words = words(); word < words; word++) {
+      addWord(sums, word, bits[word], each);
     }
   }
 
-  /**
-   * Sets the term whose postings are added next. None of them adds over one unit more than its
-   * weight.
-   *
-   * @param factor what a density is multiplied by in the curve
-   */
-  public void weigh(int termWeight, int[] termCurve, float factor) {
-    densityFactor = factor;
-    weight = termWeight;
+  /** The same for a bitmap, from the offset of the word for the first documents. */
+  public void addUnits(MemorySegment memory, long bitmap, int units) {
+    int each = Math.min(MAX, units);
+    for (int word = 0, words = words(); word < words; word++) {
+      addWord(sums, word, memory.get(Section.LONG, bitmap + (long) word * Long.BYTES), each);
+    }
+  }
+
+  /** Sets the term whose postings are added next. Its weight is in units. */
+  public void weigh(double termWeight, int[] termCurve) {
+    weight = (int) Math.ceil(termWeight * (1 << WEIGHT_BITS));
     curve = termCurve;
+    rounding = (1 << PRODUCT_BITS) - 1;
+  }
+
+  /** What a posting of that term adds. */
+  public int unitsOf(int impact) {
+    return (curve[impact] * weight + rounding) >> PRODUCT_BITS;
+  }
+
+  /** Has its postings add so much less from now on, which must be no more than any of them adds. */
+  public void discount(int units) {
+    rounding -= units << PRODUCT_BITS;
   }
 
   /** Adds a posting of that term. */
@@ -127,40 +144,29 @@ public final class ScoreSums {
    * @param base what their documents have beside their lows
    */
   public void addList(MemorySegment memory, int base, long lows, long impacts, int count) {
-    for (int done = 0; done < count; done += PostingBatch.CAPACITY) {
-      int size = Math.min(count - done, PostingBatch.CAPACITY);
-      pack(memory, base - from, lows + (long) done * Character.BYTES, impacts + done, size);
-      int[] packed = batch.docs;
-      short[] own = sums;
-      for (int i = 0; i < size; i++) {
-        // The mask spares each step a check of its bounds.
-        own[(packed[i] >>> Short.SIZE) & (own.length - 1)] += (short) packed[i];
+    if (count < MIN_TABULATED) {
+      for (int i = 0; i < count; i++) {
+        add(base + memory.get(Section.CHAR, lows + 2L * i), memory.get(ValueLayout.JAVA_BYTE, impacts + i) & ImpactScale.MAX);
       }
+      return;
+    }
+    byte[] own = sums;
+    int[] table = tabulate();
+    int offset = base - from;
+    for (int i = 0; i < count; i++) {
+      int impact = memory.get(ValueLayout.JAVA_BYTE, impacts + i) & (table.length - 1);
+      add(own, memory.get(Section.CHAR, lows + 2L * i) + offset, table[impact]);
     }
   }
 
-  /** Gives the batch, for each posting, its place among the sums above its units. */
-  private void pack(MemorySegment memory, int offset, long lows, long impacts, int count) {
-    for (int i = 0; i < count; i += INTS.length()) {
-      var places =
-          (IntVector)
-              ShortVector.fromMemorySegment(
-                      SHORTS, memory, lows + (long) i * Character.BYTES, LITTLE_ENDIAN)
-                  .convertShape(VectorOperators.S2I, INTS, 0);
-      var own =
-          (IntVector)
-              ByteVector.fromMemorySegment(BYTES, memory, impacts + i, LITTLE_ENDIAN)
-                  .convertShape(VectorOperators.B2I, INTS, 0);
-      FloatVector densities = ImpactScale.maxDensities(own.and(ImpactScale.MAX));
-      FloatVector weights = densities.broadcast(weight);
-      FloatVector units =
-          weights.add(ROUNDING_UP).sub(weights.div(densities.mul(densityFactor).add(1)));
-      units
-          .add(WHOLE)
-          .reinterpretAsInts()
-          .and(MAX)
-          .or(places.add(offset).lanewise(VectorOperators.LSHL, Short.SIZE))
-          .intoArray(batch.docs, i);
+  /** The same from the entries of {@link ListPostings}. */
+  public void addEntries(MemorySegment memory, long entries, int count) {
+    byte[] own = sums;
+    int[] table = tabulate();
+    int first = from;
+    for (int i = 0; i < count; i++) {
+      int entry = memory.get(Section.INT, entries + 4L * i);
+      add(own, ListPostings.docOf(entry) - first, table[entry & (table.length - 1)]);
     }
   }
 
@@ -171,28 +177,70 @@ public final class ScoreSums {
    * @param impacts the offset of the first of so many impacts in the window
    */
   public void addBitmap(MemorySegment memory, long bitmap, long impacts, int count) {
-    short step = bitmaps.bound(memory, impacts, count, this::unitsOf);
-    bitmaps.add(memory, bitmap, (to - from) / Long.SIZE, step, sums);
+    bitmaps.bound(memory, impacts, count, this::unitsOf);
+    bitmaps.add(memory, bitmap, words(), sums);
   }
 
-  /** Removes from a window the documents whose sum is less than this, and counts the others. */
+  /**
+   * Removes from a window the documents whose sum is surely less than this, and counts the others.
+   */
   public int retainFrom(int least, DocWindow window) {
-    short below = (short) (Math.clamp(least, 0, MAX + 1) - 1);
+    byte wanted = (byte) Math.clamp(least, 0, MAX);
     long[] bits = window.bits();
     int count = 0;
-    for (int word = 0; word < window.words(); word++) {
+    for (int word = 0, words = window.words(); word < words; word++) {
       long passing = 0;
-      for (int lane = 0; lane < Long.SIZE; lane += SHORTS.length()) {
-        var some = ShortVector.fromArray(SHORTS, sums, word * Long.SIZE + lane);
-        passing |= some.compare(VectorOperators.GT, below).toLong() << lane;
+      for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
+        var some = ByteVector.fromArray(BYTES, sums, word * Long.SIZE + lane);
+        passing |= some.compare(UGE, wanted).toLong() << lane;
       }
-      bits[word] &= passing;
-      count += Long.bitCount(bits[word]);
+      passing &= bits[word];
+      bits[word] = passing;
+      count += Long.bitCount(passing);
     }
     return count;
   }
 
-  private int unitsOf(int impact) {
-    return (curve[impact] * weight + CURVE_PARTS - 1) >> CURVE_BITS;
+  private int[] tabulate() {
+    for (int impact = 0; impact < units.length; impact += INTS.length()) {
+      IntVector.fromArray(INTS, curve, impact).mul(weight).add(rounding).lanewise(ASHR, PRODUCT_BITS).intoArray(units, impact);
+    }
+    return units;
+  }
+
+  /** The mask spares it a check of its bounds, and a branch that is seldom taken costs least. */
+  private static void add(byte[] sums, int place, int units) {
+    int sum = (sums[place & (sums.length - 1)] & MAX) + units;
+    sums[place & (sums.length - 1)] = (byte) sum;
+    if (sum > MAX) {
+      sums[place & (sums.length - 1)] = (byte) MAX;
+    }
+  }
+
+  /** Only the widest vectors have masks of bits. */
+  private static void addWord(byte[] sums, int word, long bits, int units) {
+    if (BYTES.length() == Long.SIZE) {
+      ByteVector.zero(BYTES)
+          .blend((byte) units, VectorMask.fromLong(BYTES, bits))
+          .lanewise(SUADD, ByteVector.fromArray(BYTES, sums, word * Long.SIZE))
+          .intoArray(sums, word * Long.SIZE);
+      return;
+    }
+    for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
+      int place = word * Long.SIZE + lane;
+      IntVector.broadcast(INTS, (int) (bits >>> lane))
+          .lanewise(LSHR, NIBBLE_SHIFTS)
+          .and(0xF)
+          .mul(SPREADER)
+          .and(BYTE_STARTS)
+          .mul(units)
+          .reinterpretAsBytes()
+          .lanewise(SUADD, ByteVector.fromArray(BYTES, sums, place))
+          .intoArray(sums, place);
+    }
+  }
+
+  private int words() {
+    return (to - from) / Long.SIZE;
   }
 }

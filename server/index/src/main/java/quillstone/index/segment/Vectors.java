@@ -1,5 +1,10 @@
 package quillstone.index.segment;
 
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.io.IOException;
+import java.util.stream.Stream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
@@ -16,5 +21,17 @@ public final class Vectors {
   public static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
   public static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
 
+  /** Whether one instruction spreads 64 bytes by a mask. Without it the JVM takes many times as long. */
+  public static final boolean EXPAND_BYTES = T.i("ex",1)>0 && BYTES.length() == Long.SIZE && hasFlag("avx512_vbmi2");
+
   private Vectors() {}
+
+  /** The JVM does not tell, but Linux does. */
+  private static boolean hasFlag(String flag) {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
+      return lines.filter(line -> line.startsWith("flags")).limit(1).anyMatch(line -> line.contains(flag));
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
+  }
 }

@@ -13,8 +13,13 @@ interface Bar {
     return 0;
   }
 
-  /** Scores some of the window's documents ahead of the others, so that the need may rise. */
-  default void offerEarly(DocBatch likely) {}
+  /** Scores documents that have left the window, each with its bound, so the need may rise. */
+  default void offer(DocBatch likely) {}
+
+  /** Whether the pruner may keep documents back. If so, it is told to finish later. */
+  default boolean awaits(SumPruner pruner) {
+    return false;
+  }
 
   /** Null unless a document that only ties with the bar may lose. */
   default @Nullable TieBar ties() {

@@ -107,34 +107,26 @@ final class Bm25 {
   }
 
   /**
-   * Scores the same documents from their impacts and lengths.
-   *
-   * @param counter gives a document's frequency where those leave it in doubt. With none, the score
-   *     is that of the highest frequency that they allow.
+   * Scores the same documents by the highest frequencies that their impacts and lengths allow.
+   * Returns for how many a lower one is possible, and moves their indexes to the front.
    */
-  void scoreImpacts(DocBatch batch, int present, @Nullable IntUnaryOperator counter) {
+  int scoreImpacts(DocBatch batch, int present) {
     int[] norms = batch.counts;
     for (int p = 0; p < present; p++) {
       norms[p] = field.norm(batch.docs[batch.indexes[p]]);
     }
     ImpactScale scale = field.impactScale();
-    // Copies of a form are alike in both, and come by the thousand.
-    int known = -1;
-    double score = 0;
+    int doubts = 0;
     for (int p = 0; p < present; p++) {
       int i = batch.indexes[p];
       int impact = batch.impacts[p];
-      if (((impact << Byte.SIZE) | norms[p]) != known) {
-        known = (impact << Byte.SIZE) | norms[p];
-        int frequency = scale.maxFrequency(impact, norms[p]);
-        if (counter != null && !scale.isMinFrequency(frequency, impact, norms[p])) {
-          frequency = counter.applyAsInt(batch.docs[i]);
-          known = -1;
-        }
-        score = score(frequency, norms[p]);
-      }
-      batch.scores[i] = score;
+      int frequency = scale.maxFrequency(impact, norms[p]);
+      batch.scores[i] = score(frequency, norms[p]);
+      batch.indexes[p] = batch.indexes[doubts];
+ batch.indexes[doubts] = i;
+      doubts += scale.isMinFrequency(frequency, impact, norms[p]) ? 0 : 1;
     }
+    return doubts;
   }
 
   /** No posting with a lower impact scores more than this in a document with this norm. */

@@ -27,17 +27,17 @@ final class CandidateScorer {
 
   /** Takes a window's candidates. */
   void offer(DocBatch batch, TopScores top) {
-    score(batch, top);
-    IntHashSet offered = scope.offered;
-    if (offered != null) {
-      top.retainWanted(segment, batch);
-      batch.removeIf(offered::contains);
+    if (scope.offered != null) {
+      batch.removeIf(scope.offered::contains);
     }
-    top.offer(segment, batch);
+    offerOnce(batch, top);
   }
 
   /** Takes a pass's candidates with their bounds. The best raise the bar for the others. */
   void offerBestFirst(DocBatch batch, TopScores top) {
+    if (scope.offered != null) {
+      batch.removeIf(scope.offered::contains);
+    }
     for (long count = top.limit() + 4L; batch.size > 2 * count; count *= 3) {
       offerOnce(batch.takeBest((int) count), top);
       batch.retainFrom(root.needOf(top.barScore()));
@@ -45,14 +45,15 @@ final class CandidateScorer {
     offerOnce(batch, top);
   }
 
-  /** Takes candidates that may be found again. */
-  void offerOnce(DocBatch batch, TopScores top) {
+  private void offerOnce(DocBatch batch, TopScores top) {
     score(batch, top);
     top.retainWanted(segment, batch);
     if (batch.size > 0) {
       IntHashSet seen = scope.offered == null ? new IntHashSet(2 * batch.size) : scope.offered;
       scope.offered = seen;
-      batch.removeIf(doc -> !seen.add(doc));
+      for (int i = 0; i < batch.size; i++) {
+ seen.add(batch.docs[i]);
+}
       top.offer(segment, batch);
     }
   }

@@ -17,7 +17,7 @@ final class ConjunctionMatcher extends Matcher {
 
   private final boolean shouldIsOptional;
   private final List<Matcher> excluded;
-  private @Nullable SumPruner pruner;
+  
 
   ConjunctionMatcher(
       List<Matcher> must,
@@ -65,11 +65,8 @@ final class ConjunctionMatcher extends Matcher {
         return;
       }
     }
-    narrow(window, bar.need());
-    if (pruner == null) {
-      pruner = new SumPruner(addends());
-    }
-    pruner.prune(window, bar, segmentSize);
+    narrow(window, 0);
+    pruneBySums(window, bar, segmentSize, true);
   }
 
   @Override

@@ -14,7 +14,7 @@ final class DisMaxMatcher extends Matcher {
   private final Matcher[] clauses;
   private final float tieBreaker;
   private final double sumOfMaxScores;
-  private @Nullable SumPruner pruner;
+  
 
   private DisMaxMatcher(List<Matcher> clauses, float tieBreaker) {
     super(
@@ -54,11 +54,7 @@ final class DisMaxMatcher extends Matcher {
   @Override
   void prune(DocWindow window, Bar bar, int segmentSize) {
     if (tieBreaker > 0) {
-      narrow(window, bar.need());
-      if (pruner == null) {
-        pruner = new SumPruner(addends());
-      }
-      pruner.prune(window, bar, segmentSize);
+      pruneBySums(window, bar, segmentSize, false);
       retainScoring(window, Precision.IMPACTS, bar.need());
       return;
     }

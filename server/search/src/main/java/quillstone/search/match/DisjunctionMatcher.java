@@ -18,7 +18,7 @@ final class DisjunctionMatcher extends Matcher {
   private final double[] remaining;
 
   private final int minimum;
-  private @Nullable SumPruner pruner;
+  
 
   DisjunctionMatcher(List<Matcher> clauses, int minimum) {
     super(
@@ -50,12 +50,8 @@ final class DisjunctionMatcher extends Matcher {
 
   @Override
   void prune(DocWindow window, Bar bar, int segmentSize) {
-    narrowByIndispensable(window, bar.need());
     narrowByCount(window);
-    if (pruner == null) {
-      pruner = new SumPruner(addends());
-    }
-    pruner.prune(window, bar, segmentSize);
+    pruneBySums(window, bar, segmentSize, minimum > 1);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package quillstone.search.match;
 
+import jdk.incubator.vector.VectorMask;
+import static quillstone.index.segment.Vectors.INTS;
+import jdk.incubator.vector.IntVector;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.VectorUtil;
@@ -80,6 +83,18 @@ final class DocBatch extends PostingBatch {
     }
   }
 
+  void removeFrom(DocWindow window) {
+    for (int i = 0; i < size; i++) {
+      window.removeRange(docs[i], docs[i] + 1);
+    }
+  }
+
+  void addToScores(double score) {
+    for (int i = 0; i < size; i++) {
+      scores[i] += score;
+    }
+  }
+
   void setScores(double score) {
     Arrays.fill(scores, 0, size, score);
   }
@@ -109,14 +124,16 @@ final class DocBatch extends PostingBatch {
     size = VectorUtil.filterByScore(docs, scores, least, size);
   }
 
-  /** Keeps the documents whose score lies between these, both included. */
-  void retainBetween(double least, double most) {
+  /** Keeps, with their impacts, the documents whose impact is less than this. */
+  void retainImpactsBelow(int limit) {
+    IntVector.broadcast(INTS, limit).intoArray(impacts, size);
     int kept = 0;
-    for (int i = 0; i < size; i++) {
-      double score = scores[i];
-      docs[kept] = docs[i];
-      scores[kept] = score;
-      kept += oneIfAtLeast(score, least) & oneIfAtLeast(most, score);
+    for (int i = 0; i < size; i += INTS.length()) {
+      var own = IntVector.fromArray(INTS, impacts, i);
+      VectorMask<Integer> lower = own.lt(limit);
+      IntVector.fromArray(INTS, docs, i).compress(lower).intoArray(docs, kept);
+      own.compress(lower).intoArray(impacts, kept);
+      kept += lower.trueCount();
     }
     size = kept;
   }

@@ -23,9 +23,7 @@ abstract class Matcher {
   /** A need is below the bar by this share of the highest score, which outweighs all rounding. */
   private static final double ROUNDING = 1e-4;
 
-  // See costOfAccumulating.
-  private static final double CONSTANT_COST = 1 / 16.0;
-  private static final int SCORING_COST = 16;
+  
 
   /** No document scores more, to the last bit. */
   final float maxScore;
@@ -42,6 +40,8 @@ abstract class Matcher {
   float bound;
 
   @Nullable Matcher parent;
+
+  private @Nullable SumPruner pruner;
 
   Matcher(float maxScore, long estimate, boolean narrowsExactly) {
     this.maxScore = maxScore;
@@ -106,10 +106,18 @@ abstract class Matcher {
 
   /**
    * Like {@link #narrow}, but it goes on to look at single documents' impacts. With no need it may
-   * leave any document. It is asked of the outermost clause that adds up scores.
+   * leave any document. It may take documents out to offer them itself. It is asked of the outermost clause that adds up scores.
    */
   void prune(DocWindow window, Bar bar, int segmentSize) {
     narrow(window, bar.need());
+  }
+
+  /** See {@link SumPruner#prune}. */
+  final void pruneBySums(DocWindow window, Bar bar, int segmentSize, boolean isNarrowed) {
+    if (pruner == null) {
+      pruner = new SumPruner(this, segmentSize);
+    }
+    pruner.prune(window, bar, isNarrowed);
   }
 
   /** Removes exactly the documents that do not match. */
@@ -125,42 +133,7 @@ abstract class Matcher {
     return List.of();
   }
 
-  /**
-   * Adds a bound on its score to the sum of each document of the window, and perhaps of others.
-   *
-   * @param scale the units in a score of 1
-   * @param density about the share of the segment's documents that match
-   */
-  void accumulate(DocWindow among, ScoreSums sums, double scale, double density) {
-    DocWindow found = among.emptySpare();
-    collect(among, 0, found);
-    if (isConstant()) {
-      sums.addUnits(found, (int) Math.ceil(maxScore * scale));
-      return;
-    }
-    found.retainAll(among);
-    DocBatch batch = DocBatch.ofThread();
-    for (batch.start(); batch.takeNext(found); ) {
-      score(batch, Precision.IMPACTS);
-      batch.retainFrom(0);
-      for (int i = 0; i < batch.size; i++) {
-        sums.addUnits(batch.docs[i], (int) Math.ceil(Math.min(maxScore, batch.scores[i]) * scale));
-      }
-    }
-  }
-
-  /** Asks for what {@link #accumulate} will read. */
-  void prefetch(Prefetcher prefetcher, DocWindow window) {}
-
-  /** The highest bound that {@link #accumulate} may add. */
-  double maxAccumulated() {
-    return maxScore;
-  }
-
-  /** What that costs for each document of the stretch, in postings of a list. */
-  double costOfAccumulating(double density) {
-    return isConstant() ? CONSTANT_COST : SCORING_COST * density;
-  }
+  
 
   /** Asks for the short lists that it may score from. */
   void prefetch(Prefetcher prefetcher) {

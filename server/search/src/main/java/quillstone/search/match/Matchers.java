@@ -12,6 +12,9 @@ final class Matchers {
    */
   private static final int MAX_PASSES = 10;
 
+  /** No list costs more to sum than one that has one document in so many. */
+  private static final int SUMMED_ONE_IN = 32;
+
   private Matchers() {}
 
   /** As Lucene adds scores: as doubles, rounded at the end. */
@@ -49,14 +52,14 @@ final class Matchers {
     }
   }
 
-  /** How many of its leaves can score. It may stop counting at so many. */
-  static int countLeaves(Matcher clause, int enough) {
+  /** About how many postings it takes to sum the leaves that can still score. */
+  static double costOfSumming(Matcher clause, long documents) {
     List<Matcher> addends = clause.addends();
-    int count = addends.isEmpty() && clause.maxScore > 0 ? 1 : 0;
-    for (int i = 0; i < addends.size() && count < enough; i++) {
-      count += countLeaves(addends.get(i), enough - count);
+    double cost = addends.isEmpty() ? Math.min(clause.estimate, documents / SUMMED_ONE_IN) : 0;
+    for (int i = 0; i < addends.size(); i++) {
+      cost += costOfSumming(addends.get(i), documents);
     }
-    return count;
+    return cost;
   }
 
   /** The library's own way takes the slow path that checks each element's type. */

@@ -122,11 +122,12 @@ final class Pass {
   }
 
   private void rank(PostingsMatcher clause, DocBatch batch, double need, TopScores top) {
-    clause.nominate(batch);
-    if (driver.bound < driver.maxScore) {
+    if (driver.bound < clause.maxScore) {
       // An earlier pass has had those above the bound.
-      batch.retainBetween(need - others[scope], driver.bound);
-    } else if (!clause.narrowsExactly) {
+      batch.retainImpactsBelow(clause.bm25.firstImpactAbove(driver.bound));
+    }
+    clause.nominate(batch);
+    if (!clause.narrowsExactly) {
       batch.retainFrom(need - others[scope]);
     }
     if (batch.size > 0) {

@@ -1,5 +1,6 @@
 package quillstone.search.match;
 
+import quillstone.index.segment.T;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -17,23 +18,26 @@ import quillstone.model.cluster.ShardSet;
  */
 public final class PassRanker {
   /** Looking up one candidate costs about as much as taking so many documents through windows. */
-  private static final int DOCS_PER_LOOKUP = 32;
+  private static final int DOCS_PER_LOOKUP = T.i("dl", 250);
+
+  /** Or as summing so many postings. */
+  private static final double POSTINGS_PER_LOOKUP = T.d("pl", 10);
 
   /** The same for starting on windows at all. */
-  private static final int WINDOWS_COST = 1000;
+  private static final int WINDOWS_COST = T.i("wc", 1000);
 
   /** Scoring a document that ties costs so many lookups. Windows drop ties unscored. */
   private static final int TIE_COST = 60;
 
   private static final int MANY_TIES = 16;
 
-  /** For more hits, remembering which have been offered costs more than all the windows. */
-  private static final int MAX_HITS = 1000;
+  
 
   /** A step ends after so many batches, or sooner if they have a full one's candidates. */
   private static final int BATCHES_PER_STEP = 8;
 
-  private final QueryPlan plan;
+  static final boolean PF=T.i("wpf",0)>0;
+private final QueryPlan plan;
   private final ShardSet shards;
   private final TopScores top;
   private final List<Scope> scopes;
@@ -127,7 +131,7 @@ public final class PassRanker {
     root = plan.bind(group, top.barScore());
     nextScope = end;
     renewBudget(group);
-    if (root != null && group.isMostlySearched()) {
+    if (PF && root != null && group.isMostlySearched()) {
       root.prefetch(plan.prefetcher);
       plan.prefetcher.load();
     }
@@ -139,7 +143,7 @@ public final class PassRanker {
     for (int i = 0; i < segments.scopes.length; i++) {
       docs += segments.isOpen(i) ? segments.scopes[i].docs : 0;
     }
-    budget = WINDOWS_COST + (double) docs / DOCS_PER_LOOKUP;
+    budget = WINDOWS_COST + (double) docs / DOCS_PER_LOOKUP + (root == null ? 0 : Matchers.costOfSumming(root, docs) / POSTINGS_PER_LOOKUP);
   }
 
   private boolean startPass(Matcher query) {
@@ -147,7 +151,7 @@ public final class PassRanker {
     double need = query.needOf(top.barScore());
     chooser.reset(segments.scopes[segments.largest()].ranges.length / 2);
     query.propose(chooser, need, 1);
-    if (chooser.driver == null || chooser.work > budget || top.limit() > MAX_HITS) {
+    if (chooser.driver == null || chooser.work > budget || !top.wantsFew()) {
       return false;
     }
     budget -= chooser.work / 2;

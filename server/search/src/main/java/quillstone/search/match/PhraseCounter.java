@@ -1,5 +1,6 @@
 package quillstone.search.match;
 
+import static quillstone.index.segment.Vectors.BYTES;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Occurrences;
@@ -47,11 +48,7 @@ public abstract class PhraseCounter {
     return frequencies;
   }
 
-  final int frequency(int doc) {
-    docs[0] = doc;
-    count(docs, 1, false, frequencies);
-    return (int) frequencies[0];
-  }
+  
 
   /** Scores so many documents that the batch's indexes list. With no scorer, a match gets 0. */
   final void score(DocBatch batch, int present, @Nullable Bm25 bm25) {

@@ -51,9 +51,12 @@ final class PhraseMatcher extends PostingsMatcher {
   @Override
   void scorePresent(DocBatch batch, int present, Precision precision, boolean unscored) {
     if (precision == Precision.LENGTHS) {
-      bm25.scoreImpacts(batch, present, null);
+      var _ = bm25.scoreImpacts(batch, present);
     } else if (narrowsExactly) {
-      bm25.scoreImpacts(batch, present, doc -> counter().frequency(doc));
+      int doubts = bm25.scoreImpacts(batch, present);
+      if (doubts > 0) {
+        counter().score(batch, doubts, bm25);
+      }
     } else {
       counter().score(batch, present, unscored ? null : bm25);
     }

@@ -67,6 +67,18 @@ abstract class PostingsMatcher extends Matcher {
     }
   }
 
+  @Override
+  final void prune(DocWindow window, Bar bar, int segmentSize) {
+    if (parts.length > 1) {
+      narrow(window, bar.need());
+    }
+    pruneBySums(window, bar, segmentSize, parts.length > 1);
+  }
+
+  final Postings rarest() {
+    return parts[0];
+  }
+
   /** The rarest part, or the shortest of its tiers that has every posting with this impact. */
   final Tier source(int minImpact) {
     Tier source = tiers();

@@ -1,5 +1,6 @@
 package quillstone.search.match;
 
+import quillstone.index.segment.IdOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Segment;
@@ -11,6 +12,9 @@ public final class ScoredDoc {
   private final float score;
   private byte @Nullable [] id;
 
+  /** That of its id in its segment, or negative if it is not known. */
+  private int rank = -1;
+
   public ScoredDoc(Segment segment, int doc, float score) {
     this.segment = segment;
     this.doc = doc;
@@ -18,10 +22,23 @@ public final class ScoredDoc {
   }
 
   /** The better of two hits comes first. */
+  @SuppressWarnings("ReferenceEquality") // A buffer compares by content, which is slow.
   static int compare(ScoredDoc a, ScoredDoc b) {
     return a.score != b.score
         ? Float.compare(b.score, a.score)
-        : Arrays.compareUnsigned(a.id(), b.id());
+        : a.segment == b.segment && (a.rank | b.rank) >= 0 ? a.rank - b.rank : Arrays.compareUnsigned(a.id(), b.id());
+  }
+
+  /** Spares ties within its segment the reading of ids. */
+  void findRank() {
+    IdOrder order = segment.idOrder();
+    rank = order == null ? -1 : order.rank(doc);
+  }
+
+  /** The documents of a segment that win a tie with it. */
+  @SuppressWarnings("ReferenceEquality")
+  IdLimit limitIn(Segment other) {
+    return other == segment && rank >= 0 ? IdLimit.first(segment, rank) : IdLimit.upTo(other, id());
   }
 
   public Segment segment() {

@@ -68,6 +68,7 @@ public final class SegmentSearch {
 
   /** Passes that take over the documents that no window has covered yet, if there are any. */
   public @Nullable PassRanker turnToPasses(TopScores top) {
+    finish();
     if (matcher == null || range == ranges.length) {
       return null;
     }
@@ -95,7 +96,8 @@ public final class SegmentSearch {
   /** The same with a window of at most so many documents, from 64 to {@link DocWindow#MAX_DOCS}. */
   public boolean nextWindow(int maxDocs) {
     if (matcher == null || range == ranges.length) {
-      return false;
+ finish();
+ return false;
     }
     window = WINDOWS.get();
     holdsOnlyMatches = false;
@@ -209,12 +211,18 @@ public final class SegmentSearch {
     return new IdOrderRanker(matcher, segment, order, isSearched).rank(top, scope.docs);
   }
 
-  /** Offers the window's documents that may be hits, and leaves the window undefined. */
+  /** Offers the window's documents that may be hits, and leaves the window undefined. Some are offered only when there is no next window, or the search turns to passes. */
   public void rankWindow(TopScores top) {
     if (holdsOnlyMatches) {
       ranker().rankMatches(window, top);
     } else {
       ranker().rank(window, top);
+    }
+  }
+
+  private void finish() {
+    if (ranker != null) {
+      ranker.finish();
     }
   }
 

@@ -11,12 +11,7 @@ import quillstone.model.schema.Mapping;
 
 /** One term. */
 final class TermMatcher extends PostingsMatcher {
-  /** Vectors add up a bitmap at the cost of a list that has this share of the documents. */
-  private static final double BITMAP_COST = 1 / 12.0;
-
-  // A word that nearly all long texts have occurs dozens of times in each.
-  private static final double NEARLY_ALL = 0.9;
-  private static final int LONG_TEXT = 500;
+  
 
   private final Postings postings;
   private @Nullable Positions positions;
@@ -40,30 +35,7 @@ final class TermMatcher extends PostingsMatcher {
     postings.collect(among, bm25.minImpact(need), found);
   }
 
-  @Override
-  void accumulate(DocWindow among, ScoreSums sums, double scale, double density) {
-    sums.weigh((int) Math.ceil(bm25.weight * scale), bm25.curve(), bm25.densityFactor);
-    if (isSaturated(density)) {
-      sums.addByReading(postings);
-    } else {
-      postings.addTo(sums);
-    }
-  }
-
-  @Override
-  void prefetch(Prefetcher prefetcher, DocWindow window) {
-    postings.prefetch(prefetcher, window.from(), window.to());
-  }
-
-  @Override
-  double maxAccumulated() {
-    return bm25.weight;
-  }
-
-  @Override
-  double costOfAccumulating(double density) {
-    return isSaturated(density) ? density : Math.min(density, BITMAP_COST);
-  }
+  
 
   /** It spends nothing on the documents that lack the term, which are most in a long query. */
   @Override
@@ -84,19 +56,27 @@ final class TermMatcher extends PostingsMatcher {
 
   @Override
   void scorePresent(DocBatch batch, int present, Precision precision, boolean unscored) {
-    bm25.scoreImpacts(batch, present, this::frequency);
+    int doubts = bm25.scoreImpacts(batch, present);
+    if (doubts > 0) {
+      scoreByPositions(batch, doubts);
+    }
   }
 
-  /** Whether its scores are so near its weight that bounds of one byte cannot tell them apart. */
-  private boolean isSaturated(double density) {
-    return density > NEARLY_ALL && bm25.field.impactScale().averageLength() > LONG_TEXT;
-  }
+  
 
   /** Never needed for a keyword, whose impact always gives the frequency 1. */
-  private int frequency(int doc) {
+  private void scoreByPositions(DocBatch batch, int count) {
     if (positions == null) {
       positions = postings.positions();
     }
-    return positions.seek(postings.rank(doc));
+    int[] ranks = batch.impacts;
+    for (int p = 0; p < count; p++) {
+      ranks[p] = postings.rank(batch.docs[batch.indexes[p]]);
+    }
+    positions.prefetch(ranks, count);
+    for (int p = 0; p < count; p++) {
+      int i = batch.indexes[p];
+      batch.scores[i] = bm25.scoreDoc(batch.docs[i], positions.seek(ranks[p]));
+    }
   }
 }

@@ -20,18 +20,25 @@ import quillstone.model.search.ScoreFloor;
  * The best hits so far, by score and then by id. Its <em>bar</em> is the floor, or the last of the
  * hits once there are enough. Owned by one thread at a time.
  *
- * <p>The hits of the written segment that is being searched are a heap of <em>keys</em>, each a
- * score above the complement of an id's rank. They are <em>settled</em> into a sorted list when
- * another segment begins, so ids are compared only between segments. Until then they raise the bar
- * only if they are enough by themselves.
+ * <p>Most documents that reach the bar soon fall below it, so they <em>wait</em> in no order, and only
+ * their scores move the bar. They are <em>settled</em> into a sorted list once many tie with it, or at
+ * the end. Only that reads their ids' ranks, and it compares ids only between segments.
  */
 public final class TopScores {
   private static final int FIRST_HEAP_SIZE = 32;
 
+  /** So many more documents than are wanted may reach the bar before they are settled. */
+  private static final int SPARE_TIES = 24;
+
+  private static final int FEW_HITS = 1000;
+
   private final int limit;
   private final ScoreFloor floor;
   private final @Nullable ScoreFloor earlierPages;
-  private final TernaryLongHeap keys = new TernaryLongHeap(FIRST_HEAP_SIZE);
+  /** The best scores, as sortable ints. */
+  private final TernaryLongHeap scores = new TernaryLongHeap(FIRST_HEAP_SIZE);
+
+  private final List<ScoredDoc> waiting = new ArrayList<>();
   private List<ScoredDoc> settled = new ArrayList<>();
   private @Nullable Segment open;
   private float barScore;
@@ -59,12 +66,17 @@ public final class TopScores {
 
   /** The best first. */
   public List<ScoredDoc> hits() {
-    settleKeys();
+ settleWaiting();
     return settled;
   }
 
   int limit() {
     return limit;
+  }
+
+  /** Whether it pays to remember which hits have been offered, so that they may come in any order. */
+  boolean wantsFew() {
+    return limit <= FEW_HITS;
   }
 
   boolean hasFloor() {
@@ -83,8 +95,8 @@ public final class TopScores {
   /** Keeps the window's documents that would be wanted with exactly the bar's score. */
   void retainTieWinners(Segment segment, DocWindow window) {
     enter(segment);
-    IdLimit winners = tieWinners(segment);
-    if (winners != null) {
+ settleWaiting();
+ IdLimit winners = tieWinners(segment); if (winners != null) {
       winners.retain(window);
     }
   }
@@ -93,10 +105,14 @@ public final class TopScores {
   void retainWanted(Segment segment, DocBatch batch) {
     enter(segment);
     batch.retainFrom(barScore);
+    IdLimit winners = tieWinners(segment);
+    if (winners == null) {
+      return;
+    }
     touchRanks(segment.idOrder(), batch);
     int kept = 0;
     for (int i = 0; i < batch.size; i++) {
-      if (batch.scores[i] > barScore || winsTie(segment, batch.docs[i])) {
+      if (batch.scores[i] > barScore || winners.admits(batch.docs[i])) {
         batch.docs[kept] = batch.docs[i];
         batch.scores[kept++] = batch.scores[i];
       }
@@ -111,16 +127,14 @@ public final class TopScores {
     if (earlierPages != null) {
       removeShown(segment, batch, earlierPages);
     }
-    IdOrder order = segment.idOrder();
-    if (batch.size > 0 && order != null) {
-      addKeys(order, batch);
-    } else if (batch.size > 0) {
-      var hits = new ArrayList<ScoredDoc>(batch.size);
-      for (int i = 0; i < batch.size; i++) {
-        hits.add(new ScoredDoc(segment, batch.docs[i], (float) batch.scores[i]));
+    for (int i = 0; i < batch.size; i++) {
+      noteScore((float) batch.scores[i]);
+    }
+    for (int i = 0; i < batch.size; i++) {
+      float score = (float) batch.scores[i];
+      if (score > barScore || (score == barScore && winsTie(segment, batch.docs[i]))) {
+        await(new ScoredDoc(segment, batch.docs[i], score));
       }
-      hits.sort(ScoredDoc::compare);
-      settle(hits);
     }
   }
 
@@ -137,22 +151,22 @@ public final class TopScores {
   /** The end of a written segment's ranks that are wanted with this score. */
   int endOfWantedRanks(Segment segment, float score) {
     enter(segment);
-    IdLimit winners = score == barScore ? tieWinners(segment) : null;
+    settleWaiting();
+ IdLimit winners = score == barScore ? tieWinners(segment) : null;
     return score < barScore ? 0 : winners == null ? segment.size() : winners.count();
   }
 
-  /** Takes wanted hits that are in order. No keys may be waiting. */
+  /** Takes wanted hits that are in order. */
   public void settle(List<ScoredDoc> hits) {
-    settled = Bisection.merge(settled, hits, ScoredDoc::compare, limit);
-    if (limit > 0 && settled.size() == limit) {
-      raiseBar(settled.getLast().score());
+    for (int i = 0; i < hits.size(); i++) {
+      noteScore(hits.get(i).score());
     }
+    merge(hits);
   }
 
   @SuppressWarnings("ReferenceEquality") // A buffer compares by content, which is slow.
   private void enter(Segment segment) {
     if (segment != open) {
-      settleKeys();
       open = segment;
       tieWinners = null;
       tiesShown = null;
@@ -182,60 +196,64 @@ public final class TopScores {
     Prefetcher.keep(loaded);
   }
 
+  private void noteScore(float score) {
+    int key = NumericUtils.floatToSortableInt(score);
+    if (scores.size() < limit) {
+      scores.push(key);
+    } else if (score > barScore) {
+      scores.updateTop(key);
+    }
+    if (limit > 0 && scores.size() == limit) {
+      float last = NumericUtils.sortableIntToFloat((int) scores.top());
+      tieWinners = last == barScore ? tieWinners : null;
+      barScore = last;
+    }
+  }
+
+  private void await(ScoredDoc hit) {
+    waiting.add(hit);
+    if (waiting.size() > 2L * limit + SPARE_TIES) {
+      waiting.removeIf(each -> each.score() < barScore);
+      if (waiting.size() > limit + SPARE_TIES / 2) {
+        settleWaiting();
+      }
+    }
+  }
+
   /** The ranks are read in a loop of their own, so that their cache misses overlap. */
-  private void addKeys(IdOrder order, DocBatch batch) {
-    int[] ranks = batch.indexes;
-    for (int i = 0; i < batch.size; i++) {
-      ranks[i] = order.rank(batch.docs[i]);
+  private void settleWaiting() {
+    if (waiting.isEmpty()) {
+      return;
     }
-    for (int i = 0; i < batch.size; i++) {
-      float score = (float) batch.scores[i];
-      long key =
-          ((long) NumericUtils.floatToSortableInt(score) << 32) | (Integer.MAX_VALUE - ranks[i]);
-      if (keys.size() < limit) {
-        keys.push(key);
-      } else if (key > keys.top()) {
-        keys.updateTop(key);
-      }
+    waiting.removeIf(each -> each.score() < barScore);
+    var hits = new ArrayList<>(waiting);
+    waiting.clear();
+    for (int i = 0; i < hits.size(); i++) {
+      hits.get(i).findRank();
     }
-    if (keys.size() == limit) {
-      raiseBar(scoreOf(keys.top()));
-    }
+    hits.sort(ScoredDoc::compare);
+    merge(hits);
   }
 
-  private void raiseBar(float score) {
-    barScore = score;
+  private void merge(List<ScoredDoc> hits) {
+    settled = Bisection.merge(settled, hits, ScoredDoc::compare, limit);
     tieWinners = null;
-  }
-
-  private void settleKeys() {
-    if (keys.size() > 0) {
-      long[] sorted = new long[keys.size()];
-      Arrays.setAll(sorted, i -> keys.get(i + 1));
-      Arrays.sort(sorted);
-      keys.clear();
-      var hits = new ArrayList<ScoredDoc>(sorted.length);
-      for (int i = sorted.length - 1; i >= 0; i--) {
-        hits.add(new ScoredDoc(requireNonNull(open), docOf(sorted[i]), scoreOf(sorted[i])));
-      }
-      settle(hits);
-    }
   }
 
   private boolean winsTie(Segment segment, int doc) {
     IdLimit winners = tieWinners(segment);
-    return winners == null || winners.admits(doc);
+    boolean wins = winners == null || winners.admits(doc);
+ ties += wins ? 0 : 1;
+ return wins;
   }
 
-  /** Null if all do. */
+  /** Null if all may. */
   private @Nullable IdLimit tieWinners(Segment segment) {
     if (tieWinners == null && limit > 0) {
       tieWinners =
-          keys.size() == limit
-              ? IdLimit.first(segment, rankOf(keys.top()))
-              : settled.size() == limit
-                  ? IdLimit.upTo(segment, settled.getLast().id())
-                  : limitOf(segment, floor);
+          settled.size() == limit && settled.getLast().score() == barScore
+              ? settled.getLast().limitIn(segment)
+              : floor.score() == barScore ? limitOf(segment, floor) : null;
     }
     return tieWinners;
   }
@@ -252,15 +270,5 @@ public final class TopScores {
     return place.lastId() == null ? null : IdLimit.upTo(segment, place.lastId().getBytes(UTF_8));
   }
 
-  private int docOf(long key) {
-    return requireNonNull(requireNonNull(open).idOrder()).doc(rankOf(key));
-  }
-
-  private static int rankOf(long key) {
-    return Integer.MAX_VALUE - (int) key;
-  }
-
-  private static float scoreOf(long key) {
-    return NumericUtils.sortableIntToFloat((int) (key >> 32));
-  }
+  
 }

@@ -1,5 +1,9 @@
 package quillstone.search.match;
 
+import java.util.List;
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import java.util.function.Consumer;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.Segment;
@@ -13,8 +17,8 @@ final class WindowRanker {
   /** A slice is this many times as long as all that was searched before it. */
   private static final int SLICE_GROWTH = 3;
 
-  /** With so many, summing a whole window costs less than scoring the hits of its slices. */
-  private static final int MANY_LEAVES = 8;
+  /** So many pruners may keep documents back, which takes each some 50 KB. */
+  private static final int MAX_AWAITED = 4;
 
   private static final int FIRST_BATCH = 48;
 
@@ -24,8 +28,10 @@ final class WindowRanker {
   private final CandidateScorer scorer;
   private final TiePruner ties;
 
-  /** Whether pruning finds likely hits by itself, and so needs no bar to start with. */
-  private final boolean raisesBar;
+  private final List<SumPruner> awaited = new ArrayList<>();
+
+  /** What those were given. */
+  private @Nullable Bar lastBar;
 
   WindowRanker(Matcher root, Scope scope, ShardSet shards) {
     this.root = root;
@@ -33,21 +39,28 @@ final class WindowRanker {
     segment = scope.segment();
     ties = new TiePruner(root);
     scorer = new CandidateScorer(root, scope, ties::study);
-    raisesBar = Matchers.countLeaves(root, MANY_LEAVES) >= MANY_LEAVES;
+    
   }
 
-  /** Nothing is pruned until the bar has risen, so a search with no floor starts with slices. */
+  /** Nothing is pruned until the bar has risen, so a search for many hits starts with slices. */
   void rank(DocWindow window, TopScores top) {
     long firstSlice = FEW_MATCHES * (segment.size() / Math.max(1, root.estimate) + 1);
     for (int done = 0; done < window.words() && root.maxScore >= top.barScore(); ) {
       long docs =
-          top.hasFloor() || raisesBar
+          top.hasFloor() || top.wantsFew()
               ? DocWindow.MAX_DOCS
               : Math.max(firstSlice, SLICE_GROWTH * top.searched);
       int words = (int) Math.min(window.words() - done, docs / Long.SIZE);
       rankSlice(words == window.words() ? window : window.spareSlice(done, words), top);
       top.searched += (long) words * Long.SIZE;
       done += words;
+    }
+  }
+
+  /** Offers what pruning has kept back of all windows so far. */
+  void finish() {
+    for (SumPruner pruner : awaited) {
+      pruner.finish(requireNonNull(lastBar));
     }
   }
 
@@ -88,13 +101,14 @@ final class WindowRanker {
   private void rankSlice(DocWindow slice, TopScores top) {
     segment.retainShards(slice, shards);
     var bar = new RisingBar(top);
+    lastBar = bar;
     if (root.maxScore == top.barScore()) {
       root.narrow(slice, bar.need());
     } else {
-      if (raisesBar || bar.need() > 0) {
+      if (top.wantsFew() || bar.need() > 0) {
         root.prune(slice, bar, segment.size());
       }
-      if (bar.need() <= 0) {
+      if (bar.need() <= 0 && !slice.isEmpty()) {
         root.narrow(slice, 0);
       }
     }
@@ -150,12 +164,17 @@ final class WindowRanker {
 
     @Override
     public int limit() {
-      return top.limit();
+      return top.wantsFew() ? top.limit() : 0;
     }
 
     @Override
-    public void offerEarly(DocBatch likely) {
-      scorer.offerOnce(likely, top);
+    public void offer(DocBatch likely) {
+      scorer.offerBestFirst(likely, top);
+    }
+
+    @Override
+    public boolean awaits(SumPruner pruner) {
+      return awaited.contains(pruner) || (top.wantsFew() && awaited.size() < MAX_AWAITED && awaited.add(pruner));
     }
 
     @Override
