@@ -79,11 +79,7 @@ final class BitmapPostings extends ImpactArrayPostings {
     return true;
   }
 
-  @Override
-  public void addPresence(ScoreSums sums, int units) {
-    long offset = bitmap + sums.from() / Byte.SIZE;
-    sums.addUnits(section.memoryAt(offset, (sums.to() - sums.from()) / Byte.SIZE), offset, units);
-  }
+  
 
   @Override
   public void readDocs(int[] docs) {

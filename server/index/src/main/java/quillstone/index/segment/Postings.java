@@ -62,14 +62,9 @@ public interface Postings extends Occurrences {
     sums.addByReading(this);
   }
 
-  /** Whether {@link #addPresence} costs several times less than {@link #addTo}. */
+  /** Whether {@link #addTo} costs by the document, and not by the posting. */
   default boolean isBitmap() {
     return false;
-  }
-
-  /** Adds the same units for each of those postings, if it is a bitmap. */
-  default void addPresence(ScoreSums sums, int units) {
-    throw new UnsupportedOperationException("it is a list");
   }
 
   /** Writes all of its documents, in ascending order. */

@@ -35,6 +35,7 @@ public final class ScoreSums {
   private static final int WEIGHT_BITS = 4;
 
   private static final int PRODUCT_BITS = CURVE_BITS + WEIGHT_BITS;
+  private static final int ROUNDING = (1 << PRODUCT_BITS) - 1;
 
   /** Takes each of four bits to the start of a byte of its own, among other places. */
   private static final int SPREADER = 0x0020_4081;
@@ -59,7 +60,7 @@ public final class ScoreSums {
   // The term whose postings are being added.
   private int weight;
   private int[] curve = new int[0];
-  private int rounding;
+  
 
   private ScoreSums() {}
 
@@ -97,30 +98,21 @@ public final class ScoreSums {
     }
   }
 
-  /** The same for a bitmap, from the offset of the word for the first documents. */
-  public void addUnits(MemorySegment memory, long bitmap, int units) {
-    int each = Math.min(MAX, units);
-    for (int word = 0, words = words(); word < words; word++) {
-      addWord(sums, word, memory.get(Section.LONG, bitmap + (long) word * Long.BYTES), each);
-    }
-  }
+  
 
   /** Sets the term whose postings are added next. Its weight is in units. */
   public void weigh(double termWeight, int[] termCurve) {
     weight = (int) Math.ceil(termWeight * (1 << WEIGHT_BITS));
     curve = termCurve;
-    rounding = (1 << PRODUCT_BITS) - 1;
+    
   }
 
   /** What a posting of that term adds. */
-  public int unitsOf(int impact) {
-    return (curve[impact] * weight + rounding) >> PRODUCT_BITS;
+  private int unitsOf(int impact) {
+    return (curve[impact] * weight + ROUNDING) >> PRODUCT_BITS;
   }
 
-  /** Has its postings add so much less from now on, which must be no more than any of them adds. */
-  public void discount(int units) {
-    rounding -= units << PRODUCT_BITS;
-  }
+  
 
   /** Adds a posting of that term. */
   public void add(int doc, int impact) {
@@ -203,7 +195,7 @@ public final class ScoreSums {
 
   private int[] tabulate() {
     for (int impact = 0; impact < units.length; impact += INTS.length()) {
-      IntVector.fromArray(INTS, curve, impact).mul(weight).add(rounding).lanewise(ASHR, PRODUCT_BITS).intoArray(units, impact);
+      IntVector.fromArray(INTS, curve, impact).mul(weight).add(ROUNDING).lanewise(ASHR, PRODUCT_BITS).intoArray(units, impact);
     }
     return units;
   }

@@ -1,88 +1,44 @@
 package quillstone.search.match;
 
+import quillstone.index.segment.Vectors;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.T;
 import quillstone.index.segment.ScoreSums;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.DocWindow;
-/**
- * One clause of a sum, and how closely the sums of windows follow its scores. Costs are in summed
- * postings of a list, for each document of the segment.
- */
+/** One clause of a sum. Costs are in summed postings of a list. */
 final class Addend {
-  /** Each is closer and dearer than the last. */
-  enum Level {
-    /** Every document is taken to get the clause's bound. */
-    ASSUMED,
+  // For each document of a window's stretch.
+  private static final double CONSTANT_COST = 1 / 80.0;
+  private static final double BITMAP_COST = 1 / (Vectors.EXPAND_BYTES ? T.d("bc", 40) : 16);
 
-    /** The postings of a tier add their own bounds, and all others of a bitmap the same. */
-    PRESENCE,
-
-    /** Each posting adds the bound of its impact. */
-    IMPACTS
-  }
-
-  private static final double PRESENCE_COST = 1 / T.d("pc", 80);
-  private static final double BITMAP_COST = 1 / T.d("bc", 40);
+  /** For each match of a clause with several lists. */
   private static final int SCORING_COST = 8;
 
-  /** A tier with more than one document in so many is passed over for the next. */
-  private static final int TIER_SPACING = T.i("ts", 40);
+  /** About the share of its bound that a clause gives a good document. */
+  private static final double USUAL_SHARE = 0.6;
 
-  /** By about this share a posting outside the tier scores less than it is given. */
-  private static final double PRESENCE_EXCESS = T.d("pe", 0.25);
+  final Matcher clause;
 
-  static final boolean PRES=T.i("pres",0)>0;
-final Matcher clause;
-  Level level = Level.ASSUMED;
+  /** What summing it costs for each document of the segment. */
+  final double cost;
 
-  private final double density;
+  /** By about so much its bound is above its score in a document near the bar. */
+  final double gain;
 
   /** Null unless the clause scores by one list. */
   private final @Nullable PostingsMatcher word;
 
-  // At the level of presence: the tier, if it has any posting to add, and the others' bound.
-  private @Nullable Tier tier;
-  private float base;
-
   Addend(Matcher clause, int segmentSize) {
     this.clause = clause;
-    density = Math.min(1, clause.estimate / (double) segmentSize);
+    double density = Math.min(1, clause.estimate / (double) segmentSize);
     word = clause instanceof PostingsMatcher own && own.narrowsExactly ? own : null;
-    base = clause.bound;
-    if (word != null && hasPresence()) {
-      Tier best = word.source(0).better;
-      while (best != null && best.better != null && best.size > segmentSize / TIER_SPACING) {
-        best = best.better;
-      }
-      if (best != null && word.bm25.boundOfImpact(best.minImpact - 1) < base) {
-        tier = best;
-        base = word.bm25.boundOfImpact(best.minImpact - 1);
-      }
-    }
-  }
-
-  boolean hasPresence() {
-    return PRES && word != null && word.rarest().isBitmap();
-  }
-
-  /** What going up to this level costs. */
-  double cost(Level next) {
-    if (hasPresence()) {
-      return next == Level.IMPACTS
-          ? BITMAP_COST
-          : PRESENCE_COST + (tier == null ? 0 : density * tier.size / clause.estimate);
-    }
-    return word != null ? (word.rarest().isBitmap() ? BITMAP_COST : density) : PRESENCE_COST + (clause.isConstant() ? 0 : SCORING_COST * density);
-  }
-
-  /** By about so much that lowers the sum of a document near the bar, which has many of the words. */
-  double gain(Level next) {
-    double present = Math.sqrt(density) * base;
-    double excess = clause.isConstant() ? 0 : PRESENCE_EXCESS * present;
-    return next == Level.PRESENCE
-        ? clause.bound - present
-        : hasPresence() ? excess : clause.bound - present + excess;
+    boolean constant = word == null && clause.isConstant();
+    cost =
+        word == null
+            ? CONSTANT_COST + (constant ? 0 : SCORING_COST * density)
+            : density < BITMAP_COST || !word.rarest().isBitmap() ? density : BITMAP_COST;
+    gain = clause.bound * (1 - Math.sqrt(density) * (constant ? 0.99 : USUAL_SHARE));
   }
 
   /** The score that must be no more than {@link ScoreSums#MAX_WEIGHT} units. */
@@ -90,13 +46,7 @@ final Matcher clause;
     return word == null ? clause.maxScore : word.bm25.weight;
   }
 
-  void prefetch(Prefetcher prefetcher, DocWindow window) {
-    if (word != null && level == Level.IMPACTS) {
-      word.rarest().prefetch(prefetcher, window.from(), window.to());
-    } else if (tier != null && level == Level.PRESENCE) {
-      tier.postings.prefetch(prefetcher, window.from(), window.to());
-    }
-  }
+  
 
   /**
    * Adds to the sum of each document of the window, and perhaps of others.
@@ -104,40 +54,17 @@ final Matcher clause;
    * @param scale the units in a score of 1
    */
   void addTo(ScoreSums sums, DocWindow among, double scale) {
-    if (level == Level.ASSUMED) {
-      return;
-    }
+    
     if (word == null) {
       addByScoring(sums, among, scale);
       return;
     }
     word.space.account.poll(among.words());
     sums.weigh(word.bm25.weight * scale, word.bm25.curve());
-    if (level == Level.IMPACTS) {
-      word.rarest().addTo(sums);
-    } else if (tier == null) {
-      word.rarest().addPresence(sums, (int) Math.ceil(base * scale));
-    } else {
-      int units = sums.unitsOf(tier.minImpact - 1);
-      word.rarest().addPresence(sums, units);
-      sums.discount(units);
-      tier.postings.addTo(sums);
-    }
+    word.rarest().addTo(sums);
   }
 
-  /** Lowers the documents' sums to those of the highest level, and keeps those with the need. */
-  void refine(DocBatch batch, double need) {
-    if (level == Level.ASSUMED) {
-      batch.addToScores(-clause.bound);
-      clause.check(batch, need, false);
-    } else if (word != null && level == Level.PRESENCE) {
-      for (int p = 0, present = word.find(batch); p < present; p++) {
-        int excess = Float.floatToRawIntBits(base - word.bm25.boundOfImpact(batch.impacts[p]));
-        batch.scores[batch.indexes[p]] -= Float.intBitsToFloat(Math.max(0, excess));
-      }
-      batch.retainFrom(need);
-    }
-  }
+  
 
   private void addByScoring(ScoreSums sums, DocWindow among, double scale) {
     DocWindow found = among.emptySpare();

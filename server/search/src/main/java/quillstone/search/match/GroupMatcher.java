@@ -124,14 +124,7 @@ final class GroupMatcher extends Matcher {
     return checkOrder;
   }
 
-  @Override
-  void prefetch(Prefetcher prefetcher) {
-    for (Matcher matcher : matchers) {
-      if (matcher instanceof PostingsMatcher postings) {
-        postings.prefetch(prefetcher);
-      }
-    }
-  }
+  
 
   @Override
   @SuppressWarnings("ReferenceEquality")

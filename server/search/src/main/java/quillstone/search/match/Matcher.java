@@ -135,12 +135,7 @@ abstract class Matcher {
 
   
 
-  /** Asks for the short lists that it may score from. */
-  void prefetch(Prefetcher prefetcher) {
-    for (Matcher clause : addends()) {
-      clause.prefetch(prefetcher);
-    }
-  }
+  
 
   /**
    * Works its bound out from those of its clauses.

@@ -36,7 +36,7 @@ public final class PassRanker {
   /** A step ends after so many batches, or sooner if they have a full one's candidates. */
   private static final int BATCHES_PER_STEP = 8;
 
-  static final boolean PF=T.i("wpf",0)>0;
+  
 private final QueryPlan plan;
   private final ShardSet shards;
   private final TopScores top;
@@ -131,10 +131,7 @@ private final QueryPlan plan;
     root = plan.bind(group, top.barScore());
     nextScope = end;
     renewBudget(group);
-    if (PF && root != null && group.isMostlySearched()) {
-      root.prefetch(plan.prefetcher);
-      plan.prefetcher.load();
-    }
+    
     return true;
   }
 

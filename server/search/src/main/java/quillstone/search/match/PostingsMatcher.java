@@ -60,12 +60,7 @@ abstract class PostingsMatcher extends Matcher {
     }
   }
 
-  @Override
-  final void prefetch(Prefetcher prefetcher) {
-    for (Postings part : parts) {
-      part.prefetch(prefetcher);
-    }
-  }
+  
 
   @Override
   final void prune(DocWindow window, Bar bar, int segmentSize) {

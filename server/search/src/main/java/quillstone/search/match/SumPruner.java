@@ -37,7 +37,7 @@ final class SumPruner {
   /** So many survivors for each hit are looked up first. */
   private static final int FIRST_PER_HIT = T.i("fh", 4);
 
-  private static final ThreadLocal<Prefetcher> PREFETCHERS = ThreadLocal.withInitial(Prefetcher::new);
+  
 private final Matcher whole;
   private final SumPlan plan;
   private final Survivors survivors = new Survivors();
@@ -145,7 +145,7 @@ private final Matcher whole;
     while (true) {
       take(steps, bar);
       chooseScale(bar, isFirst);
-      ScoreSums sums = plan.sum(window, scale, PREFETCHERS.get());
+      ScoreSums sums = plan.sum(window, scale);
       int left = sums.retainFrom(unitsOf(bar.need() - plan.assumed()), window);
       if (left > (isFirst ? MANY_AT_FIRST : MAX_SURVIVORS) && bar.limit() > 0) {
         raiseBar(sums, window, bar, left);
