@@ -93,7 +93,7 @@ final class RangeBitmaps {
   }
 
   /** The documents with an ordinal from one up to another. */
-  NumberRange between(int from, int to, Column column) {
+  NumberRange between(int from, int to, WrittenColumn column) {
     return new Range(from, to, column);
   }
 
@@ -152,10 +152,10 @@ final class RangeBitmaps {
   private final class Range implements NumberRange {
     private final int from;
     private final int to;
-    private final Column column;
+    private final WrittenColumn column;
     private final int estimate;
 
-    Range(int from, int to, Column column) {
+    Range(int from, int to, WrittenColumn column) {
       this.from = from;
       this.to = to;
       this.column = column;
@@ -184,9 +184,9 @@ final class RangeBitmaps {
       return false;
     }
 
-    /** With no branch on the values, the processor overlaps their cache misses. */
     @Override
     public void mark(int[] docs, int count, int[] marks) {
+      column.touch(docs, count);
       for (int i = 0; i < count; i++) {
         int start = column.start(docs[i]);
         int others = column.start(docs[i] + 1) - start - 1;

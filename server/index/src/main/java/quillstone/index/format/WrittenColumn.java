@@ -94,6 +94,11 @@ final class WrittenColumn implements Column {
     return zones;
   }
 
+  /** Brings the ordinals of so many documents into the cache. */
+  void touch(int[] docs, int count) {
+    (oneEach ? ordinals : starts).touch(docs, count);
+  }
+
   private int countBelow(long number) {
     return Bisection.first(0, numberCount, ordinal -> number(ordinal) >= number);
   }

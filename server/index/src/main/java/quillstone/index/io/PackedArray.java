@@ -38,6 +38,16 @@ public record PackedArray(Section section, long firstBit, int width) {
     return section.getBits(firstBit + (long) index * width, width);
   }
 
+  /** Loads so many numbers. In so short a loop the cache misses overlap. */
+  public void touch(int[] indexes, int count) {
+    long first = firstBit / Byte.SIZE;
+    int loaded = 0;
+    for (int i = 0; i < count; i++) {
+      loaded += section.getByte(first + ((long) indexes[i] * width >> 3));
+    }
+    Prefetcher.keep(loaded);
+  }
+
   public int getInt(int index) {
     return (int) get(index);
   }

@@ -45,8 +45,13 @@ public final class Deletions {
   }
 
   public boolean contains(int doc) {
+    return bitOf(doc) != 0;
+  }
+
+  /** It is 1 if the document is dead, and otherwise 0. */
+  public int bitOf(int doc) {
     long[] page = page(doc / PAGE_DOCS);
-    return page != null && (page[doc / Long.SIZE % PAGE_WORDS] >>> doc & 1) != 0;
+    return page == null ? 0 : (int) (page[(doc >> 6) & (PAGE_WORDS - 1)] >>> doc) & 1;
   }
 
   public Deletions with(int doc) {

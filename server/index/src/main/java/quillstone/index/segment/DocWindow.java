@@ -1,5 +1,8 @@
 package quillstone.index.segment;
 
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import static quillstone.index.segment.Vectors.LONGS;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -205,6 +208,20 @@ public final class DocWindow {
       at += found < 0 ? count : found;
     }
     return at;
+  }
+
+  /** A bit for each of the 64 words from this one on, which is set if it has a document. */
+  public long occupiedWords(int first) {
+    int count = Math.min(Long.SIZE, words - first);
+    long occupied = 0;
+    int i = 0;
+    for (; i + LONGS.length() <= count; i += LONGS.length()) {
+      occupied |= LongVector.fromArray(LONGS, bits, first + i).compare(VectorOperators.NE, 0).toLong() << i;
+    }
+    for (; i < count; i++) {
+      occupied |= (bits[first + i] | -bits[first + i]) >>> 63 << i;
+    }
+    return occupied;
   }
 
   public void forEach(IntConsumer action) {

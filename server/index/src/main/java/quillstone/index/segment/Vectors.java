@@ -19,6 +19,7 @@ public final class Vectors {
   public static final VectorSpecies<Byte> BYTES = SHAPE.withLanes(byte.class);
   public static final VectorSpecies<Short> SHORTS = SHAPE.withLanes(short.class);
   public static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
+  public static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
   public static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
 
   /** Whether one instruction spreads 64 bytes by a mask. Without it the JVM takes many times as long. */

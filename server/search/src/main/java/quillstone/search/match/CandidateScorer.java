@@ -1,5 +1,6 @@
 package quillstone.search.match;
 
+import quillstone.index.segment.Deletions;
 import com.carrotsearch.hppc.IntHashSet;
 import java.util.function.Consumer;
 import quillstone.index.segment.Segment;
@@ -11,14 +12,18 @@ final class CandidateScorer {
 
   private final Scope scope;
 
+  /** Those that candidates may include. */
+  private final Deletions dead;
+
   /** Is shown each batch with its scores, or else with the bounds by which most were dropped. */
   private final Consumer<DocBatch> observer;
 
   CandidateScorer(Matcher root, Scope scope) {
-    this(root, scope, _ -> {});
+    this(root, scope, scope.view.deletions(), _ -> {});
   }
 
-  CandidateScorer(Matcher root, Scope scope, Consumer<DocBatch> observer) {
+  CandidateScorer(Matcher root, Scope scope, Deletions dead, Consumer<DocBatch> observer) {
+ this.dead = dead;
     this.observer = observer;
     this.root = root;
     this.scope = scope;
@@ -27,17 +32,13 @@ final class CandidateScorer {
 
   /** Takes a window's candidates. */
   void offer(DocBatch batch, TopScores top) {
-    if (scope.offered != null) {
-      batch.removeIf(scope.offered::contains);
-    }
+ batch.removeAll(dead, scope.offered);
     offerOnce(batch, top);
   }
 
   /** Takes a pass's candidates with their bounds. The best raise the bar for the others. */
   void offerBestFirst(DocBatch batch, TopScores top) {
-    if (scope.offered != null) {
-      batch.removeIf(scope.offered::contains);
-    }
+ batch.removeAll(dead, scope.offered);
     for (long count = top.limit() + 4L; batch.size > 2 * count; count *= 3) {
       offerOnce(batch.takeBest((int) count), top);
       batch.retainFrom(root.needOf(top.barScore()));
@@ -49,7 +50,7 @@ final class CandidateScorer {
     score(batch, top);
     top.retainWanted(segment, batch);
     if (batch.size > 0) {
-      IntHashSet seen = scope.offered == null ? new IntHashSet(2 * batch.size) : scope.offered;
+      IntHashSet seen = scope.offered == null ? new IntHashSet(4 * batch.size) : scope.offered;
       scope.offered = seen;
       for (int i = 0; i < batch.size; i++) {
  seen.add(batch.docs[i]);

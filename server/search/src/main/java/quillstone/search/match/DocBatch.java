@@ -1,5 +1,7 @@
 package quillstone.search.match;
 
+import com.carrotsearch.hppc.IntHashSet;
+import quillstone.index.segment.Deletions;
 import jdk.incubator.vector.VectorMask;
 import static quillstone.index.segment.Vectors.INTS;
 import jdk.incubator.vector.IntVector;
@@ -66,13 +68,17 @@ final class DocBatch extends PostingBatch {
   boolean takeNext(DocWindow window, int enough) {
     long[] bits = window.bits();
     int count = 0;
-    int word = window.nextOccupiedWord(nextWord);
-    while (word < window.words() && count <= Math.min(enough, CAPACITY - Long.SIZE)) {
-      count = DocWindow.appendDocs(bits[word], window.firstWord() + word, docs, count);
-      bits[word] = 0;
-      word = window.nextOccupiedWord(word + 1);
+    int most = Math.min(enough, CAPACITY - Long.SIZE);
+    while (nextWord < window.words() && count <= most) {
+      int first = nextWord;
+      long rest = window.occupiedWords(first);
+      for (; rest != 0 && count <= most; rest &= rest - 1) {
+        int word = first + Long.numberOfTrailingZeros(rest);
+        count = DocWindow.appendDocs(bits[word], window.firstWord() + word, docs, count);
+        bits[word] = 0;
+      }
+      nextWord = first + Long.numberOfTrailingZeros(rest);
     }
-    nextWord = word;
     size = count;
     return count > 0;
   }
@@ -147,6 +153,21 @@ final class DocBatch extends PostingBatch {
       impacts[kept] = impacts[i];
       scores[kept] = scores[i];
       kept += unwanted.test(doc) ? 0 : 1;
+    }
+    size = kept;
+  }
+
+  /** Scores move with their documents. */
+  void removeAll(Deletions dead, @Nullable IntHashSet others) {
+    for (int i = 0; i < size; i++) {
+      counts[i] = dead.bitOf(docs[i]);
+    }
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      int doc = docs[i];
+      docs[kept] = doc;
+      scores[kept] = scores[i];
+      kept += others != null && others.contains(doc) ? 0 : 1 - counts[i];
     }
     size = kept;
   }

@@ -136,7 +136,7 @@ final class Pass {
     }
     if (batch.size > 0) {
       Scope searched = group.scopes[scope];
-      batch.removeIf(searched.view.deletions()::contains);
+      
       new CandidateScorer(root, searched).offerBestFirst(batch, top);
     }
   }

@@ -27,7 +27,7 @@ public final class PassRanker {
   private static final int WINDOWS_COST = T.i("wc", 1000);
 
   /** Scoring a document that ties costs so many lookups. Windows drop ties unscored. */
-  private static final int TIE_COST = 60;
+  private static final int TIE_COST = T.i("tc", 60);
 
   private static final int MANY_TIES = 16;
 

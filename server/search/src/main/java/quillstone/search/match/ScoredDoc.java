@@ -13,9 +13,14 @@ public final class ScoredDoc {
   private byte @Nullable [] id;
 
   /** That of its id in its segment, or negative if it is not known. */
-  private int rank = -1;
+  private final int rank;
 
   public ScoredDoc(Segment segment, int doc, float score) {
+    this(segment, doc, score, -1);
+  }
+
+  ScoredDoc(Segment segment, int doc, float score, int rank) {
+    this.rank = rank;
     this.segment = segment;
     this.doc = doc;
     this.score = score;
@@ -29,16 +34,13 @@ public final class ScoredDoc {
         : a.segment == b.segment && (a.rank | b.rank) >= 0 ? a.rank - b.rank : Arrays.compareUnsigned(a.id(), b.id());
   }
 
-  /** Spares ties within its segment the reading of ids. */
-  void findRank() {
-    IdOrder order = segment.idOrder();
-    rank = order == null ? -1 : order.rank(doc);
-  }
+  
 
   /** The documents of a segment that win a tie with it. */
   @SuppressWarnings("ReferenceEquality")
   IdLimit limitIn(Segment other) {
-    return other == segment && rank >= 0 ? IdLimit.first(segment, rank) : IdLimit.upTo(other, id());
+    IdOrder order = other == segment ? segment.idOrder() : null;
+ return order != null ? IdLimit.first(segment, order.rank(doc)) : IdLimit.upTo(other, id());
   }
 
   public Segment segment() {

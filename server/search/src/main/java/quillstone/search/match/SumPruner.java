@@ -81,7 +81,7 @@ private final Matcher whole;
     } else {
       take(0, bar);
     }
-    if (!isNarrowed && bar.need() <= plan.assumed()) {
+    if (sums != null && !isNarrowed && bar.need() <= plan.assumed()) {
       whole.narrow(window, 0);
     }
     bar.removeTies(window);

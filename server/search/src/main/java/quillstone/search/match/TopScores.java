@@ -25,21 +25,21 @@ import quillstone.model.search.ScoreFloor;
  * the end. Only that reads their ids' ranks, and it compares ids only between segments.
  */
 public final class TopScores {
-  private static final int FIRST_HEAP_SIZE = 32;
+  
 
   /** So many more documents than are wanted may reach the bar before they are settled. */
-  private static final int SPARE_TIES = 24;
+  private static final int SPARE_TIES = 14;
+
+  /** For many hits, the bar moves only once one in so many is new. */
+  private static final int UNSORTED_ONE_IN = 32;
 
   private static final int FEW_HITS = 1000;
 
   private final int limit;
   private final ScoreFloor floor;
   private final @Nullable ScoreFloor earlierPages;
-  /** The best scores, as sortable ints. */
-  private final TernaryLongHeap scores = new TernaryLongHeap(FIRST_HEAP_SIZE);
-
-  private final List<ScoredDoc> waiting = new ArrayList<>();
-  private List<ScoredDoc> settled = new ArrayList<>();
+  private final WaitingHits waiting = new WaitingHits();
+  private List<ScoredDoc> settled = List.of();
   private @Nullable Segment open;
   private float barScore;
   private int ties;
@@ -127,14 +127,16 @@ public final class TopScores {
     if (earlierPages != null) {
       removeShown(segment, batch, earlierPages);
     }
-    for (int i = 0; i < batch.size; i++) {
-      noteScore((float) batch.scores[i]);
+    if (batch.size == 0) {
+      return;
     }
-    for (int i = 0; i < batch.size; i++) {
-      float score = (float) batch.scores[i];
-      if (score > barScore || (score == barScore && winsTie(segment, batch.docs[i]))) {
-        await(new ScoredDoc(segment, batch.docs[i], score));
-      }
+    waiting.add(segment, batch);
+    if (waiting.unsorted() > limit / UNSORTED_ONE_IN) {
+      raiseBar();
+    }
+    if (waiting.size() > limit + SPARE_TIES + limit / 2L || waiting.isFull()) {
+      ties += Math.max(0, waiting.size() - limit);
+      settleWaiting();
     }
   }
 
@@ -158,9 +160,7 @@ public final class TopScores {
 
   /** Takes wanted hits that are in order. */
   public void settle(List<ScoredDoc> hits) {
-    for (int i = 0; i < hits.size(); i++) {
-      noteScore(hits.get(i).score());
-    }
+    settleWaiting();
     merge(hits);
   }
 
@@ -196,55 +196,26 @@ public final class TopScores {
     Prefetcher.keep(loaded);
   }
 
-  private void noteScore(float score) {
-    int key = NumericUtils.floatToSortableInt(score);
-    if (scores.size() < limit) {
-      scores.push(key);
-    } else if (score > barScore) {
-      scores.updateTop(key);
-    }
-    if (limit > 0 && scores.size() == limit) {
-      float last = NumericUtils.sortableIntToFloat((int) scores.top());
+  private void raiseBar() {
+    if (limit > 0 && waiting.size() >= limit) {
+      float last = waiting.keepBest(limit);
       tieWinners = last == barScore ? tieWinners : null;
       barScore = last;
     }
   }
 
-  private void await(ScoredDoc hit) {
-    waiting.add(hit);
-    if (waiting.size() > 2L * limit + SPARE_TIES) {
-      waiting.removeIf(each -> each.score() < barScore);
-      if (waiting.size() > limit + SPARE_TIES / 2) {
-        settleWaiting();
-      }
-    }
-  }
-
-  /** The ranks are read in a loop of their own, so that their cache misses overlap. */
   private void settleWaiting() {
-    if (waiting.isEmpty()) {
-      return;
+    if (!waiting.areAllSettled()) {
+      raiseBar();
+      merge(waiting.toHits(limit));
     }
-    waiting.removeIf(each -> each.score() < barScore);
-    var hits = new ArrayList<>(waiting);
-    waiting.clear();
-    for (int i = 0; i < hits.size(); i++) {
-      hits.get(i).findRank();
-    }
-    hits.sort(ScoredDoc::compare);
-    merge(hits);
   }
 
   private void merge(List<ScoredDoc> hits) {
     settled = Bisection.merge(settled, hits, ScoredDoc::compare, limit);
+    waiting.reset(settled);
     tieWinners = null;
-  }
-
-  private boolean winsTie(Segment segment, int doc) {
-    IdLimit winners = tieWinners(segment);
-    boolean wins = winners == null || winners.admits(doc);
- ties += wins ? 0 : 1;
- return wins;
+    raiseBar();
   }
 
   /** Null if all may. */

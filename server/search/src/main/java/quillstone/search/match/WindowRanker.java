@@ -1,5 +1,6 @@
 package quillstone.search.match;
 
+import quillstone.index.segment.Deletions;
 import java.util.List;
 import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ final class WindowRanker {
     this.shards = shards;
     segment = scope.segment();
     ties = new TiePruner(root);
-    scorer = new CandidateScorer(root, scope, ties::study);
+    scorer = new CandidateScorer(root, scope, Deletions.NONE, ties::study);
     
   }
 
