@@ -12,6 +12,7 @@ import quillstone.model.wire.Codec;
 import quillstone.model.search.Task;
 import java.nio.file.Files;
 import java.util.function.Supplier;
+import quillstone.bench.workload.Filter;
 
 /** An index and searches of it, in a file that {@link BuildComparison} has each build open. */
 public record SavedSearches(IndexFiles index, List<Saved> searches) {
@@ -23,7 +24,11 @@ public record SavedSearches(IndexFiles index, List<Saved> searches) {
   static void write(IndexFiles index, List<Comparison.Job> jobs, Path file) throws IOException {
     var searches = new ArrayList<Saved>();
     for (Comparison.Job job : jobs) {
-      String filter = job.query().filter() == null ? "~unfiltered" : "~filtered";
+      String filter = switch (job.query().filter()) {
+ case null -> "~unfiltered";
+ case Filter.Kind _, Filter.Source _ -> "~filtered";
+ case Filter.Published _, Filter.Both _ -> "~range";
+};
       List<String> rows = List.of(job.query().queryClass().label(), filter, "~~all");
       searches.add(new Saved(rows, job.task(), job.shards()));
     }

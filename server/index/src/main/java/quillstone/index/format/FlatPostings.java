@@ -1,6 +1,5 @@
 package quillstone.index.format;
 
-import quillstone.index.segment.T;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static quillstone.index.segment.Vectors.INTS;
 import static quillstone.index.segment.Vectors.SHORTS;
@@ -32,9 +31,6 @@ final class FlatPostings extends ImpactArrayPostings {
 
   /** So many lows are compared at once. A group seldom has more. */
   private static final int GROUP_LOWS = 32;
-
-  /** With fewer postings for each document that is sought, merging costs less than looking up. */
-  private static final int MERGED_PER_DOC = T.i("mg", 12);
 
   private final int documents;
   private final int shift;
@@ -72,38 +68,9 @@ final class FlatPostings extends ImpactArrayPostings {
     return rank < start((doc >> shift >> 6) + 1) && low(rank) == (char) doc ? rank : -1;
   }
 
+  /** Each loop is short and has no branch on what it loads, so that its cache misses overlap. */
   @Override
   public int find(int[] docs, int count, int[] indexes, int[] ranks) {
-    long stretch = (long) (docs[count - 1] - docs[0]) * size();
-    return stretch < (long) MERGED_PER_DOC * count * documents
-        ? merge(docs, count, indexes, ranks)
-        : lookUp(docs, count, indexes, ranks);
-  }
-
-  /** It reads all the lows between the documents, and nothing else. */
-  private int merge(int[] docs, int count, int[] indexes, int[] ranks) {
-    int found = 0;
-    for (int i = 0; i < count; ) {
-      int base = docs[i] & -BLOCK_DOCS;
-      int end = endOfBlock(base);
-      for (int rank = start(docs[i] >> shift >> 6), last = -1; last < base + BLOCK_DOCS - 1 && i < count; rank += SHORTS.length()) {
-        long offset = lows + (long) rank * Character.BYTES;
-        MemorySegment memory = section.memoryAt(offset, SHORTS.vectorByteSize());
-        var some = ShortVector.fromMemorySegment(SHORTS, memory, offset, LITTLE_ENDIAN);
-        last = base + (end - rank <= SHORTS.length() ? BLOCK_DOCS - 1 : low(rank + SHORTS.length() - 1));
-        for (; i < count && docs[i] <= last; i++) {
-          int own = rank + some.eq((short) docs[i]).firstTrue();
-          indexes[found] = i;
-          ranks[found] = own;
-          found += (own - Math.min(end, rank + SHORTS.length())) >>> 31;
-        }
-      }
-    }
-    return found;
-  }
-
-  /** Each loop is short and has no branch on what it loads, so that its cache misses overlap. */
-  private int lookUp(int[] docs, int count, int[] indexes, int[] ranks) {
     int likely = sift(presence, shift, docs, count, indexes);
     for (int i = 0; i < likely; i++) {
       ranks[i] = start(docs[indexes[i]] >> shift >> 6);

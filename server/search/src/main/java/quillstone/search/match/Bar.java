@@ -28,4 +28,9 @@ interface Bar {
 
   /** Removes documents that no bound can tell from hits, if it knows a cheap way. */
   default void removeTies(DocWindow window) {}
+
+  /** Whether many do tie, so that each hit that is offered spares others. */
+  default boolean meetsTies() {
+ return false;
+}
 }

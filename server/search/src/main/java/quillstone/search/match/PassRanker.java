@@ -24,10 +24,10 @@ public final class PassRanker {
   private static final double POSTINGS_PER_LOOKUP = T.d("pl", 10);
 
   /** The same for starting on windows at all. */
-  private static final int WINDOWS_COST = T.i("wc", 1000);
+  private static final int WINDOWS_COST = T.i("wc", 1500);
 
   /** Scoring a document that ties costs so many lookups. Windows drop ties unscored. */
-  private static final int TIE_COST = T.i("tc", 60);
+  private static final int TIE_COST = T.i("tc", 20);
 
   private static final int MANY_TIES = 16;
 
@@ -37,6 +37,7 @@ public final class PassRanker {
   private static final int BATCHES_PER_STEP = 8;
 
   
+
 private final QueryPlan plan;
   private final ShardSet shards;
   private final TopScores top;

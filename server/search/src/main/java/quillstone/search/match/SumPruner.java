@@ -18,7 +18,7 @@ import quillstone.index.segment.DocWindow;
  */
 final class SumPruner {
   /** Looking up one document in one clause. */
-  private static final double PROBE_COST = T.d("prc", 6);
+  private static final double PROBE_COST = T.d("prc", 10);
 
   /** Setting up and reading the sum of one document. */
   private static final double SUM_COST = 1 / T.d("suc", 50);
@@ -85,7 +85,7 @@ private final Matcher whole;
       whole.narrow(window, 0);
     }
     bar.removeTies(window);
-    boolean waits = bar.awaits(this);
+    boolean waits = !plan.areConstant && bar.awaits(this);
     DocBatch batch = DocBatch.ofThread();
     for (batch.start(); batch.takeNext(window); ) {
       setBounds(batch, sums);
@@ -95,8 +95,9 @@ private final Matcher whole;
         continue;
       }
       survivors.addAll(batch);
-      if (survivors.size() > MAX_SURVIVORS) {
-        offerUntil(MAX_SURVIVORS / 2, bar);
+      int most = bar.meetsTies() ? firstBatch(bar) : MAX_SURVIVORS;
+ if (survivors.size() > most) {
+ offerUntil(most / 2, bar);
         bar.removeTies(window);
         batch.start();
       }

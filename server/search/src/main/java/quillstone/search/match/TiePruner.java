@@ -37,7 +37,11 @@ final class TiePruner {
     this.root = root;
   }
 
-  /** Looks for a common score in a batch. */
+  boolean hasModels() {
+ return !models.isEmpty();
+}
+
+/** Looks for a common score in a batch. */
   void study(DocBatch batch) {
     if (batch.size < MIN_TIES || failures >= MAX_FAILURES) {
       return;

@@ -164,6 +164,11 @@ final class WindowRanker {
     }
 
     @Override
+ public boolean meetsTies() {
+ return ties.hasModels();
+}
+
+@Override
     public int limit() {
       return top.wantsFew() ? top.limit() : 0;
     }
