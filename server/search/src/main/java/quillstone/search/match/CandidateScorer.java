@@ -7,6 +7,8 @@ import quillstone.index.segment.Segment;
 
 /** Scores the live candidates of one segment exactly, and offers each at most once. */
 final class CandidateScorer {
+  private static final int MAX_REMEMBERED = 4096;
+
   private final Matcher root;
   private final Segment segment;
 
@@ -30,13 +32,18 @@ final class CandidateScorer {
     segment = scope.segment();
   }
 
-  /** Takes a window's candidates. */
-  void offer(DocBatch batch, TopScores top) {
- batch.removeAll(dead, scope.offered);
-    offerOnce(batch, top);
+  /** Takes a window's candidates, which some pruner may also have kept back. */
+  void offer(DocBatch batch, TopScores top, boolean mayRecur) {
+    batch.removeAll(dead, scope.offered);
+    if (mayRecur) {
+      offerOnce(batch, top);
+    } else {
+      score(batch, top);
+      top.offer(segment, batch);
+    }
   }
 
-  /** Takes a pass's candidates with their bounds. The best raise the bar for the others. */
+  /** Takes candidates with their bounds. The best raise the bar for the others. */
   void offerBestFirst(DocBatch batch, TopScores top) {
  batch.removeAll(dead, scope.offered);
     for (long count = top.limit() + 4L; batch.size > 2 * count; count *= 3) {
@@ -56,7 +63,16 @@ final class CandidateScorer {
  seen.add(batch.docs[i]);
 }
       top.offer(segment, batch);
+      if (seen.size() > MAX_REMEMBERED && top.forgetsLosers()) {
+        rememberOnlyHits(seen, top);
+      }
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A buffer compares by content, which is slow.
+  private void rememberOnlyHits(IntHashSet seen, TopScores top) {
+    seen.clear();
+    top.hits().stream().filter(hit -> hit.segment() == segment).forEach(hit -> seen.add(hit.doc()));
   }
 
   private void score(DocBatch batch, TopScores top) {

@@ -61,11 +61,11 @@ final class SumPlan {
     return addends.length;
   }
 
-  int taken() {
+  int summed() {
     return summed;
   }
 
-  boolean isClosest() {
+  boolean sumsAll() {
     return summed == addends.length;
   }
 
@@ -83,7 +83,7 @@ final class SumPlan {
   }
 
   /** How many are likely to pay, before any window has shown what they leave. */
-  int guessSteps(double need) {
+  int guessWorthSumming(double need) {
     double left = LEAST_LEFT;
     int count = addends.length;
     for (; count > 0; count--) {
@@ -97,7 +97,7 @@ final class SumPlan {
   }
 
   /** How many pay, if those that are summed leave this share of the documents. */
-  int stepsFor(double share, double need) {
+  int worthSumming(double share, double need) {
     double left = share;
     int count = summed;
     for (; count < addends.length; count++) {

@@ -42,8 +42,8 @@ private final Matcher whole;
   private final SumPlan plan;
   private final Survivors survivors = new Survivors();
 
-  /** The steps of the plan that a window takes if it is summed, or -1 before the first. */
-  private int steps = -1;
+  /** How many clauses a window sums if it sums any, or -1 before the first. */
+  private int toSum = -1;
 
   /** The units of {@link ScoreSums} in a score of 1, in the latest window. */
   private double scale = 1;
@@ -67,16 +67,17 @@ private final Matcher whole;
    */
   void prune(DocWindow window, Bar bar, boolean isNarrowed) {
     int count = window.count();
-    if (count == 0 || plan.bound <= 0 || plan.bound < bar.need()) {
-      if (plan.bound < bar.need()) {
-        window.clear();
-      }
+    if (plan.bound < bar.need()) {
+      window.clear();
       return;
     }
-    steps = steps < 0 ? Math.max(1, plan.guessSteps(likelyNeed(bar))) : steps;
-    double probing = PROBE_COST * count * (1 + plan.clauses()) / (plan.taken() > 0 ? 1 : 2);
+    if (count == 0 || plan.bound <= 0 || !Double.isFinite(plan.bound)) {
+      return;
+    }
+    toSum = toSum < 0 ? Math.max(1, plan.guessWorthSumming(likelyNeed(bar))) : toSum;
+    double probing = PROBE_COST * count * (1 + plan.clauses()) / (plan.summed() > 0 ? 1 : 2);
     ScoreSums sums = null;
-    if (probing > (SUM_COST + plan.cost(steps)) * (window.to() - window.from())) {
+    if (probing > (SUM_COST + plan.cost(toSum)) * (window.to() - window.from())) {
       sums = sum(window, bar);
     } else {
       take(0, bar);
@@ -128,9 +129,9 @@ private final Matcher whole;
     bar.offer(batch);
   }
 
-  /** The survivors' bounds hold only for the steps that they were summed with. */
+  /** The survivors' bounds hold only for the clauses that they were summed with. */
   private void take(int count, Bar bar) {
-    if (count != plan.taken()) {
+    if (count != plan.summed()) {
       finish(bar);
       plan.take(count);
     }
@@ -144,7 +145,7 @@ private final Matcher whole;
     boolean isFirst = window.words() > 2 * longest;
     longest = Math.max(longest, window.words());
     while (true) {
-      take(steps, bar);
+      take(toSum, bar);
       chooseScale(bar, isFirst);
       ScoreSums sums = plan.sum(window, scale);
       int left = sums.retainFrom(unitsOf(bar.need() - plan.assumed()), window);
@@ -155,10 +156,10 @@ private final Matcher whole;
         left = window.count();
       }
       double share = left / (double) (window.to() - window.from());
-      steps = plan.stepsFor(share, likelyNeed(bar));
-      if (steps == plan.taken() || !plan.paysToRepeat(steps, share)) {
+      toSum = plan.worthSumming(share, likelyNeed(bar));
+      if (toSum == plan.summed() || !plan.paysToRepeat(toSum, share)) {
         TieBar ties = bar.ties();
-        if (plan.areConstant && plan.isClosest() && ties != null) {
+        if (plan.areConstant && plan.sumsAll() && ties != null) {
           removeLosingSums(sums, window, ties);
         }
         return sums;

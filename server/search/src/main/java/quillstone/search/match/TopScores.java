@@ -79,6 +79,11 @@ public final class TopScores {
     return limit <= FEW_HITS;
   }
 
+  /** Whether a document that is not among the hits may be offered again, even with too low a score. */
+  boolean forgetsLosers() {
+    return earlierPages == null;
+  }
+
   boolean hasFloor() {
     return floor.score() > 0;
   }

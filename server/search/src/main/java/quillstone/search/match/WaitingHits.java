@@ -26,6 +26,8 @@ final class WaitingHits {
   /** So many keys are sorted soonest by counting the lower ones of each, which takes no branch. */
   private static final int MAX_COUNTED = 80;
 
+  private static final int MAX_INSERTED = 12;
+
   
 
   private final List<Segment> segments = new ArrayList<>();
@@ -164,9 +166,17 @@ final class WaitingHits {
   }
 
   private void sort() {
-    if (sorted < size) {
+    if (size - sorted > MAX_INSERTED) {
       sort(keys, size);
       sorted = size;
+    }
+    for (; sorted < size; sorted++) {
+      long key = keys[sorted];
+      int at = sorted;
+      for (; at > 0 && keys[at - 1] > key; at--) {
+        keys[at] = keys[at - 1];
+      }
+      keys[at] = key;
     }
   }
 

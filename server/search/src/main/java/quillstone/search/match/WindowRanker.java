@@ -48,7 +48,7 @@ final class WindowRanker {
     long firstSlice = FEW_MATCHES * (segment.size() / Math.max(1, root.estimate) + 1);
     for (int done = 0; done < window.words() && root.maxScore >= top.barScore(); ) {
       long docs =
-          top.hasFloor() || top.wantsFew()
+          top.hasFloor() || takesBestFirst(top)
               ? DocWindow.MAX_DOCS
               : Math.max(firstSlice, SLICE_GROWTH * top.searched);
       int words = (int) Math.min(window.words() - done, docs / Long.SIZE);
@@ -99,6 +99,11 @@ final class WindowRanker {
     }
   }
 
+  /** Whether pruning finds likely hits by itself, and so needs no bar to start with. */
+  private static boolean takesBestFirst(TopScores top) {
+    return top.wantsFew() && top.forgetsLosers();
+  }
+
   private void rankSlice(DocWindow slice, TopScores top) {
     segment.retainShards(slice, shards);
     var bar = new RisingBar(top);
@@ -106,7 +111,7 @@ final class WindowRanker {
     if (root.maxScore == top.barScore()) {
       root.narrow(slice, bar.need());
     } else {
-      if (top.wantsFew() || bar.need() > 0) {
+      if (takesBestFirst(top) || bar.need() > 0) {
         root.prune(slice, bar, segment.size());
       }
       if (bar.need() <= 0 && !slice.isEmpty()) {
@@ -120,7 +125,7 @@ final class WindowRanker {
   }
 
   private void offer(DocWindow window, TopScores top) {
-    forEachBatch(window, new RisingBar(top), batch -> scorer.offer(batch, top));
+    forEachBatch(window, new RisingBar(top), batch -> scorer.offer(batch, top, !awaited.isEmpty()));
   }
 
   /** The first batch is small, since it may show that most of the others need no score. */
@@ -170,7 +175,7 @@ final class WindowRanker {
 
 @Override
     public int limit() {
-      return top.wantsFew() ? top.limit() : 0;
+      return takesBestFirst(top) ? top.limit() : 0;
     }
 
     @Override
@@ -180,7 +185,7 @@ final class WindowRanker {
 
     @Override
     public boolean awaits(SumPruner pruner) {
-      return awaited.contains(pruner) || (top.wantsFew() && awaited.size() < MAX_AWAITED && awaited.add(pruner));
+      return awaited.contains(pruner) || (takesBestFirst(top) && awaited.size() < MAX_AWAITED && awaited.add(pruner));
     }
 
     @Override
