@@ -1,5 +1,8 @@
 package quillstone.search.match;
 
+import quillstone.index.segment.ImpactScale;
+import quillstone.index.segment.T;
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import quillstone.index.segment.Bisection;
 import quillstone.index.segment.DocWindow;
@@ -7,13 +10,46 @@ import quillstone.index.segment.NumberRange;
 import quillstone.search.account.SearchAccount;
 
 /** Some documents, which all have the same score. */
-abstract class DocSetMatcher extends Matcher {
+abstract class DocSetMatcher extends DrivingMatcher {
+  /** A set's bits of so many documents are read in the time of one look-up. */
+  private static final double DOCS_PER_LOOKUP = 2000;
+
+private @Nullable Tier listed;
+
   private DocSetMatcher(float score, long estimate, boolean narrowsExactly) {
     super(score, estimate, narrowsExactly);
   }
 
   /** Sets for each of so many documents a mark, which is negative unless it is among them. */
   abstract void mark(int[] docs, int count, int[] marks);
+
+  /** About what listing so many of its documents costs, in the look-ups of a pass. */
+  double costOfListing(int docs) {
+    return docs / DOCS_PER_LOOKUP;
+  }
+
+  @Override
+  final Tier source(int minImpact, Scope scope) {
+    if (listed == null) {
+      listed = new Tier(ListedMatches.of(this, scope));
+    }
+    return listed;
+  }
+
+  @Override
+  final int minImpact(double need) {
+    return ImpactScale.MIN;
+  }
+
+  @Override
+  final int firstImpactAbove(float score) {
+    return maxScore > score ? ImpactScale.MIN : ImpactScale.MIN + 1;
+  }
+
+  @Override
+  final void nominate(DocBatch batch) {
+    batch.setScores(maxScore);
+  }
 
   @Override
   final boolean isConstant() {
@@ -103,6 +139,9 @@ abstract class DocSetMatcher extends Matcher {
   static final class OfRange extends DocSetMatcher {
     private static final int COMMON_ONE_IN = 16;
 
+ /** Finding its ends, in look-ups. */
+ private static final int SEARCH_COST = 50;
+
     /** Each look at the range polls, since a document may have a great many values. */
     private final SearchAccount account;
 
@@ -115,6 +154,11 @@ abstract class DocSetMatcher extends Matcher {
       this.account = account;
       this.range = range;
       this.documents = documents;
+    }
+
+    @Override
+    double costOfListing(int docs) {
+      return SEARCH_COST + 2 * super.costOfListing(docs);
     }
 
     /** Each check misses the cache, so it comes after those of all but common words. */

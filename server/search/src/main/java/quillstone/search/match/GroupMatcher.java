@@ -7,8 +7,7 @@ import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
 
 /**
- * A leaf of a query in all the segments of a group. A term or a phrase can drive a pass, which is
- * weighed by its <em>lead</em>: the segment in which it has the most searched postings.
+ * A leaf of a query in all the segments of a group. A pass that a term or a phrase drives is weighed by its <em>lead</em>: the segment in which it has the most searched postings.
  */
 final class GroupMatcher extends Matcher {
   /** A deferred clause is bound at once in so many documents, since its estimate matters there. */
@@ -30,6 +29,7 @@ final class GroupMatcher extends Matcher {
   private @Nullable PostingsMatcher lead;
   private int present;
   private double searchedPerLeadPosting;
+  private double costOfListing;
 
   private GroupMatcher(
       SegmentGroup group,
@@ -141,16 +141,15 @@ final class GroupMatcher extends Matcher {
     if (weighedOpen != group.open) {
       findLead();
     }
-    if (lead == null) {
-      if (present == 0) {
-        chooser.consider(this, null, 0, 1);
-      }
+    double gap = bound - need;
+ double passes = gap <= bound ? 1 : Math.min(repeats, gap / bound);
+if (lead == null) {
+      chooser.consider(this, null, present == 0 ? 0 : chooser.cost(0, 0, 0, present) + costOfListing, passes);
       return;
     }
     int minImpact = lead.minImpact(need);
     Tier whole = lead.source(minImpact);
-    double gap = bound - need;
-    double passes = gap <= bound ? 1 : Math.min(repeats, gap / bound);
+    
     chooser.consider(this, null, cost(chooser, whole, whole.estimate(minImpact)), passes);
     for (Tier tier = whole.better; tier != null && !lead.addsParts; tier = tier.better) {
       double drop = bound - lead.bm25.boundOfImpact(tier.minImpact - 1);
@@ -190,7 +189,8 @@ final class GroupMatcher extends Matcher {
     weighedOpen = group.open;
     lead = null;
     present = 0;
-    float most = 0;
+    costOfListing = 0;
+float most = 0;
     float all = 0;
     for (int i = 0; i < matchers.length; i++) {
       present += matchers[i] != null && group.isOpen(i) ? 1 : 0;
@@ -201,6 +201,8 @@ final class GroupMatcher extends Matcher {
           most = searched;
           lead = postings;
         }
+      } else if (matchers[i] != null && group.isOpen(i)) {
+        costOfListing += matchers[i] instanceof DocSetMatcher set ? set.costOfListing(group.scopes[i].docs) + group.shares[i] * set.estimate : Double.POSITIVE_INFINITY;
       }
     }
     searchedPerLeadPosting = lead == null ? 0 : all / lead.estimate;

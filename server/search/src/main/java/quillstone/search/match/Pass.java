@@ -9,7 +9,7 @@ import quillstone.index.segment.Segment;
 import quillstone.model.cluster.ShardSet;
 
 /**
- * Reads the postings of one term or phrase, its <em>driver</em>, in each segment of a group, and
+ * Reads the matches of one leaf, its <em>driver</em>, in each segment of a group, and
  * looks those candidates up in the other clauses. That lowers the driver's {@link Matcher#bound}.
  */
 final class Pass {
@@ -30,7 +30,7 @@ final class Pass {
   private final double firstNeed;
 
   // For each scope: its matcher, unless the scope has no hit for it, and what the checks may add.
-  private final @Nullable PostingsMatcher[] drivers;
+  private final @Nullable DrivingMatcher[] drivers;
   private final double[] others;
 
   // Where reading goes on.
@@ -53,11 +53,11 @@ final class Pass {
     below = tier == null ? Matcher.NO_MATCH : driver.boundBelow(tier);
     checks.prepare(driver, need);
     firstNeed = need;
-    drivers = new PostingsMatcher[group.scopes.length];
+    drivers = new DrivingMatcher[group.scopes.length];
     others = new double[drivers.length];
     for (int i = 0; i < drivers.length; i++) {
       if (group.isOpen(i)
-          && driver.in(i) instanceof PostingsMatcher clause
+          && driver.in(i) instanceof DrivingMatcher clause
           && clause.maxScore >= need - checks.sumOfBounds()
           && clause.maxScore > below) {
         group.current = i;
@@ -70,12 +70,12 @@ final class Pass {
   /** Loads the starts of what it will read in all segments together. */
   void prefetch(Prefetcher prefetcher) {
     for (int i = 0; i < drivers.length; i++) {
-      PostingsMatcher clause = driverIn(i, firstNeed);
+      DrivingMatcher clause = driverIn(i, firstNeed);
       if (clause == null) {
         continue;
       }
       int minImpact = minImpact(clause, firstNeed - others[i]);
-      Tier source = clause.source(minImpact);
+      Tier source = clause.source(minImpact, group.scopes[i]);
       int[] ranges = group.scopes[i].ranges;
       if (source.size <= SHORT_LIST || readsAcrossGaps(source, minImpact, ranges)) {
         if (!group.isMostlySearched() || source.minImpact > ImpactScale.MIN) {
@@ -97,7 +97,7 @@ final class Pass {
   int rankBatch(DocBatch batch, TopScores top) {
     double need = root.needOf(top.barScore());
     for (; scope < drivers.length; scope++, range = 0, nextDoc = 0) {
-      PostingsMatcher clause = driverIn(scope, need);
+      DrivingMatcher clause = driverIn(scope, need);
       while (clause != null && range < group.scopes[scope].ranges.length) {
         read(clause, minImpact(clause, need - others[scope]), batch);
         int candidates = batch.size;
@@ -111,20 +111,20 @@ final class Pass {
     return 0;
   }
 
-  private @Nullable PostingsMatcher driverIn(int index, double need) {
-    PostingsMatcher clause = drivers[index];
+  private @Nullable DrivingMatcher driverIn(int index, double need) {
+    DrivingMatcher clause = drivers[index];
     double own = need - others[index];
     return clause == null || clause.maxScore < own || driver.bound < own ? null : clause;
   }
 
-  private int minImpact(PostingsMatcher clause, double own) {
-    return below < own || below < 0 ? clause.minImpact(own) : clause.bm25.firstImpactAbove(below);
+  private int minImpact(DrivingMatcher clause, double own) {
+    return below < own || below < 0 ? clause.minImpact(own) : clause.firstImpactAbove(below);
   }
 
-  private void rank(PostingsMatcher clause, DocBatch batch, double need, TopScores top) {
+  private void rank(DrivingMatcher clause, DocBatch batch, double need, TopScores top) {
     if (driver.bound < clause.maxScore) {
       // An earlier pass has had those above the bound.
-      batch.retainImpactsBelow(clause.bm25.firstImpactAbove(driver.bound));
+      batch.retainImpactsBelow(clause.firstImpactAbove(driver.bound));
     }
     clause.nominate(batch);
     if (!clause.narrowsExactly) {
@@ -141,13 +141,15 @@ final class Pass {
     }
   }
 
-  private void read(PostingsMatcher clause, int minImpact, DocBatch batch) {
-    Tier tier = clause.source(minImpact);
+  private void read(DrivingMatcher clause, int minImpact, DocBatch batch) {
+    Tier tier = clause.source(minImpact, group.scopes[scope]);
     Postings source = tier.postings;
     Scope searched = group.scopes[scope];
     int[] ranges = searched.ranges;
     batch.size = 0;
-    if (range == 0 && readsAcrossGaps(tier, minImpact, ranges)) {
+    if (tier.size == 0) {
+ range = ranges.length;
+} else if (range == 0 && readsAcrossGaps(tier, minImpact, ranges)) {
       nextDoc = source.read(nextDoc, searched.to(), minImpact, batch);
       range = nextDoc < searched.to() ? 0 : ranges.length;
       batch.retainRanges(ranges);

@@ -162,7 +162,7 @@ private final QueryPlan plan;
   private int goOn(Pass current, DocBatch batch) {
     int ties = top.ties();
     int candidates = current.rankBatch(batch, top);
-    if (top.ties() - ties > MANY_TIES) {
+    if (top.ties() - ties > MANY_TIES && candidates > DocBatch.CAPACITY - Long.SIZE) {
       budget -= TIE_COST * (top.ties() - ties);
     }
     pass = candidates > 0 && budget >= 0 ? current : null;

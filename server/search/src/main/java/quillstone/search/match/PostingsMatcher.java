@@ -11,7 +11,7 @@ import quillstone.index.segment.Postings;
  * A term or a phrase: a document needs a posting in each of its <em>parts</em>, whose impacts bound
  * its score. The rarest part can drive a pass.
  */
-abstract class PostingsMatcher extends Matcher {
+abstract class PostingsMatcher extends DrivingMatcher {
   final Workspace space;
   final Bm25 bm25;
 
@@ -83,6 +83,16 @@ abstract class PostingsMatcher extends Matcher {
     return source;
   }
 
+  @Override
+  final Tier source(int minImpact, Scope scope) {
+    return source(minImpact);
+  }
+
+  @Override
+  final int firstImpactAbove(float score) {
+    return bm25.firstImpactAbove(score);
+  }
+
   private Tier tiers() {
     if (tiers == null) {
       tiers = new Tier(parts[0]);
@@ -91,6 +101,7 @@ abstract class PostingsMatcher extends Matcher {
   }
 
   /** No document with a lower impact in any part meets the need. */
+  @Override
   final int minImpact(double need) {
     return addsParts ? ImpactScale.MIN : bm25.minImpact(need);
   }
@@ -117,7 +128,7 @@ abstract class PostingsMatcher extends Matcher {
     found.addAll(left);
   }
 
-  /** Takes postings of the rarest part, and leaves those that may match, each with its bound. */
+  @Override
   final void nominate(DocBatch batch) {
     if (parts.length > 1) {
       for (int i = 0; i < batch.size; i++) {

@@ -30,8 +30,8 @@ public final class TopScores {
   /** So many more documents than are wanted may reach the bar before they are settled. */
   private static final int SPARE_TIES = 14;
 
-  /** For many hits, the bar moves only once one in so many is new. */
-  private static final int UNSORTED_ONE_IN = 32;
+  /** For more hits, the bar moves only once half as many as the excess are new. */
+  private static final int PROMPT_HITS = 64;
 
   private static final int FEW_HITS = 1000;
 
@@ -100,7 +100,9 @@ public final class TopScores {
   /** Keeps the window's documents that would be wanted with exactly the bar's score. */
   void retainTieWinners(Segment segment, DocWindow window) {
     enter(segment);
+ if (waiting.size() - limit >= Math.max(0, (limit - PROMPT_HITS) / 4)) {
  settleWaiting();
+}
  IdLimit winners = tieWinners(segment); if (winners != null) {
       winners.retain(window);
     }
@@ -136,7 +138,7 @@ public final class TopScores {
       return;
     }
     waiting.add(segment, batch);
-    if (waiting.unsorted() > limit / UNSORTED_ONE_IN) {
+    if (waiting.unsorted() > (limit - PROMPT_HITS) / 2) {
       raiseBar();
     }
     if (waiting.size() > limit + SPARE_TIES + limit / 2L || waiting.isFull()) {
