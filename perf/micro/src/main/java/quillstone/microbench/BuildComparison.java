@@ -1,23 +1,23 @@
 package quillstone.microbench;
 
-import java.util.ArrayList;
-import java.io.PrintStream;
-import picocli.CommandLine;
-import java.util.stream.Stream;
-import picocli.CommandLine.Option;
-import java.util.List;
-import picocli.CommandLine.Command;
-import java.util.concurrent.Callable;
 import java.io.IOException;
-import java.util.Arrays;
-import java.nio.file.Path;
-import java.util.function.Supplier;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.TreeMap;
+import java.io.PrintStream;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
@@ -142,7 +142,9 @@ public final class BuildComparison implements Callable<Integer> {
     for (int turn = 0; turn < TURNS; turn++) {
       for (int b = 0; b < builds.size(); b++) {
         int part = (turn + b * TURNS / builds.size()) % TURNS;
-        for (int i = part * searches.length / TURNS; i < (part + 1) * searches.length / TURNS; i++) {
+        for (int i = part * searches.length / TURNS;
+            i < (part + 1) * searches.length / TURNS;
+            i++) {
           Supplier<?> search = builds.get(b).prepare(searches[i]);
           long start = System.nanoTime();
           var _ = search.get();
@@ -170,7 +172,8 @@ public final class BuildComparison implements Callable<Integer> {
           for (double[] build : micros) {
             sum = own.stream().mapToDouble(i -> build[i]).sum();
             double logs = own.stream().mapToDouble(i -> Math.log(build[i])).sum();
-            out.printf(" |%7.1f %.3f %6.1f", sum / own.size(), sum / first, Math.exp(logs / own.size()));
+            out.printf(
+                " |%7.1f %.3f %6.1f", sum / own.size(), sum / first, Math.exp(logs / own.size()));
           }
           out.printf(" |%5.1f%%%n", 100 * sum / whole);
         });
@@ -183,7 +186,9 @@ public final class BuildComparison implements Callable<Integer> {
         .sorted(Comparator.comparingDouble(i -> -last[i]))
         .limit(dearest)
         .forEach(
-            i -> out.printf("%.0f %.0f %s%n", micros[0][i], last[i], builds.getLast().answer(searches[i])));
+            i ->
+                out.printf(
+                    "%.0f %.0f %s%n", micros[0][i], last[i], builds.getLast().answer(searches[i])));
   }
 
   private List<String> rowsOf(int search) {

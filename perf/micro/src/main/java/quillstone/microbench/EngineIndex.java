@@ -1,25 +1,26 @@
 package quillstone.microbench;
 
-import java.util.function.Function;
-import quillstone.model.search.ScoredTerms;
-import org.apache.lucene.util.BytesRef;
-import quillstone.index.segment.Postings;
-import java.util.stream.Stream;
-import quillstone.index.segment.FieldIndex;
-import quillstone.model.search.Statistics;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
-import quillstone.model.search.Answer;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import quillstone.model.search.Query;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.Postings;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Query;
+import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.search.match.PassRanker;
 import quillstone.search.match.QueryPlan;
@@ -49,7 +50,8 @@ record EngineIndex(CollectionSpec archive, List<SegmentView> views) implements C
       var frequencies = new HashMap<Query.Term, Long>();
       for (Query.Term term : ScoredTerms.of(search)) {
         fields.put(term.field(), totals.computeIfAbsent(term.field(), this::totals));
-        Stream<@Nullable Postings> lists = inAllViews(term.field()).map(field -> field.postings(new BytesRef(term.text())));
+        Stream<@Nullable Postings> lists =
+            inAllViews(term.field()).map(field -> field.postings(new BytesRef(term.text())));
         frequencies.put(term, lists.mapToLong(list -> list == null ? 0 : list.size()).sum());
       }
       return new Statistics(fields, frequencies);
@@ -71,8 +73,11 @@ record EngineIndex(CollectionSpec archive, List<SegmentView> views) implements C
   private Statistics.Field totals(String name) {
     LongSummaryStatistics lengths =
         views.stream()
-            .flatMapToInt(view -> IntStream.range(0, view.segment().size()).map(field(view, name)::length))
-            .filter(length -> length > 0).asLongStream().summaryStatistics();
+            .flatMapToInt(
+                view -> IntStream.range(0, view.segment().size()).map(field(view, name)::length))
+            .filter(length -> length > 0)
+            .asLongStream()
+            .summaryStatistics();
     return new Statistics.Field(lengths.getCount(), lengths.getSum());
   }
 

@@ -1,42 +1,29 @@
 package quillstone.microbench;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import quillstone.bench.workload.Corpus;
 import quillstone.index.analysis.AnalyzedDocument;
 import quillstone.index.analysis.DocumentAnalyzer;
 import quillstone.index.buffer.WriteBuffer;
 import quillstone.index.format.DocOrder;
 import quillstone.index.format.SegmentWriter;
-import quillstone.index.format.WrittenSegment;
 import quillstone.index.io.BlockPool;
-import quillstone.index.io.ByteSource.Route;
-import quillstone.index.io.FileSource;
 import quillstone.index.io.OwnedSections;
-import quillstone.index.io.Section;
-import quillstone.index.io.SectionFile;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
-import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.Mapping;
 
 /** Writes the workload's documents as segments of given sizes, each merged from several flushes. */
 final class EngineIndexer {
   private static final int FLUSHED_DOCUMENTS = 8192;
 
-  
   private final Workload workload;
   private final Mapping mapping;
   private final DocumentAnalyzer analyzer;
@@ -75,9 +62,14 @@ final class EngineIndexer {
           flushing.micros() / written,
           merging.micros() / written);
     }
-    return new IndexFiles(workload.shards(), workload.spacing(), workload.deletedPercent(),
- files.stream().map(Path::toString).toList(),
- IntStream.range(written, workload.documents()).mapToObj(i -> new IndexFiles.Fresh(workload.key(i), workload.source(i))).toList());
+    return new IndexFiles(
+        workload.shards(),
+        workload.spacing(),
+        workload.deletedPercent(),
+        files.stream().map(Path::toString).toList(),
+        IntStream.range(written, workload.documents())
+            .mapToObj(i -> new IndexFiles.Fresh(workload.key(i), workload.source(i)))
+            .toList());
   }
 
   private Path segment(int from, int to) {

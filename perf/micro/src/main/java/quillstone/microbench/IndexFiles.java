@@ -1,29 +1,30 @@
 package quillstone.microbench;
 
-import java.io.IOException;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import quillstone.index.segment.SegmentView;
-import quillstone.index.segment.Segment;
-import java.nio.file.Path;
-import quillstone.index.io.Section;
+
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import quillstone.index.segment.Deletions;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import quillstone.model.schema.CollectionSpec;
-import quillstone.index.io.FileSource;
-import quillstone.index.format.WrittenSegment;
-import quillstone.model.document.Key;
-import quillstone.bench.workload.Corpus;
-import quillstone.index.io.OwnedSections;
-import quillstone.index.buffer.WriteBuffer;
 import java.util.BitSet;
-import quillstone.model.schema.Mapping;
-import quillstone.index.io.SectionFile;
-import quillstone.index.io.BlockPool;
+import java.util.List;
+import quillstone.bench.workload.Corpus;
 import quillstone.index.analysis.DocumentAnalyzer;
-import quillstone.model.runtime.DiskGate;
+import quillstone.index.buffer.WriteBuffer;
+import quillstone.index.format.WrittenSegment;
+import quillstone.index.io.BlockPool;
 import quillstone.index.io.ByteSource.Route;
+import quillstone.index.io.FileSource;
+import quillstone.index.io.OwnedSections;
+import quillstone.index.io.Section;
+import quillstone.index.io.SectionFile;
+import quillstone.index.segment.Deletions;
+import quillstone.index.segment.Segment;
+import quillstone.index.segment.SegmentView;
+import quillstone.model.document.Key;
+import quillstone.model.runtime.DiskGate;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 
 /**
  * A node's index as {@link EngineIndexer} has left it. Opening it takes no corpus.

@@ -1,11 +1,8 @@
 package quillstone.microbench;
 
-import quillstone.model.search.Answer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
 import java.util.function.Supplier;
 import org.apache.lucene.document.LongField;
 import org.apache.lucene.index.IndexReader;
@@ -15,17 +12,15 @@ import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.TopDocs;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
 import org.jspecify.annotations.Nullable;
-import quillstone.bench.workload.TextQuery;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Answer;
 import quillstone.model.search.LuceneLeaves;
 import quillstone.model.search.LuceneRewrite;
 import quillstone.model.search.Query;
-import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 
 /** Lucene at its best: one merged segment with no shards, whose ties need not break by id. */
 final class LuceneIndex implements Contender {
-  
 
   private final int shardCount;
   private final IndexReader reader;
@@ -42,8 +37,6 @@ final class LuceneIndex implements Contender {
   public String name() {
     return "Lucene";
   }
-
-  
 
   @Override
   public Supplier<@Nullable Answer> prepare(Task.Rank task, ShardSet shards) {

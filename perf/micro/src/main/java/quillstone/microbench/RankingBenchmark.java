@@ -1,6 +1,5 @@
 package quillstone.microbench;
 
-import java.util.function.Function;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +109,9 @@ public final class RankingBenchmark implements Callable<Integer> {
   @Option(names = "--pilot-rank", description = "With --archive: samples so many 105ths of it.")
   private int pilotRank = 5;
 
-  @Option(names = "--deleted", description = "With --archive or --save: the percentage of dead documents.")
+  @Option(
+      names = "--deleted",
+      description = "With --archive or --save: the percentage of dead documents.")
   private int deleted = 5;
 
   @Option(names = "--rounds", description = "With --archive: how often the queries are timed.")
@@ -118,10 +120,15 @@ public final class RankingBenchmark implements Callable<Integer> {
   @Option(names = "--seed", description = "The workload's seed.")
   private long seed = 1;
 
-  @Option(names = "--long", description = "Only queries of five words or more, some of them sentences.")
+  @Option(
+      names = "--long",
+      description = "Only queries of five words or more, some of them sentences.")
   private boolean onlyLong;
 
-  @Option(names = "--save", description = "Times nothing, and saves the first mode's searches for perf/scripts/compare-builds.")
+  @Option(
+      names = "--save",
+      description =
+          "Times nothing, and saves the first mode's searches for perf/scripts/compare-builds.")
   private @Nullable Path saved;
 
   private final PrintStream out;
@@ -141,7 +148,10 @@ public final class RankingBenchmark implements Callable<Integer> {
     IndexFiles files = new EngineIndexer(workload).build(segments, buffered, out);
     EngineIndex ours = files.open();
     if (saved != null) {
-      List<Comparison.Job> jobs = archive > 0 ? archiveJobs(workload.corpus()) : jobs(modes.getFirst(), mix(workload), ours, queries);
+      List<Comparison.Job> jobs =
+          archive > 0
+              ? archiveJobs(workload.corpus())
+              : jobs(modes.getFirst(), mix(workload), ours, queries);
       SavedSearches.write(files, jobs, saved);
     } else if (archive > 0) {
       compareInArchive(workload, ours);
@@ -180,7 +190,8 @@ public final class RankingBenchmark implements Callable<Integer> {
         IntStream.range(0, queries)
             .mapToObj(i -> task(drawn.get(i), 0, statistics.get(i)))
             .toList();
-    List<ScoreFloor> floors = saved == null ? sample.floors(tasks, pilotRank) : sample.floorsWithIds(tasks, pilotRank);
+    List<ScoreFloor> floors =
+        saved == null ? sample.floors(tasks, pilotRank) : sample.floorsWithIds(tasks, pilotRank);
     var jobs = new ArrayList<Comparison.Job>();
     for (int i = 0; i < queries; i++) {
       if (onlyClass == null || onlyClass == drawn.get(i).queryClass()) {
@@ -213,22 +224,46 @@ public final class RankingBenchmark implements Callable<Integer> {
   private List<Comparison.Job> jobs(Mode mode, QueryMix mix, EngineIndex ours, int count) {
     var random = new Random(seed);
     Function<Search, Statistics> statistics = ours.statistics();
-    return Stream.generate(() -> onlyClass != null ? mix.next(onlyClass) : onlyLong ? nextLong(mix, random) : mix.next())
+    return Stream.generate(
+            () ->
+                onlyClass != null
+                    ? mix.next(onlyClass)
+                    : onlyLong ? nextLong(mix, random) : mix.next())
         .limit(count)
-        .map(query -> job(mode, query, statistics.apply(task(query, 0, Statistics.NONE).search()), ours, random))
+        .map(
+            query ->
+                job(
+                    mode,
+                    query,
+                    statistics.apply(task(query, 0, Statistics.NONE).search()),
+                    ours,
+                    random))
         .toList();
   }
 
-  /** The mix has nothing between ten words and thirty, so half of its ORs give way to cut paragraphs. */
+  /**
+   * The mix has nothing between ten words and thirty, so half of its ORs give way to cut
+   * paragraphs.
+   */
   private static TextQuery nextLong(QueryMix mix, Random random) {
-    TextQuery query = Stream.generate(mix::next).filter(each -> each.wordCount() >= LONG).findFirst().orElseThrow();
+    TextQuery query =
+        Stream.generate(mix::next)
+            .filter(each -> each.wordCount() >= LONG)
+            .findFirst()
+            .orElseThrow();
     if (query.queryClass() != QueryClass.OR || random.nextBoolean()) {
       return query;
     }
     TextQuery whole = mix.next(QueryClass.PARAGRAPH);
     List<Clause.Word> words = whole.clauses().getFirst().words().subList(0, random.nextInt(10, 30));
     var sentence = new Clause(Clause.Occur.SHOULD, Clause.Match.ANY, words);
-    return new TextQuery(QueryClass.OR, List.of(sentence), whole.filter(), whole.fields(), whole.syntax(), whole.page());
+    return new TextQuery(
+        QueryClass.OR,
+        List.of(sentence),
+        whole.filter(),
+        whole.fields(),
+        whole.syntax(),
+        whole.page());
   }
 
   private Workload workload() throws IOException {
@@ -241,7 +276,12 @@ public final class RankingBenchmark implements Callable<Integer> {
     long spacing = Math.max(1, archive / size);
     Path own = folder.resolve(name + "-" + size + (spacing > 1 ? "-every-" + spacing : ""));
     return new Workload(
-        corpus, size, shards, spacing, archive > 0 || saved != null ? deleted : 0, Files.createDirectories(own));
+        corpus,
+        size,
+        shards,
+        spacing,
+        archive > 0 || saved != null ? deleted : 0,
+        Files.createDirectories(own));
   }
 
   private static Task.Rank task(TextQuery drawn, long countUpTo, Statistics statistics) {

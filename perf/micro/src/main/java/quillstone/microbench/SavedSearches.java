@@ -1,18 +1,19 @@
 package quillstone.microbench;
 
-import java.io.IOException;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import quillstone.search.match.ScoredDoc;
-import quillstone.model.cluster.ShardSet;
+import java.util.List;
 import java.util.Map;
-import quillstone.model.wire.Codec;
-import quillstone.model.search.Task;
-import java.nio.file.Files;
 import java.util.function.Supplier;
 import quillstone.bench.workload.Filter;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Task;
+import quillstone.model.wire.Codec;
+import quillstone.search.match.ScoredDoc;
 
 /** An index and searches of it, in a file that {@link BuildComparison} has each build open. */
 public record SavedSearches(IndexFiles index, List<Saved> searches) {
@@ -24,11 +25,12 @@ public record SavedSearches(IndexFiles index, List<Saved> searches) {
   static void write(IndexFiles index, List<Comparison.Job> jobs, Path file) throws IOException {
     var searches = new ArrayList<Saved>();
     for (Comparison.Job job : jobs) {
-      String filter = switch (job.query().filter()) {
- case null -> "~unfiltered";
- case Filter.Kind _, Filter.Source _ -> "~filtered";
- case Filter.Published _, Filter.Both _ -> "~range";
-};
+      String filter =
+          switch (job.query().filter()) {
+            case null -> "~unfiltered";
+            case Filter.Kind _, Filter.Source _ -> "~filtered";
+            case Filter.Published _, Filter.Both _ -> "~range";
+          };
       List<String> rows = List.of(job.query().queryClass().label(), filter, "~~all");
       searches.add(new Saved(rows, job.task(), job.shards()));
     }

@@ -30,6 +30,4 @@ record Workload(
   byte[] source(int number) {
     return corpus.source(number * spacing, 0);
   }
-
-  
 }

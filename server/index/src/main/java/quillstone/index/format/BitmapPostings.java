@@ -79,8 +79,6 @@ final class BitmapPostings extends ImpactArrayPostings {
     return true;
   }
 
-  
-
   @Override
   public void readDocs(int[] docs) {
     for (int i = 0, rank = 0; i < words; i++) {

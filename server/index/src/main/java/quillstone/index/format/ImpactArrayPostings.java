@@ -1,12 +1,12 @@
 package quillstone.index.format;
 
-import jdk.incubator.vector.VectorMask;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static quillstone.index.segment.Vectors.BYTES;
 import static quillstone.index.segment.Vectors.INTS;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Prefetcher;
@@ -105,8 +105,10 @@ abstract class ImpactArrayPostings implements WrittenPostings {
     int kept = 0;
     int i = 0;
     for (; i + INTS.length() <= count; i += INTS.length()) {
-      IntVector places = IntVector.fromArray(INTS, docs, i).lanewise(VectorOperators.LSHR, shift).and(7);
-      VectorMask<Integer> set = IntVector.fromArray(INTS, indexes, i).lanewise(VectorOperators.LSHR, places).and(1).eq(1);
+      IntVector places =
+          IntVector.fromArray(INTS, docs, i).lanewise(VectorOperators.LSHR, shift).and(7);
+      VectorMask<Integer> set =
+          IntVector.fromArray(INTS, indexes, i).lanewise(VectorOperators.LSHR, places).and(1).eq(1);
       LANES.add(i).compress(set).intoArray(indexes, kept);
       kept += set.trueCount();
     }

@@ -7,7 +7,6 @@ import org.apache.lucene.store.DataOutput;
 import quillstone.index.io.Section;
 import quillstone.index.io.SectionInput;
 import quillstone.index.io.SectionOutput;
-import quillstone.index.segment.Column;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.NumberRange;
 

@@ -1,6 +1,5 @@
 package quillstone.index.format;
 
-import quillstone.index.segment.ScoreSums;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static quillstone.index.segment.Vectors.INTS;
 
@@ -13,6 +12,7 @@ import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
 import quillstone.index.segment.Positions;
 import quillstone.index.segment.Postings;
+import quillstone.index.segment.ScoreSums;
 
 /** A short list or a tier: an int for each posting. */
 final class WrittenListPostings extends ListPostings implements WrittenPostings {
@@ -94,10 +94,10 @@ final class WrittenListPostings extends ListPostings implements WrittenPostings 
   @Override
   protected void addTo(ScoreSums sums, int from, int to) {
     if (to - from <= TermEntry.MAX_INLINE_POSTINGS) {
- super.addTo(sums, from, to);
- return;
-}
-long first = offset + (long) from * Integer.BYTES;
+      super.addTo(sums, from, to);
+      return;
+    }
+    long first = offset + (long) from * Integer.BYTES;
     sums.addEntries(section.memoryAt(first, (to - from) * Integer.BYTES), first, to - from);
   }
 

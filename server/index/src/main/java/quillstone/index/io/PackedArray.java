@@ -43,7 +43,7 @@ public record PackedArray(Section section, long firstBit, int width) {
     long first = firstBit / Byte.SIZE;
     int loaded = 0;
     for (int i = 0; i < count; i++) {
-      loaded += section.getByte(first + ((long) indexes[i] * width >> 3));
+      loaded += section.getByte(first + (((long) indexes[i] * width) >> 3));
     }
     Prefetcher.keep(loaded);
   }

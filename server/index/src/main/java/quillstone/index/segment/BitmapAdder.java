@@ -1,24 +1,23 @@
 package quillstone.index.segment;
 
-import jdk.incubator.vector.VectorMask;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.SUADD;
 import static jdk.incubator.vector.VectorOperators.SUSUB;
 import static jdk.incubator.vector.VectorOperators.UMIN;
-import static jdk.incubator.vector.VectorOperators.SUADD;
 import static quillstone.index.segment.Vectors.BYTES;
-import static quillstone.index.segment.Vectors.SHORTS;
 
 import java.lang.foreign.MemorySegment;
 import java.util.function.IntUnaryOperator;
 import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 import quillstone.index.io.Section;
 
 /**
  * Adds a bitmap's postings to {@link ScoreSums} with vectors, at a cost for each word and not for
- * each posting. It turns their impacts into <em>bounds</em> of one byte, and then spreads those over the places of the set bits. Owned by one thread.
+ * each posting. It turns their impacts into <em>bounds</em> of one byte, and then spreads those
+ * over the places of the set bits. Owned by one thread.
  */
 final class BitmapAdder {
   /**
@@ -33,7 +32,6 @@ final class BitmapAdder {
 
   // Only some processors can spread bytes by a mask, but all can shuffle 16 bytes.
   private static final VectorSpecies<Byte> SHUFFLED = ByteVector.SPECIES_128;
-  
 
   // By the low and by the high byte of 16 bits, two shuffles whose sum gives each set bit the
   // number of those below it, and each other bit a negative number.
@@ -51,7 +49,6 @@ final class BitmapAdder {
       table[i] = (byte) Math.min(ScoreSums.MAX, unitsOf.applyAsInt(impact));
     }
     lookUp(memory, impacts, count);
-    
   }
 
   private void lookUp(MemorySegment memory, long impacts, int count) {

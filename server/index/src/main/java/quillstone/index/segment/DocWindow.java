@@ -1,12 +1,13 @@
 package quillstone.index.segment;
 
-import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorOperators;
 import static quillstone.index.segment.Vectors.LONGS;
+
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -216,7 +217,8 @@ public final class DocWindow {
     long occupied = 0;
     int i = 0;
     for (; i + LONGS.length() <= count; i += LONGS.length()) {
-      occupied |= LongVector.fromArray(LONGS, bits, first + i).compare(VectorOperators.NE, 0).toLong() << i;
+      occupied |=
+          LongVector.fromArray(LONGS, bits, first + i).compare(VectorOperators.NE, 0).toLong() << i;
     }
     for (; i < count; i++) {
       occupied |= (bits[first + i] | -bits[first + i]) >>> 63 << i;

@@ -1,19 +1,19 @@
 package quillstone.index.segment;
 
-import jdk.incubator.vector.VectorMask;
-import java.util.Arrays;
-import java.lang.foreign.ValueLayout;
-import static quillstone.index.segment.Vectors.BYTES;
-import java.lang.foreign.MemorySegment;
-import quillstone.index.io.Section;
-import static quillstone.index.segment.Vectors.INTS;
-import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.IntVector;
-import java.util.stream.IntStream;
-import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.SUADD;
 import static jdk.incubator.vector.VectorOperators.UGE;
+import static quillstone.index.segment.Vectors.BYTES;
+import static quillstone.index.segment.Vectors.INTS;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+import quillstone.index.io.Section;
 
 /**
  * For each document of a window's stretch, a sum of bounds on its clauses' scores, in whole
@@ -50,7 +50,7 @@ public final class ScoreSums {
   private final byte[] sums = new byte[DocWindow.MAX_DOCS];
   private final BitmapAdder bitmaps = new BitmapAdder();
   private final PostingBatch batch = new PostingBatch(new int[PostingBatch.LENGTH]);
-  
+
   /** What each impact adds, once a list is long enough to have that worked out. */
   private final int[] units = new int[ImpactScale.MAX + 1];
 
@@ -60,7 +60,6 @@ public final class ScoreSums {
   // The term whose postings are being added.
   private int weight;
   private int[] curve = new int[0];
-  
 
   private ScoreSums() {}
 
@@ -98,21 +97,16 @@ public final class ScoreSums {
     }
   }
 
-  
-
   /** Sets the term whose postings are added next. Its weight is in units. */
   public void weigh(double termWeight, int[] termCurve) {
     weight = (int) Math.ceil(termWeight * (1 << WEIGHT_BITS));
     curve = termCurve;
-    
   }
 
   /** What a posting of that term adds. */
   private int unitsOf(int impact) {
     return (curve[impact] * weight + ROUNDING) >> PRODUCT_BITS;
   }
-
-  
 
   /** Adds a posting of that term. */
   public void add(int doc, int impact) {
@@ -138,7 +132,9 @@ public final class ScoreSums {
   public void addList(MemorySegment memory, int base, long lows, long impacts, int count) {
     if (count < MIN_TABULATED) {
       for (int i = 0; i < count; i++) {
-        add(base + memory.get(Section.CHAR, lows + 2L * i), memory.get(ValueLayout.JAVA_BYTE, impacts + i) & ImpactScale.MAX);
+        add(
+            base + memory.get(Section.CHAR, lows + 2L * i),
+            memory.get(ValueLayout.JAVA_BYTE, impacts + i) & ImpactScale.MAX);
       }
       return;
     }
@@ -195,7 +191,11 @@ public final class ScoreSums {
 
   private int[] tabulate() {
     for (int impact = 0; impact < units.length; impact += INTS.length()) {
-      IntVector.fromArray(INTS, curve, impact).mul(weight).add(ROUNDING).lanewise(ASHR, PRODUCT_BITS).intoArray(units, impact);
+      IntVector.fromArray(INTS, curve, impact)
+          .mul(weight)
+          .add(ROUNDING)
+          .lanewise(ASHR, PRODUCT_BITS)
+          .intoArray(units, impact);
     }
     return units;
   }

@@ -1,9 +1,9 @@
 package quillstone.index.segment;
 
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorShape;
@@ -22,15 +22,21 @@ public final class Vectors {
   public static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
   public static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
 
-  /** Whether one instruction spreads 64 bytes by a mask. Without it the JVM takes many times as long. */
-  public static final boolean EXPAND_BYTES = T.i("ex",1)>0 && BYTES.length() == Long.SIZE && hasFlag("avx512_vbmi2");
+  /**
+   * Whether one instruction spreads 64 bytes by a mask. Without it the JVM takes many times as
+   * long.
+   */
+  public static final boolean EXPAND_BYTES = BYTES.length() == Long.SIZE && hasFlag("avx512_vbmi2");
 
   private Vectors() {}
 
   /** The JVM does not tell, but Linux does. */
   private static boolean hasFlag(String flag) {
     try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
-      return lines.filter(line -> line.startsWith("flags")).limit(1).anyMatch(line -> line.contains(flag));
+      return lines
+          .filter(line -> line.startsWith("flags"))
+          .limit(1)
+          .anyMatch(line -> line.contains(flag));
     } catch (IOException | UncheckedIOException _) {
       return false;
     }

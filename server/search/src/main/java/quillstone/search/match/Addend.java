@@ -1,16 +1,15 @@
 package quillstone.search.match;
 
-import quillstone.index.segment.Vectors;
-import quillstone.index.io.Prefetcher;
-import quillstone.index.segment.T;
-import quillstone.index.segment.ScoreSums;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.ScoreSums;
+import quillstone.index.segment.Vectors;
+
 /** One clause of a sum. Costs are in summed postings of a list. */
 final class Addend {
   // For each document of a window's stretch.
   private static final double CONSTANT_COST = 1 / 80.0;
-  private static final double BITMAP_COST = 1 / (Vectors.EXPAND_BYTES ? T.d("bc", 40) : 16);
+  private static final double BITMAP_COST = 1.0 / (Vectors.EXPAND_BYTES ? 40 : 16);
 
   /** For each match of a clause with several lists. */
   private static final int SCORING_COST = 8;
@@ -19,6 +18,7 @@ final class Addend {
   private static final double USUAL_SHARE = 0.6;
 
   final Matcher clause;
+  private final boolean constant;
 
   /** What summing it costs for each document of the segment. */
   final double cost;
@@ -29,24 +29,24 @@ final class Addend {
   /** Null unless the clause scores by one list. */
   private final @Nullable PostingsMatcher word;
 
-  Addend(Matcher clause, int segmentSize) {
+  Addend(Matcher clause, boolean required, int segmentSize) {
     this.clause = clause;
     double density = Math.min(1, clause.estimate / (double) segmentSize);
     word = clause instanceof PostingsMatcher own && own.narrowsExactly ? own : null;
     boolean constant = word == null && clause.isConstant();
+    this.constant = constant;
     cost =
         word == null
             ? CONSTANT_COST + (constant ? 0 : SCORING_COST * density)
             : density < BITMAP_COST || !word.rarest().isBitmap() ? density : BITMAP_COST;
-    gain = clause.bound * (1 - Math.sqrt(density) * (constant ? 0.99 : USUAL_SHARE));
+    double present = required ? 1 : Math.sqrt(density);
+    gain = clause.bound * (1 - present * (constant ? 1 : USUAL_SHARE));
   }
 
   /** The score that must be no more than {@link ScoreSums#MAX_WEIGHT} units. */
   double weight() {
-    return word == null ? clause.maxScore : word.bm25.weight;
+    return word == null ? 0 : word.bm25.weight;
   }
-
-  
 
   /**
    * Adds to the sum of each document of the window, and perhaps of others.
@@ -54,7 +54,7 @@ final class Addend {
    * @param scale the units in a score of 1
    */
   void addTo(ScoreSums sums, DocWindow among, double scale) {
-    
+
     if (word == null) {
       addByScoring(sums, among, scale);
       return;
@@ -64,12 +64,10 @@ final class Addend {
     word.rarest().addTo(sums);
   }
 
-  
-
   private void addByScoring(ScoreSums sums, DocWindow among, double scale) {
     DocWindow found = among.emptySpare();
     clause.collect(among, 0, found);
-    if (clause.isConstant()) {
+    if (constant) {
       sums.addUnits(found, (int) Math.ceil(clause.maxScore * scale));
       return;
     }
@@ -80,7 +78,7 @@ final class Addend {
       batch.retainFrom(0);
       for (int i = 0; i < batch.size; i++) {
         double bound = Math.min(clause.maxScore, batch.scores[i]);
-        sums.addUnits(batch.docs[i], (int) Math.ceil(bound * scale));
+        sums.addUnits(batch.docs[i], (int) Math.min(ScoreSums.MAX, Math.ceil(bound * scale)));
       }
     }
   }

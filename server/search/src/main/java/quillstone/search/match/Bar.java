@@ -31,6 +31,6 @@ interface Bar {
 
   /** Whether many do tie, so that each hit that is offered spares others. */
   default boolean meetsTies() {
- return false;
-}
+    return false;
+  }
 }

@@ -4,7 +4,6 @@ import static jdk.incubator.vector.VectorOperators.F2D;
 import static quillstone.index.segment.Vectors.DOUBLES;
 import static quillstone.index.segment.Vectors.INTS;
 
-import java.util.function.IntUnaryOperator;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
@@ -123,7 +122,7 @@ final class Bm25 {
       int frequency = scale.maxFrequency(impact, norms[p]);
       batch.scores[i] = score(frequency, norms[p]);
       batch.indexes[p] = batch.indexes[doubts];
- batch.indexes[doubts] = i;
+      batch.indexes[doubts] = i;
       doubts += scale.isMinFrequency(frequency, impact, norms[p]) ? 0 : 1;
     }
     return doubts;

@@ -1,8 +1,8 @@
 package quillstone.search.match;
 
-import quillstone.index.segment.Deletions;
 import com.carrotsearch.hppc.IntHashSet;
 import java.util.function.Consumer;
+import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
 
 /** Scores the live candidates of one segment exactly, and offers each at most once. */
@@ -25,7 +25,7 @@ final class CandidateScorer {
   }
 
   CandidateScorer(Matcher root, Scope scope, Deletions dead, Consumer<DocBatch> observer) {
- this.dead = dead;
+    this.dead = dead;
     this.observer = observer;
     this.root = root;
     this.scope = scope;
@@ -45,7 +45,7 @@ final class CandidateScorer {
 
   /** Takes candidates with their bounds. The best raise the bar for the others. */
   void offerBestFirst(DocBatch batch, TopScores top) {
- batch.removeAll(dead, scope.offered);
+    batch.removeAll(dead, scope.offered);
     for (long count = top.limit() + 4L; batch.size > 2 * count; count *= 3) {
       offerOnce(batch.takeBest((int) count), top);
       batch.retainFrom(root.needOf(top.barScore()));
@@ -60,8 +60,8 @@ final class CandidateScorer {
       IntHashSet seen = scope.offered == null ? new IntHashSet(4 * batch.size) : scope.offered;
       scope.offered = seen;
       for (int i = 0; i < batch.size; i++) {
- seen.add(batch.docs[i]);
-}
+        seen.add(batch.docs[i]);
+      }
       top.offer(segment, batch);
       if (seen.size() > MAX_REMEMBERED && top.forgetsLosers()) {
         rememberOnlyHits(seen, top);

@@ -17,7 +17,6 @@ final class ConjunctionMatcher extends Matcher {
 
   private final boolean shouldIsOptional;
   private final List<Matcher> excluded;
-  
 
   ConjunctionMatcher(
       List<Matcher> must,
@@ -42,6 +41,17 @@ final class ConjunctionMatcher extends Matcher {
     if (should != null) {
       should.parent = this;
     }
+  }
+
+  @Override
+  boolean isConstant() {
+    return !shouldIsOptional
+        && Arrays.stream(required).allMatch(each -> each.maxScore == 0 || each.isConstant());
+  }
+
+  @Override
+  boolean requires(Matcher clause) {
+    return equals(clause.parent) && !(shouldIsOptional && clause.equals(should));
   }
 
   @Override

@@ -14,7 +14,6 @@ final class DisMaxMatcher extends Matcher {
   private final Matcher[] clauses;
   private final float tieBreaker;
   private final double sumOfMaxScores;
-  
 
   private DisMaxMatcher(List<Matcher> clauses, float tieBreaker) {
     super(

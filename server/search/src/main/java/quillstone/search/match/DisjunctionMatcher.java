@@ -2,7 +2,6 @@ package quillstone.search.match;
 
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.DocWindow;
 import quillstone.search.match.CandidateChecks.Role;
 
@@ -18,7 +17,6 @@ final class DisjunctionMatcher extends Matcher {
   private final double[] remaining;
 
   private final int minimum;
-  
 
   DisjunctionMatcher(List<Matcher> clauses, int minimum) {
     super(

@@ -1,14 +1,15 @@
 package quillstone.search.match;
 
-import com.carrotsearch.hppc.IntHashSet;
-import quillstone.index.segment.Deletions;
-import jdk.incubator.vector.VectorMask;
 import static quillstone.index.segment.Vectors.INTS;
-import jdk.incubator.vector.IntVector;
+
+import com.carrotsearch.hppc.IntHashSet;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
 import org.apache.lucene.util.VectorUtil;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.Deletions;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.PostingBatch;
 

@@ -1,11 +1,10 @@
 package quillstone.search.match;
 
-import quillstone.index.segment.ImpactScale;
-import quillstone.index.segment.T;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Bisection;
 import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.NumberRange;
 import quillstone.search.account.SearchAccount;
 
@@ -14,7 +13,7 @@ abstract class DocSetMatcher extends DrivingMatcher {
   /** A set's bits of so many documents are read in the time of one look-up. */
   private static final double DOCS_PER_LOOKUP = 2000;
 
-private @Nullable Tier listed;
+  private @Nullable Tier listed;
 
   private DocSetMatcher(float score, long estimate, boolean narrowsExactly) {
     super(score, estimate, narrowsExactly);
@@ -139,8 +138,8 @@ private @Nullable Tier listed;
   static final class OfRange extends DocSetMatcher {
     private static final int COMMON_ONE_IN = 16;
 
- /** Finding its ends, in look-ups. */
- private static final int SEARCH_COST = 50;
+    /** Finding its ends, in look-ups. */
+    private static final int SEARCH_COST = 50;
 
     /** Each look at the range polls, since a document may have a great many values. */
     private final SearchAccount account;

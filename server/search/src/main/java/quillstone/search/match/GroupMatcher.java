@@ -3,11 +3,11 @@ package quillstone.search.match;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
-import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
 
 /**
- * A leaf of a query in all the segments of a group. A pass that a term or a phrase drives is weighed by its <em>lead</em>: the segment in which it has the most searched postings.
+ * A leaf of a query in all the segments of a group. A pass that a term or a phrase drives is
+ * weighed by its <em>lead</em>: the segment in which it has the most searched postings.
  */
 final class GroupMatcher extends Matcher {
   /** A deferred clause is bound at once in so many documents, since its estimate matters there. */
@@ -124,8 +124,6 @@ final class GroupMatcher extends Matcher {
     return checkOrder;
   }
 
-  
-
   @Override
   @SuppressWarnings("ReferenceEquality")
   float combineBounds(boolean here) {
@@ -142,14 +140,15 @@ final class GroupMatcher extends Matcher {
       findLead();
     }
     double gap = bound - need;
- double passes = gap <= bound ? 1 : Math.min(repeats, gap / bound);
-if (lead == null) {
-      chooser.consider(this, null, present == 0 ? 0 : chooser.cost(0, 0, 0, present) + costOfListing, passes);
+    double passes = gap <= bound ? 1 : Math.min(repeats, gap / bound);
+    if (lead == null) {
+      chooser.consider(
+          this, null, present == 0 ? 0 : chooser.cost(0, 0, 0, present) + costOfListing, passes);
       return;
     }
     int minImpact = lead.minImpact(need);
     Tier whole = lead.source(minImpact);
-    
+
     chooser.consider(this, null, cost(chooser, whole, whole.estimate(minImpact)), passes);
     for (Tier tier = whole.better; tier != null && !lead.addsParts; tier = tier.better) {
       double drop = bound - lead.bm25.boundOfImpact(tier.minImpact - 1);
@@ -190,7 +189,7 @@ if (lead == null) {
     lead = null;
     present = 0;
     costOfListing = 0;
-float most = 0;
+    float most = 0;
     float all = 0;
     for (int i = 0; i < matchers.length; i++) {
       present += matchers[i] != null && group.isOpen(i) ? 1 : 0;
@@ -202,7 +201,10 @@ float most = 0;
           lead = postings;
         }
       } else if (matchers[i] != null && group.isOpen(i)) {
-        costOfListing += matchers[i] instanceof DocSetMatcher set ? set.costOfListing(group.scopes[i].docs) + group.shares[i] * set.estimate : Double.POSITIVE_INFINITY;
+        costOfListing +=
+            matchers[i] instanceof DocSetMatcher set
+                ? set.costOfListing(group.scopes[i].docs) + group.shares[i] * set.estimate
+                : Double.POSITIVE_INFINITY;
       }
     }
     searchedPerLeadPosting = lead == null ? 0 : all / lead.estimate;

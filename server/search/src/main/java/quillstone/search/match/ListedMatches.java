@@ -1,10 +1,11 @@
 package quillstone.search.match;
 
+import com.carrotsearch.hppc.IntArrayList;
+import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
 import quillstone.index.segment.Positions;
-import quillstone.index.segment.DocWindow;
-import com.carrotsearch.hppc.IntArrayList;
+
 /** The matches of a clause that has no list of its own. All have the lowest impact. */
 final class ListedMatches extends ListPostings {
   private static final ThreadLocal<DocWindow> WINDOWS =

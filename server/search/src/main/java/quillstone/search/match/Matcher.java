@@ -2,9 +2,7 @@ package quillstone.search.match;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
-import quillstone.index.segment.ScoreSums;
 
 /**
  * One clause of a query, in one segment or in a {@link SegmentGroup}. Owned by one thread at a
@@ -22,8 +20,6 @@ abstract class Matcher {
 
   /** A need is below the bar by this share of the highest score, which outweighs all rounding. */
   private static final double ROUNDING = 1e-4;
-
-  
 
   /** No document scores more, to the last bit. */
   final float maxScore;
@@ -68,6 +64,11 @@ abstract class Matcher {
     return false;
   }
 
+  /** Whether each of its matches must match this one of its own clauses. */
+  boolean requires(Matcher clause) {
+    return false;
+  }
+
   /** Removes documents that surely do not match with the need, 64 at a time. */
   abstract void narrow(DocWindow window, double need);
 
@@ -106,7 +107,8 @@ abstract class Matcher {
 
   /**
    * Like {@link #narrow}, but it goes on to look at single documents' impacts. With no need it may
-   * leave any document. It may take documents out to offer them itself. It is asked of the outermost clause that adds up scores.
+   * leave any document. It may take documents out to offer them itself. It is asked of the
+   * outermost clause that adds up scores.
    */
   void prune(DocWindow window, Bar bar, int segmentSize) {
     narrow(window, bar.need());
@@ -132,10 +134,6 @@ abstract class Matcher {
   List<Matcher> addends() {
     return List.of();
   }
-
-  
-
-  
 
   /**
    * Works its bound out from those of its clauses.

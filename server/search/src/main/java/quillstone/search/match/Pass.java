@@ -9,8 +9,8 @@ import quillstone.index.segment.Segment;
 import quillstone.model.cluster.ShardSet;
 
 /**
- * Reads the matches of one leaf, its <em>driver</em>, in each segment of a group, and
- * looks those candidates up in the other clauses. That lowers the driver's {@link Matcher#bound}.
+ * Reads the matches of one leaf, its <em>driver</em>, in each segment of a group, and looks those
+ * candidates up in the other clauses. That lowers the driver's {@link Matcher#bound}.
  */
 final class Pass {
   /** A list of so few postings is loaded whole. */
@@ -136,7 +136,7 @@ final class Pass {
     }
     if (batch.size > 0) {
       Scope searched = group.scopes[scope];
-      
+
       new CandidateScorer(root, searched).offerBestFirst(batch, top);
     }
   }
@@ -148,8 +148,8 @@ final class Pass {
     int[] ranges = searched.ranges;
     batch.size = 0;
     if (tier.size == 0) {
- range = ranges.length;
-} else if (range == 0 && readsAcrossGaps(tier, minImpact, ranges)) {
+      range = ranges.length;
+    } else if (range == 0 && readsAcrossGaps(tier, minImpact, ranges)) {
       nextDoc = source.read(nextDoc, searched.to(), minImpact, batch);
       range = nextDoc < searched.to() ? 0 : ranges.length;
       batch.retainRanges(ranges);

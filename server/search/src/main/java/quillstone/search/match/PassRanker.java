@@ -1,6 +1,5 @@
 package quillstone.search.match;
 
-import quillstone.index.segment.T;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -18,27 +17,23 @@ import quillstone.model.cluster.ShardSet;
  */
 public final class PassRanker {
   /** Looking up one candidate costs about as much as taking so many documents through windows. */
-  private static final int DOCS_PER_LOOKUP = T.i("dl", 250);
+  private static final int DOCS_PER_LOOKUP = 250;
 
   /** Or as summing so many postings. */
-  private static final double POSTINGS_PER_LOOKUP = T.d("pl", 10);
+  private static final double POSTINGS_PER_LOOKUP = 10;
 
   /** The same for starting on windows at all. */
-  private static final int WINDOWS_COST = T.i("wc", 1500);
+  private static final int WINDOWS_COST = 1500;
 
   /** Scoring a document that ties costs so many lookups. Windows drop ties unscored. */
-  private static final int TIE_COST = T.i("tc", 20);
+  private static final int TIE_COST = 20;
 
   private static final int MANY_TIES = 16;
-
-  
 
   /** A step ends after so many batches, or sooner if they have a full one's candidates. */
   private static final int BATCHES_PER_STEP = 8;
 
-  
-
-private final QueryPlan plan;
+  private final QueryPlan plan;
   private final ShardSet shards;
   private final TopScores top;
   private final List<Scope> scopes;
@@ -132,7 +127,7 @@ private final QueryPlan plan;
     root = plan.bind(group, top.barScore());
     nextScope = end;
     renewBudget(group);
-    
+
     return true;
   }
 
@@ -141,7 +136,10 @@ private final QueryPlan plan;
     for (int i = 0; i < segments.scopes.length; i++) {
       docs += segments.isOpen(i) ? segments.scopes[i].docs : 0;
     }
-    budget = WINDOWS_COST + (double) docs / DOCS_PER_LOOKUP + (root == null ? 0 : Matchers.costOfSumming(root, docs) / POSTINGS_PER_LOOKUP);
+    budget =
+        WINDOWS_COST
+            + (double) docs / DOCS_PER_LOOKUP
+            + (root == null ? 0 : Matchers.costOfSumming(root, docs) / POSTINGS_PER_LOOKUP);
   }
 
   private boolean startPass(Matcher query) {

@@ -1,6 +1,7 @@
 package quillstone.search.match;
 
 import static quillstone.index.segment.Vectors.BYTES;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Occurrences;
@@ -47,8 +48,6 @@ public abstract class PhraseCounter {
     count(some, count, false, frequencies);
     return frequencies;
   }
-
-  
 
   /** Scores so many documents that the batch's indexes list. With no scorer, a match gets 0. */
   final void score(DocBatch batch, int present, @Nullable Bm25 bm25) {

@@ -2,7 +2,6 @@ package quillstone.search.match;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.Postings;
@@ -59,8 +58,6 @@ abstract class PostingsMatcher extends DrivingMatcher {
       parts[i].retain(window, minImpact);
     }
   }
-
-  
 
   @Override
   final void prune(DocWindow window, Bar bar, int segmentSize) {

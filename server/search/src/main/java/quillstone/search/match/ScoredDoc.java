@@ -1,8 +1,8 @@
 package quillstone.search.match;
 
-import quillstone.index.segment.IdOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.IdOrder;
 import quillstone.index.segment.Segment;
 
 /** A hit, whose id is read when it is first needed. Owned by one thread at a time. */
@@ -31,16 +31,16 @@ public final class ScoredDoc {
   static int compare(ScoredDoc a, ScoredDoc b) {
     return a.score != b.score
         ? Float.compare(b.score, a.score)
-        : a.segment == b.segment && (a.rank | b.rank) >= 0 ? a.rank - b.rank : Arrays.compareUnsigned(a.id(), b.id());
+        : a.segment == b.segment && (a.rank | b.rank) >= 0
+            ? a.rank - b.rank
+            : Arrays.compareUnsigned(a.id(), b.id());
   }
-
-  
 
   /** The documents of a segment that win a tie with it. */
   @SuppressWarnings("ReferenceEquality")
   IdLimit limitIn(Segment other) {
     IdOrder order = other == segment ? segment.idOrder() : null;
- return order != null ? IdLimit.first(segment, order.rank(doc)) : IdLimit.upTo(other, id());
+    return order != null ? IdLimit.first(segment, order.rank(doc)) : IdLimit.upTo(other, id());
   }
 
   public Segment segment() {

@@ -96,8 +96,8 @@ public final class SegmentSearch {
   /** The same with a window of at most so many documents, from 64 to {@link DocWindow#MAX_DOCS}. */
   public boolean nextWindow(int maxDocs) {
     if (matcher == null || range == ranges.length) {
- finish();
- return false;
+      finish();
+      return false;
     }
     window = WINDOWS.get();
     holdsOnlyMatches = false;
@@ -211,7 +211,10 @@ public final class SegmentSearch {
     return new IdOrderRanker(matcher, segment, order, isSearched).rank(top, scope.docs);
   }
 
-  /** Offers the window's documents that may be hits, and leaves the window undefined. Some are offered only when there is no next window, or the search turns to passes. */
+  /**
+   * Offers the window's documents that may be hits, and leaves the window undefined. Some are
+   * offered only when there is no next window, or the search turns to passes.
+   */
   public void rankWindow(TopScores top) {
     if (holdsOnlyMatches) {
       ranker().rankMatches(window, top);

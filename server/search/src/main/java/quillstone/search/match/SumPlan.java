@@ -1,9 +1,10 @@
 package quillstone.search.match;
 
-import quillstone.index.segment.T;
+import java.util.ArrayList;
 import java.util.List;
-import quillstone.index.segment.ScoreSums;
 import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.ScoreSums;
+
 /**
  * Chooses which clauses of a sum are <em>summed</em> over whole windows. The others are
  * <em>assumed</em> to give their bounds, and are looked up for the documents that are left. Each
@@ -11,13 +12,13 @@ import quillstone.index.segment.DocWindow;
  */
 final class SumPlan {
   /** What a document that the sums leave costs later on. */
-  private static final double SURVIVOR_COST = T.d("sc", 25);
+  private static final double SURVIVOR_COST = 25;
 
   /** Sums that are too high by this share of the need leave e times as many documents. */
-  private static final double SPREAD = T.d("sp", 0.08);
+  private static final double SPREAD = 0.08;
 
   /** About the share of documents that even the closest sums leave. */
-  private static final double LEAST_LEFT = 1 / T.d("ll", 4000);
+  private static final double LEAST_LEFT = 1 / 4000.0;
 
   // The highest score, and about the highest that any document gets.
   final double bound;
@@ -32,15 +33,24 @@ final class SumPlan {
   /** For each place among those, the most that the clauses from there on can score. */
   private final double[] remaining;
 
+  /** What constants give nearly every document. */
+  private final double certain;
+
   private int summed;
 
-  SumPlan(List<Matcher> clauses, int segmentSize) {
+  /** An inner conjunction stays whole, since it is in far fewer documents than its clauses. */
+  SumPlan(Matcher whole, int segmentSize) {
+    var clauses = new ArrayList<Matcher>();
+    List<Matcher> own = whole.addends();
+    Matchers.flatten(own.isEmpty() ? List.of(whole) : own, clauses);
+    double sure = 0;
     addends = new Addend[clauses.size()];
     double heaviest = 0;
     double squares = 0;
     boolean constant = true;
     for (int i = 0; i < addends.length; i++) {
-      Addend addend = new Addend(clauses.get(i), segmentSize);
+      Addend addend = new Addend(clauses.get(i), whole.requires(clauses.get(i)), segmentSize);
+      sure += addend.gain == 0 ? addend.clause.bound : 0;
       addends[i] = addend;
       heaviest = addend.weight() > heaviest ? addend.weight() : heaviest;
       squares += (double) addend.clause.bound * addend.clause.bound;
@@ -52,6 +62,7 @@ final class SumPlan {
       remaining[i] = remaining[i + 1] + addends[i].clause.bound;
     }
     bound = remaining[0];
+    certain = sure;
     likelyBest = Math.min(bound, Math.sqrt(3 * squares));
     maxScale = ScoreSums.MAX_WEIGHT / heaviest;
     areConstant = constant;
@@ -87,7 +98,7 @@ final class SumPlan {
     double left = LEAST_LEFT;
     int count = addends.length;
     for (; count > 0; count--) {
-      double more = left * Math.expm1(addends[count - 1].gain / (SPREAD * need));
+      double more = left * Math.expm1(addends[count - 1].gain / spread(need));
       if (more * SURVIVOR_COST > addends[count - 1].cost) {
         break;
       }
@@ -101,7 +112,7 @@ final class SumPlan {
     double left = share;
     int count = summed;
     for (; count < addends.length; count++) {
-      double fewer = -left * Math.expm1(-addends[count].gain / (SPREAD * need));
+      double fewer = -left * Math.expm1(-addends[count].gain / spread(need));
       if (fewer * SURVIVOR_COST < addends[count].cost) {
         break;
       }
@@ -133,5 +144,9 @@ final class SumPlan {
     for (int i = summed; i < addends.length && batch.size > 0; i++) {
       addends[i].clause.check(batch, need - remaining[i + 1], false);
     }
+  }
+
+  private double spread(double need) {
+    return SPREAD * (need > certain ? need - certain : need);
   }
 }

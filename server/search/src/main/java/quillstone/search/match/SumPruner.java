@@ -1,44 +1,42 @@
 package quillstone.search.match;
 
-import java.util.List;
-import quillstone.index.io.Prefetcher;
-import quillstone.index.segment.T;
-import quillstone.index.segment.ScoreSums;
 import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.ScoreSums;
+
 /**
  * Removes the documents whose clauses cannot add up to the need. It ignores how the clauses are
- * nested and which are required, so that a rare word in the title is not lumped with the same word's
- * long list in the body.
+ * nested and which are required, so that a rare word in the title is not lumped with the same
+ * word's long list in the body.
  *
- * <p>It adds up whole windows as its {@link SumPlan} says. Where hits are wanted, the documents that
- * this leaves wait as {@link Survivors} until they are many or the segment ends. The best of them
- * then raise the bar, so most are never looked up. Costs are in summed postings of a list.
+ * <p>It adds up whole windows as its {@link SumPlan} says. Where hits are wanted, the documents
+ * that this leaves wait as {@link Survivors} until they are many or the segment ends. The best of
+ * them then raise the bar, so most are never looked up. Costs are in summed postings of a list.
  */
 final class SumPruner {
   /** Looking up one document in one clause. */
-  private static final double PROBE_COST = T.d("prc", 10);
+  private static final double PROBE_COST = 10;
 
   /** Setting up and reading the sum of one document. */
-  private static final double SUM_COST = 1 / T.d("suc", 50);
+  private static final double SUM_COST = 1 / 50.0;
 
   /** Sums have room for this many times the need. */
-  private static final double HEADROOM = T.d("hr", 1.4);
+  private static final double HEADROOM = 1.4;
 
   /** With no bar yet, it is taken to become this share of the likely best score. */
-  private static final double LIKELY_NEED = T.d("ln", 0.5);
+  private static final double LIKELY_NEED = 0.5;
 
-  /** If the first window leaves more documents, its best are scored before the others are listed. */
-  private static final int MANY_AT_FIRST = T.i("mf", 384);
+  /**
+   * If the first window leaves more documents, its best are scored before the others are listed.
+   */
+  private static final int MANY_AT_FIRST = 384;
 
-  private static final int MAX_SURVIVORS = T.i("ms", 3000);
+  private static final int MAX_SURVIVORS = 3000;
 
   /** So many survivors for each hit are looked up first. */
-  private static final int FIRST_PER_HIT = T.i("fh", 4);
+  private static final int FIRST_PER_HIT = 4;
 
-  
-private final Matcher whole;
+  private final Matcher whole;
   private final SumPlan plan;
   private final Survivors survivors = new Survivors();
 
@@ -51,13 +49,9 @@ private final Matcher whole;
   /** The words of the longest window so far. A window that is no longer adds few hits. */
   private int longest;
 
-  /** An inner conjunction stays whole, since it is in far fewer documents than its clauses. */
   SumPruner(Matcher whole, int segmentSize) {
     this.whole = whole;
-    var clauses = new ArrayList<Matcher>();
-    List<Matcher> addends = whole.addends();
-    Matchers.flatten(addends.isEmpty() ? List.of(whole) : addends, clauses);
-    plan = new SumPlan(clauses, segmentSize);
+    plan = new SumPlan(whole, segmentSize);
   }
 
   /**
@@ -97,8 +91,8 @@ private final Matcher whole;
       }
       survivors.addAll(batch);
       int most = bar.meetsTies() ? firstBatch(bar) : MAX_SURVIVORS;
- if (survivors.size() > most) {
- offerUntil(most / 2, bar);
+      if (survivors.size() > most) {
+        offerUntil(most / 2, bar);
         bar.removeTies(window);
         batch.start();
       }
@@ -171,7 +165,13 @@ private final Matcher whole;
   private void chooseScale(Bar bar, boolean isFirst) {
     double most = Math.max(HEADROOM * bar.need(), isFirst || bar.need() <= 0 ? plan.likelyBest : 0);
     most = bar.need() > 0 ? Math.min(most, 2 * HEADROOM * bar.need()) : most;
-    scale = Math.min(plan.maxScale, (ScoreSums.MAX - 1) / Math.min(Math.max(most - plan.assumed(), most / 2), plan.bound - plan.assumed() + most / 1000));
+    scale =
+        Math.min(
+            plan.maxScale,
+            (ScoreSums.MAX - 1)
+                / Math.min(
+                    Math.max(most - plan.assumed(), most / 2),
+                    plan.bound - plan.assumed() + most / 1000));
     scale = plan.areConstant ? Math.scalb(1.0, Math.getExponent(scale)) : scale;
   }
 

@@ -2,6 +2,7 @@ package quillstone.search.match;
 
 import java.util.Arrays;
 import org.apache.lucene.util.VectorUtil;
+
 /** Ascending documents that wait to be scored, each with a bound on its score. */
 final class Survivors {
   private static final int BINS = 64;
@@ -36,7 +37,8 @@ final class Survivors {
    * @param high bounds from this on count as equal
    */
   void takeBest(int count, double low, double high, DocBatch batch) {
-    double least = size <= 1.5 * count ? Matcher.NO_MATCH : boundOfBest(count, low, high, batch.counts);
+    double least =
+        size <= 1.5 * count ? Matcher.NO_MATCH : boundOfBest(count, low, high, batch.counts);
     int kept = 0;
     int taken = 0;
     for (int i = 0; i < size; i++) {

@@ -1,17 +1,14 @@
 package quillstone.search.match;
 
 import org.jspecify.annotations.Nullable;
-import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.Positions;
 import quillstone.index.segment.Postings;
-import quillstone.index.segment.ScoreSums;
 import quillstone.model.schema.Mapping;
 
 /** One term. */
 final class TermMatcher extends PostingsMatcher {
-  
 
   private final Postings postings;
   private @Nullable Positions positions;
@@ -34,8 +31,6 @@ final class TermMatcher extends PostingsMatcher {
   void collect(DocWindow among, double need, DocWindow found) {
     postings.collect(among, bm25.minImpact(need), found);
   }
-
-  
 
   /** It spends nothing on the documents that lack the term, which are most in a long query. */
   @Override
@@ -61,8 +56,6 @@ final class TermMatcher extends PostingsMatcher {
       scoreByPositions(batch, doubts);
     }
   }
-
-  
 
   /** Never needed for a keyword, whose impact always gives the frequency 1. */
   private void scoreByPositions(DocBatch batch, int count) {

@@ -38,10 +38,10 @@ final class TiePruner {
   }
 
   boolean hasModels() {
- return !models.isEmpty();
-}
+    return !models.isEmpty();
+  }
 
-/** Looks for a common score in a batch. */
+  /** Looks for a common score in a batch. */
   void study(DocBatch batch) {
     if (batch.size < MIN_TIES || failures >= MAX_FAILURES) {
       return;

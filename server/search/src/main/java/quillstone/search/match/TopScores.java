@@ -1,13 +1,8 @@
 package quillstone.search.match;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.util.NumericUtils;
-import org.apache.lucene.util.TernaryLongHeap;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.Bisection;
@@ -20,12 +15,11 @@ import quillstone.model.search.ScoreFloor;
  * The best hits so far, by score and then by id. Its <em>bar</em> is the floor, or the last of the
  * hits once there are enough. Owned by one thread at a time.
  *
- * <p>Most documents that reach the bar soon fall below it, so they <em>wait</em> in no order, and only
- * their scores move the bar. They are <em>settled</em> into a sorted list once many tie with it, or at
- * the end. Only that reads their ids' ranks, and it compares ids only between segments.
+ * <p>Most documents that reach the bar soon fall below it, so they <em>wait</em> in no order, and
+ * only their scores move the bar. They are <em>settled</em> into a sorted list once many tie with
+ * it, or at the end. Only that reads their ids' ranks, and it compares ids only between segments.
  */
 public final class TopScores {
-  
 
   /** So many more documents than are wanted may reach the bar before they are settled. */
   private static final int SPARE_TIES = 14;
@@ -66,7 +60,7 @@ public final class TopScores {
 
   /** The best first. */
   public List<ScoredDoc> hits() {
- settleWaiting();
+    settleWaiting();
     return settled;
   }
 
@@ -74,12 +68,16 @@ public final class TopScores {
     return limit;
   }
 
-  /** Whether it pays to remember which hits have been offered, so that they may come in any order. */
+  /**
+   * Whether it pays to remember which hits have been offered, so that they may come in any order.
+   */
   boolean wantsFew() {
     return limit <= FEW_HITS;
   }
 
-  /** Whether a document that is not among the hits may be offered again, even with too low a score. */
+  /**
+   * Whether a document that is not among the hits may be offered again, even with too low a score.
+   */
   boolean forgetsLosers() {
     return earlierPages == null;
   }
@@ -100,10 +98,11 @@ public final class TopScores {
   /** Keeps the window's documents that would be wanted with exactly the bar's score. */
   void retainTieWinners(Segment segment, DocWindow window) {
     enter(segment);
- if (waiting.size() - limit >= Math.max(0, (limit - PROMPT_HITS) / 4)) {
- settleWaiting();
-}
- IdLimit winners = tieWinners(segment); if (winners != null) {
+    if (waiting.size() - limit >= Math.max(0, (limit - PROMPT_HITS) / 4)) {
+      settleWaiting();
+    }
+    IdLimit winners = tieWinners(segment);
+    if (winners != null) {
       winners.retain(window);
     }
   }
@@ -161,7 +160,7 @@ public final class TopScores {
   int endOfWantedRanks(Segment segment, float score) {
     enter(segment);
     settleWaiting();
- IdLimit winners = score == barScore ? tieWinners(segment) : null;
+    IdLimit winners = score == barScore ? tieWinners(segment) : null;
     return score < barScore ? 0 : winners == null ? segment.size() : winners.count();
   }
 
@@ -247,6 +246,4 @@ public final class TopScores {
   private static @Nullable IdLimit limitOf(Segment segment, ScoreFloor place) {
     return place.lastId() == null ? null : IdLimit.upTo(segment, place.lastId().getBytes(UTF_8));
   }
-
-  
 }

@@ -1,20 +1,21 @@
 package quillstone.search.match;
 
-import quillstone.index.segment.Segment;
-import java.util.Arrays;
-import org.apache.lucene.util.ArrayUtil;
-import quillstone.index.segment.IdOrder;
-import org.apache.lucene.util.NumericUtils;
-import jdk.incubator.vector.LongVector;
-import java.util.ArrayList;
-import java.util.List;
-import quillstone.index.io.Prefetcher;
 import static quillstone.index.segment.Vectors.LONGS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import jdk.incubator.vector.LongVector;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.NumericUtils;
+import quillstone.index.io.Prefetcher;
+import quillstone.index.segment.IdOrder;
+import quillstone.index.segment.Segment;
 
 /**
  * The documents that reach the bar of a {@link TopScores} and are not yet in its order. Most soon
- * fall below it, so each is only a <em>key</em>: its score, above a number for its segment, above the
- * document. The settled hits have keys too, for their scores. Owned by one thread at a time.
+ * fall below it, so each is only a <em>key</em>: its score, above a number for its segment, above
+ * the document. The settled hits have keys too, for their scores. Owned by one thread at a time.
  */
 final class WaitingHits {
   private static final int DOC_BITS = 24;
@@ -27,8 +28,6 @@ final class WaitingHits {
   private static final int MAX_COUNTED = 80;
 
   private static final int MAX_INSERTED = 12;
-
-  
 
   private final List<Segment> segments = new ArrayList<>();
 
@@ -203,7 +202,9 @@ final class WaitingHits {
   }
 
   private static long keyOf(float score, int number, int doc) {
-    return ~((long) NumericUtils.floatToSortableInt(score) << Integer.SIZE | (long) number << DOC_BITS | doc);
+    return ~((long) NumericUtils.floatToSortableInt(score) << Integer.SIZE
+        | (long) number << DOC_BITS
+        | doc);
   }
 
   private static float scoreOf(long key) {

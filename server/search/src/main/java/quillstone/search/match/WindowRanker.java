@@ -1,11 +1,12 @@
 package quillstone.search.match;
 
-import quillstone.index.segment.Deletions;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.Deletions;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.Segment;
 import quillstone.model.cluster.ShardSet;
@@ -40,7 +41,6 @@ final class WindowRanker {
     segment = scope.segment();
     ties = new TiePruner(root);
     scorer = new CandidateScorer(root, scope, Deletions.NONE, ties::study);
-    
   }
 
   /** Nothing is pruned until the bar has risen, so a search for many hits starts with slices. */
@@ -169,11 +169,11 @@ final class WindowRanker {
     }
 
     @Override
- public boolean meetsTies() {
- return ties.hasModels();
-}
+    public boolean meetsTies() {
+      return ties.hasModels();
+    }
 
-@Override
+    @Override
     public int limit() {
       return takesBestFirst(top) ? top.limit() : 0;
     }
@@ -185,7 +185,8 @@ final class WindowRanker {
 
     @Override
     public boolean awaits(SumPruner pruner) {
-      return awaited.contains(pruner) || (takesBestFirst(top) && awaited.size() < MAX_AWAITED && awaited.add(pruner));
+      return awaited.contains(pruner)
+          || (takesBestFirst(top) && awaited.size() < MAX_AWAITED && awaited.add(pruner));
     }
 
     @Override
