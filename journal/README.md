@@ -85,6 +85,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [The sieve's ideas, one segment at a time, do not pay](unpacked-segments.md)
 - [One table over the young segments](young-table.md)
 - [Remembering the rankings of repeated queries](remembered-rankings.md)
+- [What a hedge of a few shards costs a leaf](cost-of-a-hedge.md)
 - [What a search costs between the dispatcher and the ranker](leaf-overhead.md)
 - [Hunting for the worst queries](query-hunt.md)
 - [Split a long search only on a quiet node](splitting-long-searches.md)

@@ -23,3 +23,17 @@ Every id and score was equal. The machine was busy, so only ratios compare.
 | Only a threshold: a floor at the true 10th hit, for nothing | 198 | 149 | 0.76 for each repeat, so 0.91 of *busy* |
 
 With other statistics a quarter of the repeats are ranked again in full, because their last hits tie. Equal scores do not prove equal frequencies and lengths, so a document that lost by its id may now be ahead.
+
+So two things changed. A query that seems new costs only its `hashCode` and one slot of a table, unless repeats are common. And coordinators score on the totals of the table of common words, which they share.
+
+## On real nodes
+
+Three nodes of 500,000 documents, *busy* at 700 a second with its writes and slow shards. The driver audited 131 answers under load and 20 at rest, and found nothing wrong.
+Of the look-ups that found a ranking, 61% reused it, 24% scored it again and 15% ranked everything. Rare words' counts move, since writes aim at top hits.
+
+- **Hedges looked too, at first.** A look costs several passes over the query's objects, which came to about what the hedges saved. Now only a ranking of an eighth of the node's shards does.
+- **A floor must not shorten what is remembered.** The next repeat may come from a coordinator that has none. We found that by reading, as three nodes never ask each other.
+
+## Not built
+
+Totals, facets and sorts are not remembered. A ranking that proves insufficient could still give the next attempt a floor, for about 1% of *busy*.

@@ -51,6 +51,10 @@ So the table needs a floor, several segments or two fields to gain much. It is n
 | Gathering a list through a bitmap of the candidates (`a5995e68`) | None, and removed |
 | Surveys of rare terms from the table (`a3946167`) | None on all of a query's terms (1.03, and 1.0 on real text), and removed. Rare terms alone were not timed. |
 | Loading all short lists before sifting | None |
+| Touching each line of a list before marking or sweeping it, on a machine whose third cache others shared | 0.94 |
+| Touching the ids and places of a batch's likely hits together | 0.985 |
+| Dropping other shards only among the survivors, when most shards are wanted | 0.88 for nine shards of ten |
+| Touching dense rows or opened lists too; bisecting short lists; other limits for sweeping | None |
 | Searching a list at 4, 8, 16 or 48 postings a candidate; sweeping from 12, 24 or 48 lists | Within 2% |
 
 ## When it pays

@@ -75,7 +75,7 @@ final class RememberingScan implements HitScan {
     this.wanted = wanted;
     this.memory = memory;
     this.slot = slot;
-    widened = slot.isKept() ? widen(task) : task;
+    widened = widen(task);
     RecalledRanking recalled = slot.recall(setting.snapshot.views());
     attempt = recalled == null ? rankAll(Outcome.ABSENT) : startFrom(recalled);
   }
@@ -111,15 +111,14 @@ final class RememberingScan implements HitScan {
       return true;
     }
     memory.count(attempt.outcome);
-    if (slot.isKept()) {
-      float bar = isFull ? found.getLast().score() : attempt.floor.score();
-      slot.keep(
-          setting.snapshot.views(),
-          attempt.shards,
-          found,
-          bar,
-          isFull || attempt.floor.lastId() != null);
-    }
+
+    float bar = isFull ? found.getLast().score() : attempt.floor.score();
+    slot.keep(
+        setting.snapshot.views(),
+        attempt.shards,
+        found,
+        bar,
+        isFull || attempt.floor.lastId() != null);
     return false;
   }
 
@@ -151,14 +150,13 @@ final class RememberingScan implements HitScan {
   }
 
   private Attempt startFrom(RecalledRanking recalled) {
-    ScoreFloor floor = widened.floor().max(recalled.completeTo(() -> setting.plan().ceiling()));
-    if (floor.isAbove(task.floor())
-        && (!slot.isKept() || recalled.countFrom(floor.score()) < task.search().limit())) {
+    // A higher floor of this search's own would cost the next one, which may have none, its hits.
+    ScoreFloor floor = recalled.completeTo(() -> setting.plan().ceiling());
+    if (floor.isAbove(task.floor()) && recalled.countFrom(floor.score()) < task.search().limit()) {
       return rankAll(Outcome.INSUFFICIENT);
     }
     // Shards that are not wanted now stay covered, since the next search will lack others.
-    ShardSet shards =
-        slot.isKept() ? wanted.union(recalled.shards().intersect(setting.snapshot.held())) : wanted;
+    ShardSet shards = wanted.union(recalled.shards().intersect(setting.snapshot.held()));
     boolean rescores = !recalled.hasPresentScores();
     var started =
         new Attempt(

@@ -105,7 +105,10 @@ record TableStage(
             : floorId == null ? null : floorId.getBytes(UTF_8);
     var search =
         new TableSearch(
-            view, shards.containsAll(setting.snapshot.present()) ? null : shards, setting.account);
+            view,
+            shards.containsAll(setting.snapshot.present()) ? null : shards,
+            2 * shards.size() < setting.snapshot.held().size(),
+            setting.account);
     List<ScoredDoc> hits = ranker.rank(search, limit, top.barScore(), barId);
     if (hits == null) {
       return false;

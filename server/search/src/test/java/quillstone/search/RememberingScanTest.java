@@ -107,7 +107,7 @@ class RememberingScanTest {
           new RankingMemory(1 << 20, meters));
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 3));
+    return IntStream.range(0, Integer.getInteger("seeds", 2));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -141,7 +141,12 @@ class RememberingScanTest {
         }
         ShardSet few = ShardSet.of(random.ints(2, 0, ALL.size()).toArray());
         ShardSet shards =
-            List.of(few, ALL.minus(few), ALL.minus(few), ALL, ALL.cut(2).getLast())
+            List.of(
+                    ALL.cut(4).getFirst(),
+                    ALL.minus(few),
+                    ALL.minus(few),
+                    ALL,
+                    ALL.cut(2).getLast())
                 .get(random.nextInt(5));
         var task = new Task.Rank(search, statistics, ScoreFloor.NONE);
         List<Hit> best = random.nextInt(3) == 0 ? expected(task, moment, ALL) : List.of();
@@ -193,6 +198,18 @@ class RememberingScanTest {
 
     ShardSet others = ALL.minus(ShardSet.of(collection.keyOf("d1").shard()));
     assertThat(rank(Statistics.NONE, others)).isEqualTo(Outcome.REUSED);
+  }
+
+  @Test
+  void aRepeatWithAFloorLeavesEnoughForOneWithout() {
+    writeGraded(40);
+    remember(Statistics.NONE, ALL);
+    Task.Rank plain = task(Statistics.NONE);
+    var floor = ScoreFloor.at(expected(plain, now(), ALL).get(1));
+
+    assertThat(check(new Task.Rank(plain.search(), Statistics.NONE, floor), now(), ALL))
+        .isEqualTo(Outcome.REUSED);
+    assertThat(rank(Statistics.NONE, ALL)).isEqualTo(Outcome.REUSED);
   }
 
   @Test

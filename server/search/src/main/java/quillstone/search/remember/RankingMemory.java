@@ -41,7 +41,7 @@ public final class RankingMemory {
   /** About 500 terms. The heap that a digest takes is charged to no search. */
   private static final int MAX_QUERY_BYTES = 1 << 17;
 
-  /** A ranking of a smaller share of the node's shards, such as a hedge, is not worth keeping. */
+  /** A ranking of a smaller share of the node's shards, such as a hedge, is not worth the look. */
   private static final int KEPT_ONE_IN = 8;
 
   /** A node in several copysets ranks a query once for each. */
@@ -78,15 +78,15 @@ public final class RankingMemory {
   public @Nullable RankingSlot slotOf(
       Object store, Task.Rank task, ShardSet shards, ShardSet held) {
     Search search = task.search();
-    boolean isKept = KEPT_ONE_IN * shards.size() >= held.size();
-    if (!search.ranksOnly() || search.limit() < 1 || search.limit() > MAX_HITS) {
+    if (!search.ranksOnly()
+        || search.limit() < 1
+        || search.limit() > MAX_HITS
+        || KEPT_ONE_IN * shards.size() < held.size()) {
       return null;
     }
     boolean isRepeat =
-        isKept
-            && repeats.note(
-                search.query().hashCode() + search.limit() + System.identityHashCode(store),
-                shards);
+        repeats.note(
+            search.query().hashCode() + search.limit() + System.identityHashCode(store), shards);
     if (!(isRepeat || repeats.areRepeatsCommon())
         || SearchWeight.of(search.query()) > MAX_QUERY_BYTES) {
       return null;
@@ -98,7 +98,7 @@ public final class RankingMemory {
     for (int i = 1; found != null && !found.shards().intersects(shards); i++) {
       found = i < MAX_RANKINGS_OF_A_QUERY ? find(++key, check) : null;
     }
-    return found == null && !isKept ? null : new RankingSlot(this, key, check, task, found, isKept);
+    return new RankingSlot(this, key, check, task, found);
   }
 
   public void count(Outcome outcome) {

@@ -17,26 +17,18 @@ public final class RankingSlot {
   private final long check;
   private final int[] factors;
   private final @Nullable RememberedRanking found;
-  private final boolean isKept;
 
   RankingSlot(
       RankingMemory memory,
       long key,
       long check,
       Task.Rank task,
-      @Nullable RememberedRanking found,
-      boolean isKept) {
+      @Nullable RememberedRanking found) {
     this.memory = memory;
     this.key = key;
     this.check = check;
     this.found = found;
-    this.isKept = isKept;
     factors = ScoreFactors.of(task);
-  }
-
-  /** Whether the search's own ranking is to be {@linkplain #keep kept}. */
-  public boolean isKept() {
-    return isKept;
   }
 
   /** What is known of these views, if anything is. */

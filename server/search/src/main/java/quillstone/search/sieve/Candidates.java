@@ -86,10 +86,10 @@ final class Candidates {
     size = kept;
   }
 
-  /** Keeps those whose impact is 0. */
-  void retainAbsent() {
-    int kept = 0;
-    for (int i = 0; i < size; i++) {
+  /** From this one on, keeps those whose impact is 0. */
+  void retainAbsent(int from) {
+    int kept = from;
+    for (int i = from; i < size; i++) {
       docs[kept] = docs[i];
       sums[kept] = sums[i];
       kept += (impacts[i] - 1) >>> 31;
@@ -97,11 +97,11 @@ final class Candidates {
     size = kept;
   }
 
-  void retainShards(YoungTable table, ShardSet shards) {
-    for (int i = 0; i < size; i++) {
+  void retainShards(YoungTable table, ShardSet shards, int from) {
+    for (int i = from; i < size; i++) {
       impacts[i] = shards.contains(table.shard(docs[i])) ? 0 : 1;
     }
-    retainAbsent();
+    retainAbsent(from);
   }
 
   /** Gives their indexes, roughly from the highest units down if they are many. */

@@ -41,7 +41,7 @@ final class ListProber {
       if (lists.program.kind[node] == QueryProgram.RANGE) {
         testBuckets(lists.address[node], lists.maxImpact[node], count, impacts);
       }
-    } else if ((long) count * SEARCH_COST < length) {
+    } else if ((long) count * SEARCH_COST < length && length >= INTS.length()) {
       search(memory, lists.address[node], length, docs, count, impacts);
     } else {
       mark(memory, lists.address[node], length);
@@ -112,6 +112,7 @@ final class ListProber {
       Arrays.fill(marks, (char) 0);
       epoch = 1 << IMPACT_BITS;
     }
+    memory.touch(from, length);
     for (int at = from; at < from + length; at++) {
       int posting = memory.get(at);
       marks[posting >>> IMPACT_BITS] = (char) (epoch | (posting & MAX_IMPACT));

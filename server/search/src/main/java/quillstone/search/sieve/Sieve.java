@@ -74,6 +74,7 @@ final class Sieve {
     for (int i = 0; i < plan.excludedCount; i++) {
       exclude(search, plan.excluded[i]);
     }
+    search.screenSurvivors(candidates);
   }
 
   /**
@@ -96,7 +97,8 @@ final class Sieve {
     }
     int highest = sweep.highest();
     sweep.finish(highest / 4, 0, candidates);
-    search.retainShards(candidates);
+    search.screenNew(candidates, 0);
+    search.screenSurvivors(candidates);
     return highest;
   }
 
@@ -106,6 +108,7 @@ final class Sieve {
   }
 
   private void addList(TableSearch search, int node, int least) {
+    int before = candidates.size;
     int base = lists.base[node] | plan.clauses[node];
     if (program.kind[node] == RANGE) {
       addBuckets(search, node, least, base);
@@ -113,7 +116,7 @@ final class Sieve {
       candidates.addAll(
           search.memory(), lists.address[node], lists.count[node], least, base, lists.slope[node]);
     }
-    search.retainShards(candidates);
+    search.screenNew(candidates, before);
   }
 
   private void addBuckets(TableSearch search, int node, int least, int base) {
@@ -135,7 +138,7 @@ final class Sieve {
       }
     } else if (kind == TERM && lists.dense[node] != 0) {
       probe(search, node);
-      candidates.retainAbsent();
+      candidates.retainAbsent(0);
     }
   }
 
@@ -186,6 +189,6 @@ final class Sieve {
     }
     plan.keepSteps(unswept);
     sweep.finish(plan.need[0] - plan.left[0], clauses, candidates);
-    search.retainShards(candidates);
+    search.screenNew(candidates, 0);
   }
 }

@@ -47,6 +47,7 @@ final class SweptSums {
   }
 
   void addList(IntMemory memory, int from, int count, int base, int slope) {
+    memory.touch(from, count);
     int rounded = (base + (1 << DROPPED_BITS)) << IMPACT_BITS;
     for (int at = from; at < from + count; at++) {
       int posting = memory.get(at);

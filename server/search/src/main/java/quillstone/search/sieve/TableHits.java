@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.io.Prefetcher;
 import quillstone.search.match.ScoredDoc;
 import quillstone.search.table.TableView;
 import quillstone.search.table.YoungTable;
@@ -36,6 +37,18 @@ final class TableHits {
     scores = new float[limit];
     barScore = floor;
     barIdStart = floorId == null ? Long.MAX_VALUE : YoungTable.startOf(floorId);
+  }
+
+  /**
+   * Loads what judging these documents will read. In a loop of its own the cache misses overlap.
+   */
+  void touch(int[] candidates, float[] theirScores, int count) {
+    long loaded = 0;
+    for (int i = 0; i < count; i++) {
+      int doc = candidates[i] & ~(Float.floatToRawIntBits(theirScores[i] - barScore) >> 31);
+      loaded += view.table.idStart(doc) + view.place(doc);
+    }
+    Prefetcher.keep((int) loaded);
   }
 
   boolean mayWant(int doc, float score) {

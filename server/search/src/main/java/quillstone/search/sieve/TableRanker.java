@@ -201,6 +201,9 @@ public final class TableRanker {
   /** Returns how many are wanted but in doubt, and leaves those in the batch. */
   private int offer(TableLeaves leaves, int count, TableSearch search, TableHits hits) {
     float[] scores = scorer.score(leaves, count);
+    if (!leaves.exact) {
+      hits.touch(batch.docs, scores, count);
+    }
     int unsure = 0;
     for (int i = 0; i < count; i++) {
       int doc = batch.docs[i];

@@ -11,8 +11,10 @@ import quillstone.search.table.YoungTable;
  * Where one ranking runs.
  *
  * @param shards null if every live document is wanted
+ * @param wantsFew whether most live documents are of other shards
  */
-public record TableSearch(TableView view, @Nullable ShardSet shards, SearchAccount account) {
+public record TableSearch(
+    TableView view, @Nullable ShardSet shards, boolean wantsFew, SearchAccount account) {
   YoungTable table() {
     return view.table;
   }
@@ -21,9 +23,17 @@ public record TableSearch(TableView view, @Nullable ShardSet shards, SearchAccou
     return view.table.memory;
   }
 
-  void retainShards(Candidates candidates) {
-    if (shards != null) {
-      candidates.retainShards(view.table, shards);
+  /** Drops other shards' candidates from this one on, if those are most. */
+  void screenNew(Candidates candidates, int from) {
+    if (shards != null && wantsFew) {
+      candidates.retainShards(view.table, shards, from);
+    }
+  }
+
+  /** Drops what that has left of them. */
+  void screenSurvivors(Candidates candidates) {
+    if (shards != null && !wantsFew) {
+      candidates.retainShards(view.table, shards, 0);
     }
   }
 }

@@ -8,6 +8,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import quillstone.index.io.AnonymousPages;
 import quillstone.index.io.BlockPool;
+import quillstone.index.io.Prefetcher;
 import quillstone.index.io.SpareMemory;
 
 /**
@@ -57,6 +58,15 @@ public final class IntMemory implements AutoCloseable {
 
   public int get(int address) {
     return segment.get(JAVA_INT_UNALIGNED, offsetOf(address));
+  }
+
+  /** Loads so many ints. The processor would fetch a list ahead only after its first lines. */
+  public void touch(int address, int count) {
+    int loaded = 0;
+    for (int at = address; at < address + count; at += LINE_INTS) {
+      loaded += get(at);
+    }
+    Prefetcher.keep(loaded);
   }
 
   /** One of the bytes that start at an address. */

@@ -284,7 +284,10 @@ class TableRankingTest {
       byte[] floorId = floor.lastId() == null ? null : floor.lastId().getBytes(UTF_8);
       List<ScoredDoc> hits =
           ranker.rank(
-              new TableSearch(view, shards, account), search.limit(), floor.score(), floorId);
+              new TableSearch(view, shards, asked % 2 == 0, account),
+              search.limit(),
+              floor.score(),
+              floorId);
       if (hits == null) {
         return;
       }
