@@ -13,12 +13,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.document.Change;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
@@ -73,8 +76,9 @@ class UpkeepTest {
     }
   }
 
-  @Test
-  void aMergeThatKeepsAnExportWaitingIsGivenUp() throws IOException {
+  @ParameterizedTest(name = "of an erasure with time to spare: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMergeThatKeepsAnExportWaitingIsGivenUp(boolean erasing) throws IOException {
     var largeMerge = new StallingGate();
     var heapForOneMerge = new StoreSettings(2, 2, 1, 0.8, 2 * ROOMY, 300 << 10, Duration.ofDays(1));
     var settings = new IndexSettings(1, 1, heapForOneMerge);
@@ -93,8 +97,13 @@ class UpkeepTest {
                             "sealed "
                                 + new String(random.ints(8_000, '#', '0').toArray(), 0, 8_000)))
                 .toList());
-        index.checkpoint();
+        if (!erasing || from > 0) {
+          index.checkpoint();
+        }
       }
+      index.apply(erasing ? List.of(changes.takedown("d0")) : List.of());
+      CompletableFuture<?> erased =
+          erasing ? index.store().erase(index.all, TimeUnit.DAYS.toNanos(1)) : merging;
       await(merging);
 
       try (ShardExport export = Copies.export(index, 0, 1, 2)) {
@@ -108,9 +117,10 @@ class UpkeepTest {
       } finally {
         largeMerge.resume();
       }
+      await(erased);
       await(index.node.tidy());
       assertThat(index.meters.get("quillstone.index.merged.rows").counter().count())
-          .isEqualTo(2_000);
+          .isEqualTo(erasing ? 1_999 : 2_000);
     }
   }
 

@@ -122,6 +122,9 @@ final class FileCopy {
     /** It may take so many times as long as the pull's own peer took, and its patience. */
     private static final int SLOWEST = 3;
 
+    /** Leaving it loses all that it has sent, so a long copy is worth a longer wait. */
+    private static final int SPENT_PER_SILENCE = 8;
+
     private final PullSteps steps;
     private final long startNanos = local.loop.nanos();
     private long allowedNanos = Long.MAX_VALUE;
@@ -153,9 +156,11 @@ final class FileCopy {
     }
 
     private void watch() {
+      long spentNanos = local.loop.nanos() - startNanos;
       boolean late =
-          steps.unansweredNanos() >= SourcePatience.FIRST_NANOS
-              || local.loop.nanos() - startNanos > allowedNanos;
+          steps.unansweredNanos()
+                  >= Math.max(SourcePatience.FIRST_NANOS, spentNanos / SPENT_PER_SILENCE)
+              || spentNanos > allowedNanos;
       // The pull must not go on while files are being put in place.
       if (late && local.imports.replacing().isEmpty()) {
         leave();

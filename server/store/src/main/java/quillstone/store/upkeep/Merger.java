@@ -132,18 +132,22 @@ public final class Merger implements AutoCloseable {
 
   /**
    * Rewrites the first of these segments if the index still has it, with as many of the rest as
-   * fit. It may instead only wait for a merge that has it. It fails if there is no room.
+   * fit. It may instead only wait for a merge that has it, or for an export. It fails if there is
+   * no room.
    */
-  CompletableFuture<Void> rewrite(List<SegmentFile> wanted, DoubleSupplier urgency) {
-    return anySize.run(() -> rewriteHere(wanted, urgency));
+  CompletableFuture<Void> rewrite(List<SegmentFile> wanted, ErasureHaste haste) {
+    return anySize.run(() -> rewriteHere(wanted, haste));
   }
 
   /** The same on this thread. */
-  void rewriteHere(List<SegmentFile> wanted, DoubleSupplier urgency)
+  void rewriteHere(List<SegmentFile> wanted, ErasureHaste haste)
       throws IOException, InterruptedException {
-    if (!merge(
+    BooleanSupplier unwanted = () -> haste.canWait() && yieldsToExports();
+    if (unwanted.getAsBoolean()) {
+      Thread.sleep(PAUSE);
+    } else if (!merge(
         (free, room) -> firstToRewrite(wanted, free, room),
-        sources -> joinLarge(sources, urgency, () -> false))) {
+        sources -> joinLarge(sources, haste::urgency, unwanted))) {
       awaitMerges();
     }
   }
@@ -279,7 +283,7 @@ public final class Merger implements AutoCloseable {
         onlyDue ? (free, room) -> policy(fanIn, limit).chooseDue(free, room) : byPolicy(fanIn);
     // One that begins in spite of an export is not given up for it.
     boolean mayYield = !onlyDue && exports.get() == 0;
-    BooleanSupplier unwanted = () -> mayYield && yieldsToExports() && heap.isAwaited();
+    BooleanSupplier unwanted = () -> mayYield && yieldsToExports();
     List<MaskedSource> sources = claim(rested(choice), files.folder().space());
     if (sources.isEmpty()) {
       return;
@@ -318,7 +322,10 @@ public final class Merger implements AutoCloseable {
     }
   }
 
-  /** Only the thread for small merges has heap of its own. */
+  /**
+   * Only the thread for small merges has heap of its own. One that is unwanted ends if another
+   * waits for that.
+   */
   private void joinLarge(
       List<MaskedSource> sources, DoubleSupplier urgency, BooleanSupplier unwanted)
       throws IOException {
@@ -326,7 +333,7 @@ public final class Merger implements AutoCloseable {
         RewriteHeap.bytesOf(sources),
         limit.heapBytes(),
         anySize::isClosed,
-        () -> join(sources, urgency, unwanted));
+        () -> join(sources, urgency, () -> unwanted.getAsBoolean() && heap.isAwaited()));
   }
 
   private void join(List<MaskedSource> sources, DoubleSupplier urgency, BooleanSupplier unwanted)

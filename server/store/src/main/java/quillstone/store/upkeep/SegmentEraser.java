@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +34,7 @@ public final class SegmentEraser implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentEraser.class);
 
   /** Less than one thread rewrites. */
-  private static final double BYTES_PER_NANO = 0.05;
+  private static final double BYTES_PER_NANO = 0.08;
 
   /**
    * Rewriting one segment costs a fraction of joining several, so those of this size are not
@@ -90,13 +90,13 @@ public final class SegmentEraser implements AutoCloseable {
   private ShardSet rewriteAll(ShardSet shards, long spareNanos)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    DoubleSupplier urgency = () -> (double) (System.nanoTime() - startNanos + 1) / spareNanos;
     // A flush or a merge that began earlier may be copying a version that has since been taken
     // down.
     committer.checkpoint().join();
     merger.awaitMerges();
     Map<SegmentFile, ShardSet> tainted = findTainted(shards);
-    rewriteSideBySide(List.copyOf(tainted.keySet()), spareNanos, urgency);
+    var haste = new ErasureHaste(startNanos, spareNanos, nanosFor(tainted.keySet()));
+    rewriteSideBySide(List.copyOf(tainted.keySet()), haste);
     ShardSet left = ShardSet.EMPTY;
     while (true) {
       tainted.keySet().retainAll(state.peek().files());
@@ -105,7 +105,7 @@ public final class SegmentEraser implements AutoCloseable {
       }
       List<SegmentFile> wanted = nextOf(List.copyOf(tainted.keySet()));
       try {
-        rewrite(wanted, urgency);
+        rewrite(wanted, haste);
       } catch (CompletionException e) {
         if (!(e.getCause() instanceof IOException noRoom)) {
           throw e;
@@ -121,14 +121,13 @@ public final class SegmentEraser implements AutoCloseable {
   /**
    * Takes the largest segments on several threads. Whatever fails is left to the one that follows.
    */
-  private void rewriteSideBySide(List<SegmentFile> tainted, long spareNanos, DoubleSupplier urgency)
-      throws IOException {
+  private void rewriteSideBySide(List<SegmentFile> tainted, ErasureHaste haste) throws IOException {
     long largestBytes = tainted.stream().mapToLong(SegmentFile::bytes).max().orElse(1);
     var large =
         new ConcurrentLinkedQueue<>(
             tainted.stream().filter(file -> file.bytes() > largestBytes / 4).toList());
-    double nanos = large.stream().mapToLong(SegmentFile::bytes).sum() / BYTES_PER_NANO;
-    long needed = Math.min(large.size(), (long) Math.ceil(nanos / Math.max(1, spareNanos)));
+    long needed =
+        Math.min(large.size(), Math.ceilDiv(nanosFor(large), Math.max(1, haste.spareNanos())));
     long fitting = roomBytes() / MergeRoom.erasureBytes(largestBytes) / 2;
     long threads = Math.min(Math.min(needed, fitting), rewriters.threads());
     var running = new ArrayList<CompletableFuture<Void>>();
@@ -137,7 +136,7 @@ public final class SegmentEraser implements AutoCloseable {
           rewriters.run(
               () -> {
                 for (SegmentFile file; (file = large.poll()) != null; ) {
-                  merger.rewriteHere(List.of(file), urgency);
+                  merger.rewriteHere(List.of(file), haste);
                   letOldFilesGo();
                 }
               }));
@@ -156,6 +155,10 @@ public final class SegmentEraser implements AutoCloseable {
     }
   }
 
+  private static long nanosFor(Collection<SegmentFile> rewritten) {
+    return (long) (rewritten.stream().mapToLong(SegmentFile::bytes).sum() / BYTES_PER_NANO);
+  }
+
   private long roomBytes() throws IOException {
     Disk.Space space = files.folder().space();
     return space.freeBytes() - space.reserveBytes();
@@ -168,17 +171,16 @@ public final class SegmentEraser implements AutoCloseable {
   }
 
   /** The sources of earlier rewrites and merges take room until the last of them is freed. */
-  private void rewrite(List<SegmentFile> wanted, DoubleSupplier urgency)
-      throws InterruptedException {
+  private void rewrite(List<SegmentFile> wanted, ErasureHaste haste) throws InterruptedException {
     try {
-      merger.rewrite(wanted, urgency).join();
+      merger.rewrite(wanted, haste).join();
     } catch (CompletionException e) {
       if (!(e.getCause() instanceof IOException)) {
         throw e;
       }
       merger.awaitMerges();
       awaitRemovals(ShardSet.range(0, ShardSet.MAX_SHARDS)).join();
-      merger.rewrite(wanted, urgency).join();
+      merger.rewrite(wanted, haste).join();
     }
   }
 
