@@ -26,6 +26,13 @@ public final class Maps {
     return new ShardMap(1, all, Layout.place(shards, data, copysetsEach));
   }
 
+  /** The map with further nodes, y0, y1, ..., that are only relays. */
+  public static ShardMap withRelays(ShardMap map, int relays, int racks) {
+    var all = new ArrayList<>(map.members());
+    all.addAll(members("y", relays, racks, List.of(Role.RELAY)));
+    return new ShardMap(map.revision(), all, map.copysets());
+  }
+
   public static List<Role> dataRoles(boolean relayed) {
     return relayed ? List.of(Role.DATA, Role.RELAY) : List.of(Role.DATA);
   }

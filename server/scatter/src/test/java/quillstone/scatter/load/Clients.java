@@ -21,12 +21,11 @@ import quillstone.testkit.world.World;
 final class Clients {
   static final long DEADLINE_NANOS = 250 * MILLIS;
 
-  /** What the HTTP layer keeps back for the way in and out. */
-  private static final long MARGIN_NANOS = 15 * MILLIS;
+  /** A query with less time left is not sent again. */
+  private static final long LAST_NANOS = 15 * MILLIS;
 
   private static final long QUIET_NANOS = 50 * MILLIS;
   private static final double VOCABULARY = 1_000_000;
-  private static final boolean PILOTS = Boolean.getBoolean("pilots");
   private static final float HUGE_COST = 10_000;
 
   /** What one query came to. It is a miss until it is answered. */
@@ -118,8 +117,8 @@ final class Clients {
   }
 
   /** Words that no document holds need no floor, and so no pilot. */
-  private static Statistics statistics(List<Query> words) {
-    return PILOTS
+  private Statistics statistics(List<Query> words) {
+    return cluster.hosts.noisy()
         ? new Statistics(Map.of(), Map.of((Query.Term) words.getFirst(), 1_000_000L))
         : Statistics.NONE;
   }
@@ -127,7 +126,9 @@ final class Clients {
   private void send(Call call, Search search) {
     NodeId to = coordinators.get(random.nextInt(coordinators.size()));
     var machine = world.machine(to);
-    long remainingNanos = call.dueNanos + DEADLINE_NANOS - MARGIN_NANOS - world.nanos();
+    long timeoutNanos = call.dueNanos + DEADLINE_NANOS - world.nanos();
+    boolean refusing = cluster.coordinators.get(to).gate().isRefusing();
+    long remainingNanos = timeoutNanos - cluster.hosts.marginNanos(timeoutNanos, refusing);
     if (shunned.contains(to) && shunned.size() < coordinators.size()) {
       send(call, search);
       return;
@@ -154,7 +155,7 @@ final class Clients {
         QUIET_NANOS,
         () -> {
           if (call.tookNanos != Long.MAX_VALUE
-              || world.nanos() - call.dueNanos > DEADLINE_NANOS - MARGIN_NANOS) {
+              || world.nanos() - call.dueNanos > DEADLINE_NANOS - LAST_NANOS) {
             return;
           }
           var machine = world.machine(coordinator);

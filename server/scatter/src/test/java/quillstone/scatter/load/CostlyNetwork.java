@@ -12,26 +12,16 @@ import quillstone.scatter.message.ShardRequest;
 
 /** A node's network, on which one thread pays for each message sent and received, in turn. */
 final class CostlyNetwork implements Network {
-  /** A system call and a wake-up. */
-  static final long MESSAGE_NANOS = Long.getLong("messageMicros", 20) * MICROS;
-
-  /** On a virtual machine of one core it is ten times as much. */
-  static final long LEAF_MESSAGE_NANOS =
-      Long.getLong("leafMessageMicros", MESSAGE_NANOS / MICROS) * MICROS;
-
-  /** Coding one errand or piece, and the bookkeeping and merging that go with it. */
-  private static final long ITEM_NANOS = Long.getLong("itemNanos", 2 * MICROS);
-
   private final Network network;
   private final Loop thread;
   private final LongConsumer processor;
-  private final long messageNanos;
+  private final Hosts.Cost cost;
   private long freeAtNanos;
   private long messages;
 
   /** The processor is told of all the time that messages take from it. */
-  CostlyNetwork(Network network, Loop thread, long messageNanos, LongConsumer processor) {
-    this.messageNanos = messageNanos;
+  CostlyNetwork(Network network, Loop thread, Hosts.Cost cost, LongConsumer processor) {
+    this.cost = cost;
     this.network = network;
     this.thread = thread;
     this.processor = processor;
@@ -63,7 +53,7 @@ final class CostlyNetwork implements Network {
   }
 
   private void inTurn(Object message, Runnable action) {
-    long costNanos = messageNanos + ITEM_NANOS * items(message);
+    long costNanos = cost.messageNanos() + cost.itemNanos() * items(message);
     processor.accept(costNanos);
     freeAtNanos = Math.max(freeAtNanos, thread.nanos()) + costNanos;
     thread.schedule(freeAtNanos - thread.nanos(), action);

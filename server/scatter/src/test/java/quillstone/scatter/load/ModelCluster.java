@@ -1,5 +1,8 @@
 package quillstone.scatter.load;
 
+import quillstone.scatter.Maps;
+import io.micrometer.core.instrument.Tag;
+import java.util.stream.Collectors;
 import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
 
@@ -28,6 +31,7 @@ import quillstone.testkit.world.World;
 /** The real coordinators, relays and leaves, over modelled processors. */
 final class ModelCluster {
   final World world;
+  final Hosts hosts;
   final ShardMap map;
   final Map<NodeId, ModelNode> dataNodes = new LinkedHashMap<>();
   final Map<NodeId, Searches> coordinators = new LinkedHashMap<>();
@@ -37,15 +41,22 @@ final class ModelCluster {
   private final List<CostlyNetwork> networks = new ArrayList<>();
 
   ModelCluster(Shape shape, long seed) {
+    this(shape, Hosts.QUIET, seed);
+  }
+
+  ModelCluster(Shape shape, Hosts hosts, long seed) {
+    this.hosts = hosts;
     this.shape = shape;
     this.world = new World(seed);
-    this.map = shape.map();
-    Delay usual = Delay.between(100 * MICROS, 500 * MICROS);
-    world.fabric().setLatency(usual.withTail(0.005, Delay.anyScale(MILLIS, 10 * MILLIS)));
+    this.map = Maps.withRelays(shape.map(), hosts.relays(), shape.racks());
+    world.fabric().setLatency(hosts.latency());
     for (Member member : map.members()) {
       Boot boot = world.machine(member.id()).start();
+      hosts.disturb(world, boot.loop(), member.has(Role.DATA));
       if (member.has(Role.DATA)) {
         startDataNode(member.id(), boot);
+      } else if (member.has(Role.RELAY)) {
+        SearchRelay.start(boot.loop(), askersNetwork(boot), () -> map, shape.settings(), meters);
       } else {
         startCoordinator(member.id(), boot);
       }
@@ -64,15 +75,29 @@ final class ModelCluster {
             .sum();
   }
 
+  /** Every counter that is not zero, summed over all nodes. */
+  String counters() {
+    return meters.getMeters().stream()
+        .filter(meter -> meter instanceof Counter counter && counter.count() > 0)
+        .map(
+            meter ->
+                meter.getId().getName().replace("quillstone.search.", "")
+                    + meter.getId().getTags().stream().map(Tag::getValue).toList()
+                    + (long) ((Counter) meter).count())
+        .sorted()
+        .collect(Collectors.joining(" "));
+  }
+
   long messagesSent() {
     return networks.stream().mapToLong(CostlyNetwork::messagesSent).sum();
   }
 
   private void startDataNode(NodeId id, Boot boot) {
-    var node = new ModelNode(boot.loop(), shape);
+    var node = new ModelNode(boot.loop(), shape, hosts);
     var network =
         new CostlyNetwork(
-            boot.network(), boot.loop(), CostlyNetwork.LEAF_MESSAGE_NANOS, node::charge);
+            boot.network(), boot.loop(), hosts.leaf(), node::charge);
+    hosts.occupy(world, node);
     dataNodes.put(id, node);
     networks.add(network);
     SearchLeaf.start(boot.loop(), network, node, node, meters);
@@ -82,16 +107,20 @@ final class ModelCluster {
     }
   }
 
+  private CostlyNetwork askersNetwork(Boot boot) {
+    var network = new CostlyNetwork(boot.network(), boot.loop(), hosts.asker(), _ -> {});
+    networks.add(network);
+    return network;
+  }
+
   private void startCoordinator(NodeId id, Boot boot) {
-    var network =
-        new CostlyNetwork(boot.network(), boot.loop(), CostlyNetwork.MESSAGE_NANOS, _ -> {});
+    var network = askersNetwork(boot);
     EvidenceSource oneRoundTrip =
         () -> {
           var evidence = new CompletableFuture<Evidence>();
-          boot.loop().schedule(MILLIS, () -> evidence.complete(new Evidence.ByPeer()));
+          boot.loop().schedule(hosts.readOfMarks().nanos(boot.loop().random()), () -> evidence.complete(new Evidence.ByPeer()));
           return evidence;
         };
-    networks.add(network);
     coordinators.put(
         id,
         SearchCoordinator.start(

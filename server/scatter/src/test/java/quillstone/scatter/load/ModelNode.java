@@ -1,5 +1,9 @@
 package quillstone.scatter.load;
 
+import java.util.LinkedHashMap;
+import java.util.Collections;
+import quillstone.model.search.Hit;
+import quillstone.model.search.ScoreFloor;
 import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
@@ -31,7 +35,9 @@ final class ModelNode implements ShardSearcher, Prover {
   /** What a stale replica adds to the total. */
   private static final long STALE_MATCHES = 1_000_000;
 
-  private static final long JOB_NANOS = Long.getLong("jobMicros", 10) * MICROS;
+  private static final int COST_WITHOUT_FLOOR = 3;
+  private static final Hit HIT = new Hit(0, "filing", 1, 1, List.of(), new byte[0], Map.of());
+
   private static final long TERM_NANOS = 2 * MICROS;
 
   /** A job that is this many times dearer than the average is set aside. */
@@ -44,6 +50,7 @@ final class ModelNode implements ShardSearcher, Prover {
 
   private final Loop loop;
   private final Shape shape;
+  private final Hosts hosts;
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
   private final ArrayDeque<Queued> urgent = new ArrayDeque<>();
   private boolean urgentFirst;
@@ -57,7 +64,8 @@ final class ModelNode implements ShardSearcher, Prover {
   private List<ShardSet> provenApart = List.of();
   private Delay proofDelay = Delay.fixed(0);
 
-  ModelNode(Loop loop, Shape shape) {
+  ModelNode(Loop loop, Shape shape, Hosts hosts) {
+    this.hosts = hosts;
     this.loop = loop;
     this.shape = shape;
     this.idleCores = shape.cores();
@@ -168,14 +176,34 @@ final class ModelNode implements ShardSearcher, Prover {
 
   private long costNanos(Job job) {
     if (job.task() instanceof Task.Measure(List<Query.Term> terms)) {
-      return JOB_NANOS + TERM_NANOS * terms.size();
+      return hosts.jobNanos() + TERM_NANOS * terms.size();
     }
     double cost = Math.min(SLICE_COST, cost(job)) * loop.random().nextDouble(0.7, 1.3);
-    return JOB_NANOS + (long) (cost * job.shards().size() * shape.shardNanos());
+    long nanos = hosts.jobNanos() + (long) (cost * job.shards().size() * shape.shardNanos());
+    return hosts.noisy() && lacksFloor(job) ? COST_WITHOUT_FLOOR * nanos : nanos;
+  }
+
+  private static boolean lacksFloor(Job job) {
+    return job.task() instanceof Task.Rank rank && rank.floor().equals(ScoreFloor.NONE);
+  }
+
+  /** Enough for a pilot to find a floor, and for the ranking to bear it out. */
+  private List<Hit> hits(Task.Rank rank) {
+    int count = rank.floor().equals(ScoreFloor.NONE) ? rank.search().limit() : 1;
+    return hosts.noisy() ? Collections.nCopies(count, HIT) : List.of();
   }
 
   private static double cost(Job job) {
     return job.task() instanceof Task.Rank rank ? ((Query.Boost) rank.search().query()).boost() : 0;
+  }
+
+  /** Words that no document holds need no pilot. */
+  private Map<Query.Term, Long> holders(Task.Measure measure) {
+    var holders = new LinkedHashMap<Query.Term, Long>();
+    if (hosts.noisy()) {
+      measure.terms().forEach(term -> holders.put(term, 1L));
+    }
+    return holders;
   }
 
   private void report(Job job, long extraMatches) {
@@ -205,15 +233,15 @@ final class ModelNode implements ShardSearcher, Prover {
     return ShardSet.copyOf(slow);
   }
 
-  private static void answer(Job job, ShardSet shards, long extraMatches) {
+  private void answer(Job job, ShardSet shards, long extraMatches) {
     int count = shards.size();
     var totals = new Statistics.Field(20_000L * count, 5_000_000L * count);
     job.answer(
         shards,
         switch (job.task()) {
-          case Task.Rank _ -> new Finding.Ranked(List.of(), count + extraMatches, true, List.of());
-          case Task.Measure _ ->
-              new Finding.Measured(new Statistics(Map.of("body", totals), Map.of()));
+          case Task.Rank rank -> new Finding.Ranked(hits(rank), count + extraMatches, true, List.of());
+          case Task.Measure measure ->
+              new Finding.Measured(new Statistics(Map.of("body", totals), holders(measure)));
           case Task.Read _, Task.Expand _, Task.ListWords _, Task.CountWords _ ->
               Finding.empty(job.task());
         });

@@ -21,14 +21,17 @@ record Peak(List<Call> calls, long startNanos, double searches, double messages)
   private static final double SLOW_SHARE_PER_NODE = 0.01 / 264;
 
   static Peak run(Shape shape, double rate, PeakFault fault, int seconds, long seed) {
-    var cluster = new ModelCluster(shape, seed);
+    return run(new ModelCluster(shape, seed), rate, fault, seconds);
+  }
+
+  static Peak run(ModelCluster cluster, double rate, PeakFault fault, int seconds) {
     for (ModelNode node : cluster.dataNodes.values()) {
       node.setSlowness(StrictMath.pow(2, cluster.world.random().nextDouble(-0.5, 0.5)));
-      node.setSlowShare(Math.min(0.01, SLOW_SHARE_PER_NODE * shape.nodes()));
+      node.setSlowShare(Math.min(0.01, SLOW_SHARE_PER_NODE * cluster.dataNodes.size()));
       node.runUrgentFirst();
     }
     var clients = new Clients(cluster, rate);
-    clients.surveyOneIn(10);
+    clients.surveyOneIn(cluster.hosts.noisy() ? 25 : 10);
     cluster.world.runFor(SECONDS / 2);
     long startNanos = cluster.world.nanos();
     long searchesBefore = cluster.count("shard.searches", "task", "rank");

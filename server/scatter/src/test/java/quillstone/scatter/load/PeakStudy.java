@@ -10,18 +10,30 @@ import quillstone.scatter.ScatterSettings;
  * docs/query-path.md gives the command.
  */
 class PeakStudy {
+  /** Each simulated query costs as much as so many real ones, which shortens a run. */
+  private final int weight = Integer.getInteger("weight", 1);
+
+  private final Hosts hosts =
+      Boolean.getBoolean("noisy")
+          ? Hosts.noisy(
+              Long.getLong("jobMicros", 15) * 1_000,
+              Long.getLong("askerItemNanos", 750),
+              Integer.getInteger("relays", 0),
+              weight)
+          : Hosts.QUIET;
+
   private final Shape shape =
       new Shape(
           Integer.getInteger("nodes", 264),
           10,
           Integer.getInteger("coordinators", 12),
-          1,
-          Long.getLong("shardNanos", 1_200),
+          Integer.getInteger("cores", 1),
+          weight * Long.getLong("shardNanos", 2_500),
           Integer.getInteger("copysets", 0),
           false,
           new ScatterSettings(
               Long.getLong("tickMicros", 0) * 1_000,
-              ScatterSettings.DEFAULT.cellLeaves(),
+              Integer.getInteger("cellLeaves", ScatterSettings.DEFAULT.cellLeaves()),
               ScatterSettings.DEFAULT.pilotLeaves()));
 
   @Test
@@ -36,13 +48,14 @@ class PeakStudy {
   }
 
   private String row(PeakFault fault) {
-    Peak peak =
-        Peak.run(
-            shape,
-            Integer.getInteger("rate", 25_000),
+    var cluster = new ModelCluster(shape, hosts, Long.getLong("seed", 1));
+    double rate = (double) Integer.getInteger("rate", 25_000) / weight;
+    Peak peak = Peak.run(cluster, rate, fault, Integer.getInteger("seconds", 4));
+    return "| %s %s %d |%s"
+        .formatted(
             fault,
-            Integer.getInteger("seconds", 4),
-            Long.getLong("seed", 1));
-    return "| %s %s %d |".formatted(fault, peak.row(), peak.lastMissNanos() / 1_000_000);
+            peak.row(),
+            peak.lastMissNanos() / 1_000_000,
+            Boolean.getBoolean("counters") ? "\n" + cluster.counters() : "");
   }
 }

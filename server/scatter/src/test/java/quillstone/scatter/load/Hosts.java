@@ -1,0 +1,92 @@
+package quillstone.scatter.load;
+
+import static quillstone.testkit.world.Delay.MICROS;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import quillstone.testkit.world.Delay;
+import quillstone.testkit.world.SimLoop;
+import quillstone.testkit.world.World;
+
+/**
+ * The machines beneath a simulated cluster.
+ *
+ * @param jobNanos what a search costs a leaf beside its shards
+ * @param noisy whether machines stall, a search costs more without a floor, and the HTTP layer
+ *     keeps its real margin
+ * @param relays how many machines are only relays
+ */
+record Hosts(Cost asker, Cost leaf, long jobNanos, boolean noisy, int relays) {
+  /** The processor time for a message, in or out, and for each of its items. */
+  record Cost(long messageNanos, long itemNanos) {}
+
+  private static final Cost PLAIN =
+      new Cost(Long.getLong("messageMicros", 20) * MICROS, Long.getLong("itemNanos", 2 * MICROS));
+
+  static final Hosts QUIET = new Hosts(PLAIN, PLAIN, 10 * MICROS, false, 0);
+
+  private static final Delay STEAL = Delay.anyScale(MILLIS / 2, 20 * MILLIS);
+  private static final double MEAN_STEAL_NANOS = 5.3 * MILLIS;
+  private static final Delay COLLECTION = Delay.between(20 * MILLIS, 50 * MILLIS);
+
+  /**
+   * The virtual machines of journal/one-core-machines.md.
+   *
+   * @param weight how many real queries each simulated one stands for
+   */
+  static Hosts noisy(long jobNanos, long askerItemNanos, int relays, int weight) {
+    return new Hosts(
+        new Cost(32 * MICROS, weight * askerItemNanos),
+        new Cost(200 * MICROS, weight * 6_000L),
+        weight * jobNanos,
+        true,
+        relays);
+  }
+
+  Delay latency() {
+    return Delay.between(100 * MICROS, (noisy ? 2_000 : 500) * MICROS)
+        .withTail(0.005, Delay.anyScale(MILLIS, 10 * MILLIS));
+  }
+
+  Delay readOfMarks() {
+    return noisy
+        ? Delay.between(2 * MILLIS, 6 * MILLIS).withTail(0.15, STEAL)
+        : Delay.fixed(MILLIS);
+  }
+
+  /** The end of a query's time, which the shards do not get. */
+  long marginNanos(long timeoutNanos, boolean refusing) {
+    return noisy ? timeoutNanos / 10 * (refusing ? 3 : 2) : 15 * MILLIS;
+  }
+
+  /** Most leaves lose little time to their hosts, and a few half. Askers lose up to a quarter. */
+  void disturb(World world, SimLoop loop, boolean isLeaf) {
+    if (noisy) {
+      double luck = world.random().nextDouble(0.01, 1);
+      double stolen = isLeaf ? 0.03 * luck + 0.5 * StrictMath.pow(luck, 11) : luck / 4;
+      stallNowAndThen(world, loop, STEAL, MEAN_STEAL_NANOS * (1 - stolen) / stolen);
+      stallNowAndThen(world, loop, COLLECTION, 10 * SECONDS);
+    }
+  }
+
+  /** Writes take a tenth of a leaf, and compiling or merging half of one second in fifty. */
+  void occupy(World world, ModelNode leaf) {
+    if (noisy) {
+      long takenNanos = world.random().nextInt(50) == 0 ? 12 * MILLIS : 2 * MILLIS;
+      for (long at = 0; at < SECONDS; at += 20 * MILLIS) {
+        world.after(at + world.random().nextLong(20 * MILLIS), () -> leaf.charge(takenNanos));
+      }
+      world.after(SECONDS, () -> occupy(world, leaf));
+    }
+  }
+
+  private static void stallNowAndThen(World world, SimLoop loop, Delay stall, double gapNanos) {
+    world.after(
+        (long) (world.random().nextExponential() * gapNanos),
+        () -> {
+          long nanos = stall.nanos(world.random());
+          loop.starve(nanos);
+          world.after(nanos, () -> stallNowAndThen(world, loop, stall, gapNanos));
+        });
+  }
+}
