@@ -39,7 +39,7 @@ final class AskedShards {
     requireNonNull(counters.get(reason)).increment(shards);
   }
 
-  private static String tag(Enum<?> constant) {
+  static String tag(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 }

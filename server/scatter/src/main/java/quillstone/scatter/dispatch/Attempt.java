@@ -6,6 +6,9 @@ import quillstone.model.search.ScoreFloor;
 
 /** Some of a gather's shards, which wait in a queue and are then asked of one peer. */
 final class Attempt {
+  /** So few may all be slow by chance. More, with no answer for any, are a job that still runs. */
+  static final int FEW_SHARDS = 2;
+
   final Gather gather;
   final Reason reason;
 
@@ -54,6 +57,10 @@ final class Attempt {
 
   boolean isRepeat() {
     return reason != Reason.FIRST;
+  }
+
+  boolean isSmallRepeat() {
+    return isRepeat() && asked.size() <= FEW_SHARDS;
   }
 
   boolean isWanted() {

@@ -9,6 +9,9 @@ final class Call {
   /** Whether a reply has come since it was last reviewed. */
   boolean hasNews = true;
 
+  /** Whether any result has come. */
+  boolean isAnswered;
+
   /** Those that the peer had not begun by then. */
   int queuedShards;
 

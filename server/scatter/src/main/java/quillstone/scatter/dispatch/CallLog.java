@@ -50,6 +50,22 @@ final class CallLog {
     return awaited.isEmpty() ? 0 : nowNanos - awaited.getFirst().sentNanos();
   }
 
+  /** The age of the oldest work that it does not seem to have begun. */
+  long oldestQueuedNanos(long nowNanos) {
+    for (Call call : awaited) {
+      for (Attempt attempt : call.open()) {
+        if (attempt.isWanted() && isQueued(attempt)) {
+          return nowNanos - call.sentNanos();
+        }
+      }
+    }
+    return 0;
+  }
+
+  private boolean isQueued(Attempt attempt) {
+    return !attempt.partlyAnswered && !isOvertaken(attempt);
+  }
+
   /** Those that it had not begun at the last {@link #review}. */
   int queuedShards() {
     return queuedShards;
@@ -105,6 +121,12 @@ final class CallLog {
     return oldestNanos;
   }
 
+  /** Whether a review could find anything to repeat. */
+  boolean needsReview(long nowNanos) {
+    return !awaited.isEmpty()
+        && (awaited.getFirst().isAnswered || oldestAgeNanos(nowNanos) >= WaitEstimate.LATE_NANOS);
+  }
+
   /** Those that the last review looked at. */
   List<Call> reviewed() {
     return reviewed;
@@ -116,7 +138,7 @@ final class CallLog {
     call.hasNews = false;
     call.queuedShards = 0;
     for (Attempt attempt : call.open()) {
-      if (!attempt.partlyAnswered && !isOvertaken(attempt)) {
+      if (isQueued(attempt)) {
         call.queuedShards += attempt.asked.size();
       }
     }

@@ -43,6 +43,8 @@ final class CallTracker {
     for (ShardReply.Result result : reply.results()) {
       delivered |= result.finding() != null;
       if (call != null && result.item() < call.attempts().size()) {
+        call.hasNews = true;
+        call.isAnswered = true;
         more |= take(call.attempts().get(result.item()), result, peer, call, nowNanos);
       }
     }

@@ -1,5 +1,6 @@
 package quillstone.scatter.dispatch;
 
+import io.micrometer.core.instrument.Tags;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -32,16 +33,18 @@ public final class Dispatcher {
   private final Network.Port<ShardRequest> leaves;
   private final Network.Port<ShardRequest> relays;
   private final Ticker ticker;
+  private final Express express;
   private final ShardRouter router;
   private final AskedShards asked;
   private final Hedger hedger;
   private final CallTracker tracker;
+  private final StandingQueue ownQueue = new StandingQueue();
   private final Stopwatch sinceSweep = new Stopwatch();
   private Consumer<Runnable> beforeTick = Runnable::run;
   private ShardSet sample = ShardSet.EMPTY;
   private long nextId;
   private long gathers;
-  private long queueNanos;
+  private volatile long queueNanos;
   private long relayedQueueNanos;
   private Outlook outlook = Outlook.CLEAR;
   private boolean worked;
@@ -59,6 +62,7 @@ public final class Dispatcher {
     leaves = network.port(Level.LEAF.requests());
     relays = network.port(Level.RELAY.requests());
     ticker = new Ticker(loop, () -> beforeTick.accept(this::tick));
+    express = new Express(loop, this::sendPressing);
     router = new ShardRouter(network.self(), level, loop, maps, settings);
     asked = new AskedShards(level, meters);
     hedger = new Hedger(router, meters);
@@ -80,6 +84,7 @@ public final class Dispatcher {
           dispatcher.nextId = loop.random().nextLong(Long.MAX_VALUE / 2);
           dispatcher.tick();
         });
+    meters.gauge("quillstone.search.queue.seconds", Tags.of("at", AskedShards.tag(level)), dispatcher, each -> each.queueNanos / 1e9);
     network.listen(level.replies(), loop, dispatcher::receive);
     return dispatcher;
   }
@@ -100,9 +105,38 @@ public final class Dispatcher {
     start(gather, true);
   }
 
-  /** Sends a pilot straight to its few copysets. */
+  /** Sends a pilot straight to its few copysets, and before the next tick if that is long. */
   public void submitPilot(Gather gather) {
+    gather.markAsPilot();
     start(gather, false);
+  }
+
+  /** Where ticks are long, sends the pilots and the pressing repeats. Not during a tick. */
+  public void sendPressing() {
+    if (!hasLongTicks()) {
+      return;
+    }
+    long awakeNanos = ticker.awakeNanos();
+    List<Peer> owing = new ArrayList<>();
+    boolean busy = false;
+    for (Peer peer : router.peers()) {
+      busy |= !peer.calls.awaited().isEmpty();
+      if (peer.calls.needsReview(awakeNanos)) {
+        owing.add(peer);
+      }
+    }
+    review(owing, false, awakeNanos);
+    for (Peer peer : router.assignPressing(express, awakeNanos)) {
+      busy |= send(peer, false, awakeNanos);
+    }
+    if (busy) {
+      express.schedule();
+    }
+  }
+
+  /** Whether anything is sent between ticks. */
+  public boolean hasLongTicks() {
+    return Express.runsBetween(ticker.intervalNanos());
   }
 
   /** Takes up the latest map, as each tick does. Not to be called during one. */
@@ -135,12 +169,12 @@ public final class Dispatcher {
   }
 
   /**
-   * About a twentieth of a collection's shards. Behind relays they are the same for a whole tick,
+   * About a twentieth of a collection's shards. They are the same for a whole tick,
    * since each further copyset would cost a message.
    */
   public ShardSet sample(ShardSet collection) {
     Topology topology = router.topology();
-    if (!sample.intersects(collection) || !topology.hasRelays()) {
+    if (!sample.intersects(collection)) {
       sample = topology.samplerOf(collection, loop.random()).choose(ticker.awakeNanos());
     }
     return sample;
@@ -166,7 +200,7 @@ public final class Dispatcher {
   }
 
   private void start(Gather gather, boolean byRelays) {
-    gather.start(loop, gathers++);
+    gather.start(loop, gathers++, router.ticks());
     if (!gather.isOver()) {
       router.enqueue(gather, gather.missing(), Reason.FIRST, byRelays);
       ticker.request(gather.remainingNanos(loop.nanos()) / 4);
@@ -193,42 +227,50 @@ public final class Dispatcher {
     if (sweep) {
       sinceSweep.restart(awakeNanos);
     }
-    peers.forEach(peer -> peer.wait.waiting(peer.calls.review(sweep, awakeNanos), awakeNanos));
-    peers.forEach(peer -> hedger.repeatOverdue(peer, awakeNanos));
+    review(peers, sweep, awakeNanos);
     queueNanos =
-        Math.max(router.queueNanos(awakeNanos), relayedQueueNanos) + ticker.latenessNanos();
+        Math.max(router.queueNanos(awakeNanos), relayedQueueNanos) + ownQueue.with(ticker.latenessNanos(), awakeNanos);
     relayedQueueNanos /= 2;
     outlook = router.outlook(awakeNanos);
     router.assign(awakeNanos);
     boolean busy = router.hasWaiting();
     var silent = new ArrayList<NodeId>();
+    int calls = 0;
     for (Peer peer : peers) {
-      send(peer, awakeNanos);
+      calls += send(peer, peer.needsProbe(awakeNanos), awakeNanos) ? 1 : 0;
       busy |= !peer.calls.awaited().isEmpty() || !peer.outbox.isEmpty();
       if (peer.level == Level.LEAF && peer.is(Liveness.State.OUT_OF_REACH, awakeNanos)) {
         silent.add(peer.node);
       }
     }
     outOfReach = silent;
-    ticker.finish(worked, busy ? ticker.intervalNanos() : IDLE_NANOS);
+    express.earn(calls);
+    if (busy && hasLongTicks()) {
+      express.schedule();
+    }
+    ticker.finish(worked || calls > 0, busy ? ticker.intervalNanos() : IDLE_NANOS);
     worked = false;
+  }
+
+  private void review(List<Peer> peers, boolean sweep, long awakeNanos) {
+    peers.forEach(peer -> peer.wait.waiting(peer.calls.review(sweep, awakeNanos), awakeNanos));
+    peers.forEach(peer -> hedger.repeatOverdue(peer, awakeNanos));
   }
 
   private boolean mayRest(Peer peer, long awakeNanos) {
     long restNanos = peer.restNanos(awakeNanos);
     return restNanos > 0
-        && !peer.outbox.hasRepeatDueBy(loop.nanos() + restNanos + ticker.intervalNanos());
+        && !peer.outbox.hasRepeatDueBy(loop.nanos() + restNanos + ticker.intervalNanos() + WaitEstimate.PATIENCE_NANOS);
   }
 
-  private void send(Peer peer, long awakeNanos) {
-    boolean probe = peer.needsProbe(awakeNanos);
+  /** Returns whether it sent any work. */
+  private boolean send(Peer peer, boolean probe, long awakeNanos) {
     if (!probe && (peer.outbox.isEmpty() || mayRest(peer, awakeNanos))) {
-      return;
+      return false;
     }
     long mostJoined = ShardQueue.LONG_JOB_NANOS / Math.max(1, peer.costNanos(1));
     Outbox.Load load = peer.outbox.take(mostJoined, loop.nanos());
     asked.count(load.attempts());
-    worked |= !load.attempts().isEmpty();
     long[] awaited = peer.calls.awaitedIds();
     var call = new Call(nextId++, awakeNanos, load.attempts());
     peer.sent(call, probe, awakeNanos);
@@ -243,5 +285,6 @@ public final class Dispatcher {
                 awaited,
                 probe,
                 peer.trials.take(call.id(), awakeNanos)));
+    return !load.attempts().isEmpty();
   }
 }

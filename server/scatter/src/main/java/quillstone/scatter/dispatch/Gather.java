@@ -59,6 +59,8 @@ public final class Gather {
   private final ShardTally missing;
   private final List<ShardSet> stragglers = new ArrayList<>(0);
   private long number;
+  private long firstTick;
+  private boolean pilot;
   private Loop.Timer cutoff = () -> {};
   private long paceNanos = -1;
   private boolean paceSettled;
@@ -130,7 +132,8 @@ public final class Gather {
   }
 
   /** Gathers are numbered in the order in which they start. */
-  void start(Loop loop, long number) {
+  void start(Loop loop, long number, long firstTick) {
+    this.firstTick = firstTick;
     this.number = number;
     long remainingNanos = remainingNanos(loop.nanos());
     if (remainingNanos <= 0 || missing.leftCount() == 0) {
@@ -142,6 +145,19 @@ public final class Gather {
 
   long number() {
     return number;
+  }
+
+  /** The number of the first tick after its start. */
+  long firstTick() {
+    return firstTick;
+  }
+
+  void markAsPilot() {
+    pilot = true;
+  }
+
+  boolean isPilot() {
+    return pilot;
   }
 
   boolean isUrgent() {

@@ -25,6 +25,8 @@ final class HedgeBudget {
   /** Two slow peers then leave half of the budget for hedges of hedges, and for scouts. */
   private static final double PEER_SHARE = 0.25;
 
+  private static final double RESERVE = 0.1;
+
   private final double most;
   private final double[] accounts;
   private double saved;
@@ -49,8 +51,9 @@ final class HedgeBudget {
     }
   }
 
-  boolean trySpend(int shards) {
-    boolean enough = saved >= shards;
+  /** The last of it is kept for stragglers, which no waiting would bring. */
+  boolean trySpend(int shards, boolean stragglers) {
+    boolean enough = saved >= shards + (stragglers ? 0 : RESERVE * most);
     saved -= enough ? shards : 0;
     return enough;
   }

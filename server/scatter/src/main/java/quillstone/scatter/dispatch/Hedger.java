@@ -1,5 +1,6 @@
 package quillstone.scatter.dispatch;
 
+import static quillstone.scatter.dispatch.WaitEstimate.LATE_NANOS;
 import static quillstone.scatter.dispatch.WaitEstimate.PATIENCE_NANOS;
 
 import io.micrometer.core.instrument.Counter;
@@ -17,9 +18,6 @@ import quillstone.scatter.message.Level;
 final class Hedger {
   /** An attempt is overdue once it has taken this many times as long as its gather's others. */
   private static final int PACES = 2;
-
-  /** So few may all be slow by chance. More, with no answer for any, are a job that still runs. */
-  private static final int FEW_SHARDS = 2;
 
   /** Enough for a hedge at a long tick, and for hedges of its own slow shards. */
   private static final long LAST_CHANCE_NANOS = 3 * PATIENCE_NANOS;
@@ -78,7 +76,7 @@ final class Hedger {
 
   /**
    * Work stays with a silent leaf while its fellows are silent too. It may be their survivor, and
-   * only busy, and must not then get all of its work a second time.
+   * only busy, and must not then get all of its work a second time. It stays a little longer while they have queues, since most silences are brief.
    */
   private void leaveSilent(Attempt attempt, Peer peer, long nowNanos) {
     divide(
@@ -86,7 +84,10 @@ final class Hedger {
         attempt.unbacked(),
         (queue, shards) -> {
           if (queue.isRelayed() || !queue.allAre(State.SILENT, nowNanos)) {
-            reroute(attempt, peer, shards, nowNanos);
+            long graceNanos = Math.min(PATIENCE_NANOS, queue.fellowsWaitNanos(peer, nowNanos) - LATE_NANOS);
+            if (queue.isRelayed() || peer.is(State.SILENT, nowNanos - graceNanos)) {
+              reroute(attempt, peer, shards, nowNanos);
+            }
           } else {
             router.strand(attempt.gather, shards, !queue.allAre(State.GONE, nowNanos));
           }
@@ -96,7 +97,7 @@ final class Hedger {
   private void judge(Attempt attempt, Peer peer, Call call, long nowNanos) {
     long ageNanos = nowNanos - call.sentNanos();
     boolean straggles = peer.level == Level.LEAF && straggles(attempt, peer, ageNanos);
-    boolean overdue = ageNanos > PATIENCE_NANOS;
+    boolean overdue = ageNanos > patienceNanos(attempt);
     Gather gather = attempt.gather;
     if (gather.hasAnswer() && (overdue || attempt.isRepeat()) && peer.is(State.STUCK, nowNanos)) {
       strandWhereAllAreStuck(attempt, peer, nowNanos);
@@ -125,13 +126,24 @@ final class Hedger {
         });
   }
 
+  /** Work that is cheap to repeat, or whose query is short of time, is waited for less. */
+  private long patienceNanos(Attempt attempt) {
+    Gather gather = attempt.gather;
+    if (!gather.hasAnswer() || gather.isPilot()) {
+      return PATIENCE_NANOS;
+    }
+    return attempt.isSmallRepeat()
+        ? LATE_NANOS
+        : Math.clamp(router.remainingNanos(gather) / 3, LATE_NANOS, PATIENCE_NANOS);
+  }
+
   /** Whether its shards have been through the leaf's queue, and are slow by themselves. */
   private static boolean straggles(Attempt attempt, Peer peer, long ageNanos) {
     long paceNanos = attempt.gather.paceNanos();
     // A hedge is small and passes the queue, so it should be far quicker than the others were.
     return attempt.partlyAnswered
         || (paceNanos > 0
-            && attempt.asked.size() <= FEW_SHARDS
+            && attempt.asked.size() <= Attempt.FEW_SHARDS
             && peer.calls.isOvertaken(attempt)
             && ageNanos > (attempt.isRepeat() ? paceNanos / PACES : PACES * paceNanos));
   }
@@ -169,7 +181,7 @@ final class Hedger {
 
   private boolean tryHedge(
       Attempt attempt, Peer peer, ShardQueue queue, ShardSet shards, long nowNanos) {
-    if (!queue.trySpend(shards)) {
+    if (!queue.trySpend(shards, attempt.partlyAnswered || attempt.isSmallRepeat())) {
       hedgesRefused.increment();
       return false;
     }

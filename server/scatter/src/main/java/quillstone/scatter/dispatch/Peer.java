@@ -25,7 +25,7 @@ final class Peer {
   /** What a peer says of its queues holds for this long. */
   private static final long RECENT_NANOS = MILLISECONDS.toNanos(250);
 
-  /** A probe costs a reply too, so a busy peer gets one with every other request at most. */
+  /** A probe costs a reply too, so a busy peer gets one with every other request at most, and half as many once it has told of its queue. */
   private static final int PROBE_SPACINGS = 2;
 
   final NodeId node;
@@ -44,6 +44,10 @@ final class Peer {
   private final Stopwatch sinceSent = new Stopwatch();
   private long threadSpacingNanos;
   private long toldQueueNanos;
+
+  /** A peer tells only of this asker's work, and so explains no longer wait than that had then. */
+  private long waitWhenToldNanos;
+
   private Outlook outlook = Outlook.CLEAR;
   private long shardNanos;
   private int parallelism;
@@ -77,7 +81,7 @@ final class Peer {
   boolean showsItsQueue(long nowNanos) {
     return liveness.wasHeardWithin(RECENT_NANOS, nowNanos)
         && !is(State.SILENT, nowNanos)
-        && !isUnexplained(wait.nanos(nowNanos), nowNanos);
+        && !isUnexplained(Math.min(wait.nanos(nowNanos), waitWhenToldNanos), nowNanos);
   }
 
   /** Whether it has said that it is working through a queue, and was heard within this time. */
@@ -113,13 +117,14 @@ final class Peer {
     if (trials.isWanted()) {
       return true;
     }
-    long gapNanos = PROBE_SPACINGS * spacingNanos();
+    long gapNanos = PROBE_SPACINGS * spacingNanos() * (isWorkingOff(2 * PATIENCE_NANOS, nowNanos) ? 2 : 1);
     boolean due = !liveness.wasProbedWithin(Math.max(gapNanos, PATIENCE_NANOS), nowNanos);
     if (liveness.isSuspect() || liveness.wasProbedWithin(gapNanos, nowNanos)) {
       return due;
     }
     long ageNanos = calls.oldestAgeNanos(nowNanos);
-    if (ageNanos >= LATE_NANOS) {
+    // A call that lacks only stragglers is mostly ended by their hedges.
+    if (ageNanos >= LATE_NANOS + (calls.queuedShards() == 0 ? spacingNanos() : 0)) {
       return !liveness.wasHeardWithin(LATE_NANOS, nowNanos) || (due && ageNanos >= PATIENCE_NANOS);
     }
     // Any request cancels, and a busy asker soon has one for it anyway.
@@ -145,21 +150,22 @@ final class Peer {
     outlook = requireNonNullElse(reply.outlook(), Outlook.CLEAR);
     Activity activity = reply.activity();
     if (activity != null) {
-      toldQueue(MICROSECONDS.toNanos(activity.waitMicros()), nowNanos);
+      toldQueue(MICROSECONDS.toNanos(activity.waitMicros()), calls.oldestQueuedNanos(nowNanos), nowNanos);
       calls.awaited().forEach(call -> call.noteComputing(activity.computing()));
     }
   }
 
   void declined(Call call, long nowNanos) {
     wait.declined(call, nowNanos);
-    toldQueue(0, nowNanos);
+    toldQueue(0, Long.MAX_VALUE, nowNanos);
   }
 
   private long spacingNanos() {
     return threadSpacingNanos / Math.max(1, parallelism);
   }
 
-  private void toldQueue(long queueNanos, long nowNanos) {
+  private void toldQueue(long queueNanos, long waitNanos, long nowNanos) {
+    waitWhenToldNanos = waitNanos;
     toldQueueNanos = queueNanos;
     sinceQueueTold.restart(nowNanos);
   }

@@ -39,18 +39,37 @@ final class ShardQueue {
   private final long fullNanos;
   private final List<Attempt> firsts = new ArrayList<>();
   private final List<Attempt> repeats = new ArrayList<>();
-  private int turn;
+  private final Turns turns;
+  private final StandingQueue standing = new StandingQueue();
+  private boolean holdsPilot;
 
   ShardQueue(ShardSet shards, List<Peer> peers, int firstTurn, long tickNanos) {
     fullNanos = Math.max(FULL_NANOS, FULL_TICKS * (tickNanos - FULL_NANOS)) / peers.size();
     this.shards = shards;
     this.peers = peers;
     this.budget = new HedgeBudget(shards.size(), peers.size());
-    this.turn = firstTurn;
+    this.turns = new Turns(peers.size(), firstTurn);
   }
 
   ShardSet shards() {
     return shards;
+  }
+
+  List<Peer> peers() {
+    return peers;
+  }
+
+  boolean holdsPilot() {
+    return holdsPilot;
+  }
+
+  boolean holdsRepeat(Predicate<Gather> of) {
+    for (int i = 0; i < repeats.size(); i++) {
+      if (of.test(repeats.get(i).gather) && repeats.get(i).isWanted()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isRelayed() {
@@ -62,6 +81,7 @@ final class ShardQueue {
   }
 
   void add(Gather gather, ShardSet wanted, Reason reason) {
+    holdsPilot |= reason == Reason.FIRST && gather.isPilot();
     (reason == Reason.FIRST ? firsts : repeats).add(new Attempt(gather, wanted, reason));
   }
 
@@ -72,6 +92,7 @@ final class ShardQueue {
     for (Peer peer : peers) {
       shardNanos = Math.min(shardNanos, peer.costNanos(1));
     }
+    holdsPilot = false;
     moveWanted(firsts, all, shardNanos);
     moveWanted(repeats, all, shardNanos);
     return all;
@@ -82,12 +103,14 @@ final class ShardQueue {
    * failed waits one tick for a better one, and only then costs a message of its own.
    *
    * @param stays hears of an attempt that no peer can take, and says whether to keep it
+   * @param lastChanceNanos a repeat whose cutoff is before this goes to two peers
    */
-  void drain(Predicate<Attempt> stays, long nowNanos) {
+  void drain(Predicate<Attempt> stays, long lastChanceNanos, long nowNanos) {
     Peer target = null;
     int room = 0;
     int needed = 0;
     for (Attempt attempt : takeAll()) {
+      boolean lastChance = attempt.isSmallRepeat() && !attempt.gather.isPilot() && attempt.gather.remainingNanos(lastChanceNanos) < 0;
       Peer peer = target;
       if (peer == null
           || (attempt.isRepeat() && attempt.gather.failures(peer, attempt.asked) > 0)) {
@@ -98,16 +121,19 @@ final class ShardQueue {
           attempt.hasWaited = true;
           (attempt.isRepeat() ? repeats : firsts).add(attempt);
         }
-      } else if (target != null && peer.outbox.isEmpty() && !attempt.hasWaited) {
+      } else if (target != null && peer.outbox.isEmpty() && !attempt.hasWaited && !lastChance) {
         attempt.hasWaited = true;
         repeats.add(attempt);
       } else {
         needed += attempt.isRepeat() ? 0 : attempt.asked.size();
         peer.outbox.add(attempt);
+        if (lastChance) {
+          sendTwin(attempt, peer, nowNanos);
+        }
         if (target == null) {
           target = peer;
           room = messageShards(peer);
-          turn = peers.indexOf(peer) + 1;
+          turns.take(peers.indexOf(peer), peer.wait.usualNanos());
         }
         target = target.outbox.shardCount() < room ? target : null;
       }
@@ -130,7 +156,18 @@ final class ShardQueue {
         peer ->
             isFellow(peer, slow, nowNanos)
                 && !peer.wait.hasLateWork()
-                && (peer.wait.nanos(nowNanos) < waitNanos || !peer.showsItsQueue(nowNanos)));
+                && (peer.wait.recentNanos(nowNanos) < waitNanos || !peer.showsItsQueue(nowNanos)));
+  }
+
+  /** The shortest wait at a fellow of the leaf, as last seen, or 0 if none shows its queue. */
+  long fellowsWaitNanos(Peer of, long nowNanos) {
+    long least = Long.MAX_VALUE;
+    for (Peer peer : peers) {
+      if (isFellow(peer, of, nowNanos)) {
+        least = Math.min(least, peer.showsItsQueue(nowNanos) ? peer.wait.recentNanos(nowNanos) : 0);
+      }
+    }
+    return least == Long.MAX_VALUE ? 0 : least;
   }
 
   /** Whether a fellow of the relay is quicker to reach, or reaches more of the copysets. */
@@ -157,8 +194,8 @@ final class ShardQueue {
   }
 
   /** Whether the budget allows a hedge. Then it is charged. */
-  boolean trySpend(ShardSet wanted) {
-    return budget.trySpend(wanted.size());
+  boolean trySpend(ShardSet wanted, boolean stragglers) {
+    return budget.trySpend(wanted.size(), stragglers);
   }
 
   /** Notes, once, that the peer was slow at these shards, whether or not they are hedged. */
@@ -179,7 +216,7 @@ final class ShardQueue {
         && !any(peer -> !peer.isHeldUp(nowNanos) && peer.showsItsQueue(nowNanos));
   }
 
-  /** How long new work would wait at the best peer that is fit to take it, or 0 if none is. */
+  /** The wait that stands at the best peer that is fit for work, or 0 if none is. Each tick asks. */
   long queueNanos(long nowNanos) {
     long least = Long.MAX_VALUE;
     for (Peer peer : peers) {
@@ -187,7 +224,7 @@ final class ShardQueue {
         least = Math.min(least, peer.wait.nanos(nowNanos));
       }
     }
-    return least == Long.MAX_VALUE || allAre(State.STUCK, nowNanos) ? 0 : least;
+    return standing.with(least == Long.MAX_VALUE || allAre(State.STUCK, nowNanos) ? 0 : least, nowNanos);
   }
 
   /** The share of the peers that would rather get no work. */
@@ -205,6 +242,17 @@ final class ShardQueue {
         peer ->
             !peer.is(State.GONE, nowNanos)
                 && attempt.gather.refusalNanos(peer, attempt.asked, nowNanos) < remainingNanos);
+  }
+
+  /** The twin is never repeated, since the shards rest on the first. */
+  private void sendTwin(Attempt attempt, Peer first, long nowNanos) {
+    Peer second =
+        choose(attempt, peer -> !peer.equals(first) && mayTake(peer, attempt, nowNanos), nowNanos);
+    if (second != null && !second.wait.hasLateWork() && trySpend(attempt.asked, false)) {
+      var twin = new Attempt(attempt.gather, attempt.asked, Reason.HEDGE);
+      twin.repeated = twin.asked;
+      second.outbox.add(twin);
+    }
   }
 
   /** A task that is too long for one thread is cut up among the peers. */
@@ -238,12 +286,12 @@ final class ShardQueue {
   }
 
   private @Nullable Peer choose(Attempt attempt, long nowNanos) {
-    return choose(
-        attempt,
-        peer ->
-            !peer.is(State.SILENT, nowNanos)
-                && attempt.gather.refusalNanos(peer, attempt.asked, nowNanos) == 0,
-        nowNanos);
+    return choose(attempt, peer -> mayTake(peer, attempt, nowNanos), nowNanos);
+  }
+
+  private static boolean mayTake(Peer peer, Attempt attempt, long nowNanos) {
+    return !peer.is(State.SILENT, nowNanos)
+        && attempt.gather.refusalNanos(peer, attempt.asked, nowNanos) == 0;
   }
 
   /** The peer that is likely to be done first, and of equals the next in turn. */
@@ -251,7 +299,7 @@ final class ShardQueue {
     Peer best = null;
     long least = Long.MAX_VALUE;
     for (int i = 0; i < peers.size(); i++) {
-      int index = (turn + i) % peers.size();
+      int index = turns.inLine(i);
       Peer peer = peers.get(index);
       if (eligible.test(peer)) {
         long nanos = lateNanos(peer, nowNanos) + backlogNanos(peer) + riskNanos(attempt, index);

@@ -1,5 +1,7 @@
 package quillstone.scatter.dispatch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,12 @@ import quillstone.scatter.message.ShardReply.Outlook;
 final class ShardRouter {
   private record Address(NodeId node, Level level) {}
 
+  /** With less time left, a repeat waits for no long tick. */
+  private static final long SHORT_NANOS = MILLISECONDS.toNanos(90);
+
+  /** With less time left, a small repeat could not be repeated in turn. */
+  private static final long LAST_CHANCE_NANOS = MILLISECONDS.toNanos(60);
+
   private final NodeId self;
   private final Level level;
   private final Loop loop;
@@ -24,6 +32,7 @@ final class ShardRouter {
   private final ScatterSettings settings;
   private final Map<Address, Peer> byAddress = new LinkedHashMap<>();
   private long ticks;
+  private long passes;
   private List<Peer> peers = List.of();
   private @Nullable Topology topology;
   private @Nullable ShardMap latest;
@@ -107,7 +116,7 @@ final class ShardRouter {
 
   /** Notes that no replica is likely to answer for these shards at this tick. */
   void strand(Gather gather, ShardSet shards, boolean mayRecover) {
-    gather.strand(shards, mayRecover, ticks);
+    gather.strand(shards, mayRecover, passes);
   }
 
   long remainingNanos(Gather gather) {
@@ -119,10 +128,44 @@ final class ShardRouter {
     topology().shuffle(loop.random());
     for (ShardQueue queue : topology().queues()) {
       if (!queue.isEmpty()) {
-        queue.drain(attempt -> keepStranded(attempt, queue, nowNanos), nowNanos);
+        drain(queue, nowNanos);
       }
     }
     ticks++;
+    passes++;
+  }
+
+  /** How many have ended. */
+  long ticks() {
+    return ticks;
+  }
+
+  /** Empties only the queues whose work should not wait for a tick, and returns their peers. */
+  List<Peer> assignPressing(Express express, long nowNanos) {
+    var reached = new ArrayList<Peer>();
+    for (ShardQueue queue : topology().queues()) {
+      if (queue.holdsPilot() || (queue.holdsRepeat(this::isPressing) && express.trySpend())) {
+        drain(queue, nowNanos);
+        reached.addAll(queue.peers());
+      }
+    }
+    passes++;
+    return reached;
+  }
+
+  /** Nearly every query has first hedges, which ride on its second tick. */
+  private boolean isPressing(Gather gather) {
+    return !gather.isPilot()
+        && (gather.isUrgent()
+            || ticks > gather.firstTick() + 1
+            || remainingNanos(gather) < SHORT_NANOS);
+  }
+
+  private void drain(ShardQueue queue, long nowNanos) {
+    queue.drain(
+        attempt -> keepStranded(attempt, queue, nowNanos),
+        loop.nanos() + LAST_CHANCE_NANOS,
+        nowNanos);
   }
 
   private boolean keepStranded(Attempt attempt, ShardQueue queue, long nowNanos) {

@@ -9,43 +9,41 @@ import quillstone.model.cluster.ShardSet;
 final class ShardSampler {
   private static final int SAMPLES = 20;
 
-  /** Some whole copysets, or a part of a large one. */
-  private record Sample(ShardSet shards, List<ShardQueue> queues) {
-    /** The share of its replicas that are in trouble. */
-    double reluctantShare(long nowNanos) {
-      double sum = 0;
-      for (ShardQueue queue : queues) {
-        sum += queue.reluctantShare(nowNanos);
-      }
-      return sum / queues.size();
-    }
-  }
+  /** A copyset, or a part of a large one. */
+  private record Piece(ShardSet shards, ShardQueue queue) {}
 
-  private final List<Sample> samples = new ArrayList<>();
+  private final List<Piece> pieces = new ArrayList<>();
+  private final int wanted;
   private int turn;
 
   ShardSampler(List<ShardQueue> copysets, ShardSet collection, RandomGenerator random) {
-    int shardCount = collection.size();
-    turn = random.nextInt(SAMPLES);
-    int shardsEach = Math.ceilDiv(Math.max(1, shardCount), SAMPLES);
-    int count = Math.min(copysets.size(), Math.max(1, shardCount / shardsEach));
-    for (int i = 0; i < count; i++) {
-      List<ShardQueue> queues = Topology.share(copysets, i, count);
-      ShardSet shards = ShardSet.unionOf(queues, ShardQueue::shards).intersect(collection);
-      for (ShardSet piece : shards.cut(Math.max(1, shards.size() / shardsEach))) {
-        samples.add(new Sample(piece, queues));
+    wanted = Math.ceilDiv(Math.max(1, collection.size()), SAMPLES);
+    for (ShardQueue queue : copysets) {
+      ShardSet shards = queue.shards().intersect(collection);
+      for (ShardSet piece : shards.cut(Math.max(1, shards.size() / wanted))) {
+        pieces.add(new Piece(piece, queue));
       }
     }
+    turn = random.nextInt(SAMPLES) * pieces.size() / SAMPLES;
   }
 
-  /** The next in turn, or its opposite. No choice depends on the query, so each is fair. */
+  /** The next in turn that have room. No choice depends on the query, so each is fair. */
   ShardSet choose(long nowNanos) {
-    if (samples.isEmpty()) {
-      return ShardSet.EMPTY;
+    double allowed = 0;
+    for (Piece piece : pieces) {
+      allowed += piece.queue.reluctantShare(nowNanos) / pieces.size();
     }
-    turn = (turn + 1) % samples.size();
-    Sample one = samples.get(turn);
-    Sample other = samples.get((turn + samples.size() / 2) % samples.size());
-    return (other.reluctantShare(nowNanos) < one.reluctantShare(nowNanos) ? other : one).shards;
+    ShardSet sample = ShardSet.EMPTY;
+    for (int tried = 0; tried < 2 * pieces.size(); tried++) {
+      Piece next = pieces.get(turn);
+      if (!sample.isEmpty() && sample.size() + next.shards.size() / 2 >= wanted) {
+        break;
+      }
+      turn = (turn + 1) % pieces.size();
+      if (tried >= pieces.size() || next.queue.reluctantShare(nowNanos) <= allowed) {
+        sample = sample.union(next.shards);
+      }
+    }
+    return sample;
   }
 }

@@ -15,19 +15,35 @@ final class WaitEstimate {
   /** Repeating work any sooner would spend the budget on noise. */
   static final long PATIENCE_NANOS = MILLISECONDS.toNanos(38);
 
-  /** The longest wait that is remembered. It fades to {@link #LATE_NANOS} in half a second. */
+  /** The longest wait that is remembered. It fades to {@link #LATE_NANOS} in a third of a second. */
   static final long WORST_NANOS = MILLISECONDS.toNanos(180);
 
   /** The clock runs this many times as fast as a wait fades. */
-  private static final int FADE = 3;
+  private static final int FADE = 2;
+
+  /** Waits that are far shorter than this count as equal. */
+  static final long SLIGHT_NANOS = MILLISECONDS.toNanos(3);
+
+  private static final int USUAL_CALLS = 8;
 
   private long timedCall = -1;
   private long seenNanos;
   private long seenAtNanos;
   private long oldestNanos;
+  private long usualNanos;
 
   long nanos(long nowNanos) {
     return Math.max(oldestNanos, fadedNanos(nowNanos));
+  }
+
+  /** The mean wait of its last few calls, in which a single stall counts for little. */
+  long usualNanos() {
+    return usualNanos;
+  }
+
+  /** The wait as last seen, unless that is long ago, for deciding whether to add load. */
+  long recentNanos(long nowNanos) {
+    return nowNanos - seenAtNanos < WORST_NANOS ? Math.max(oldestNanos, seenNanos) : nanos(nowNanos);
   }
 
   boolean isLate(long nowNanos) {
@@ -52,6 +68,7 @@ final class WaitEstimate {
     if (call.id() > timedCall) {
       timedCall = call.id();
       see(nowNanos - call.sentNanos(), nowNanos);
+      usualNanos += (Math.min(seenNanos, SLIGHT_NANOS+2*usualNanos) - usualNanos) / USUAL_CALLS;
     }
   }
 

@@ -18,7 +18,7 @@ import quillstone.model.search.Gate;
  * <p>Any thread may ask it. Queries start and end on the coordinator's loop.
  */
 final class Admission implements Gate {
-  /** So many may wait, or as many as the window holds if that is more. */
+  /** So many may wait, or as many as the window holds or has lately served in 125 ms. */
   private static final double BURST = 256;
 
   /**
@@ -29,6 +29,9 @@ final class Admission implements Gate {
 
   /** A query is refused once it has waited this share of its time. */
   private static final double PATIENCE = 0.5;
+
+  /** Nearly every query is done in so many times the mean. */
+  private static final double NEEDED_MEANS = 1.6;
 
   private static final int MOST_QUERIES = 20_000;
 
@@ -47,6 +50,7 @@ final class Admission implements Gate {
     private final Consumer<Ticket> onStart;
     private final Runnable onRefusal;
     private Loop.Timer patience = () -> {};
+    private long startedNanos;
     private boolean released;
     private boolean mayBeQueued = true;
 
@@ -182,6 +186,10 @@ final class Admission implements Gate {
     }
   }
 
+  synchronized double windowSize() {
+    return window.size();
+  }
+
   private synchronized boolean tryAdmit(Ticket ticket) {
     if (isFull(ticket.timeoutNanos(), ticket.arrivedNanos)) {
       noteRefusal(false, ticket.arrivedNanos);
@@ -196,7 +204,7 @@ final class Admission implements Gate {
   private boolean isFull(long timeoutNanos, long nowNanos) {
     double size = window.size();
     boolean overload = strain.isOverload(nowNanos) && !window.seesNoQueue(0, nowNanos);
-    double more = overload ? WAITING_IN_OVERLOAD * size : Math.max(BURST, size);
+    double more = overload ? WAITING_IN_OVERLOAD * size : Math.max(Math.max(BURST, size), window.slack());
     return admitted.queries() >= MOST_QUERIES || !admitted.hasRoom(size + more, timeoutNanos);
   }
 
@@ -219,13 +227,24 @@ final class Admission implements Gate {
   private void startWaiting() {
     while (!waiting.isEmpty()) {
       Ticket next = isRefusing() ? waiting.getLast() : waiting.getFirst();
-      if (!tryStart(next)) {
+      if (isTooLate(waiting.getFirst())) {
+        giveUp(waiting.getFirst());
+      } else if (tryStart(next)) {
+        waiting.remove(next);
+        next.patience.cancel();
+        next.onStart.accept(next);
+      } else {
         return;
       }
-      waiting.remove(next);
-      next.patience.cancel();
-      next.onStart.accept(next);
     }
+  }
+
+  /** Whether some must be refused anyway, and its wait has left it less time than a queue now makes most queries need. */
+  private synchronized boolean isTooLate(Ticket ticket) {
+    double neededNanos = Math.min(NEEDED_MEANS * window.usualNanos(), 0.9 * ticket.timeoutNanos());
+    return strain.hasRefusedAny(loop.nanos())
+ && QueryWindow.isQueue(queueNanos.getAsLong())
+        && ticket.deadlineNanos - loop.nanos() < neededNanos;
   }
 
   /** In overload it is halved, since a query that starts so late would only be partial. */
@@ -240,11 +259,13 @@ final class Admission implements Gate {
     if (heldUp) {
       window.makeRoomUnlessQueued(queueNanos.getAsLong(), loop.nanos());
     }
+    ticket.startedNanos = loop.nanos();
     return window.tryStart(ticket.timeoutNanos());
   }
 
   private void giveUp(Ticket ticket) {
     waiting.remove(ticket);
+    ticket.patience.cancel();
     synchronized (this) {
       admitted.free(ticket.timeoutNanos());
       noteRefusal(false, loop.nanos());
@@ -262,9 +283,9 @@ final class Admission implements Gate {
     }
     admitted.free(ticket.timeoutNanos());
     window.ended(
-        nowNanos - ticket.arrivedNanos,
+        nowNanos - ticket.startedNanos,
         ticket.timeoutNanos(),
-        ticket.mayBeQueued && !(heldUp && window.seesNoQueue(queueNanos.getAsLong(), nowNanos)),
+        nowNanos - ticket.arrivedNanos >= Math.max(1, ticket.timeoutNanos()) && ticket.mayBeQueued && !(heldUp && window.seesNoQueue(queueNanos.getAsLong(), nowNanos)),
         queueNanos.getAsLong(),
         strain.level(nowNanos),
         nowNanos);

@@ -60,6 +60,11 @@ final class EvidenceReader {
     };
   }
 
+  /** The marks last read, which prove nothing for a later query. They serve only for guesses. */
+  Evidence lastKnown() {
+    return marks;
+  }
+
   private void ended(Read read, Evidence evidence) {
     if (read.number == repeatNumber) {
       repeatNumber = 0;

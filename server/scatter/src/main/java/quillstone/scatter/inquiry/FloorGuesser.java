@@ -62,6 +62,7 @@ final class FloorGuesser {
   private final Loop loop;
   private final Allowance memory;
   private final Dispatcher dispatcher;
+  private final QueryEvidence evidence;
   private final int pilotLeaves;
   private final Counter timelyPilots;
   private final Counter latePilots;
@@ -69,14 +70,24 @@ final class FloorGuesser {
   /** Each is a hash, above the bits of a score. */
   private final long[] remembered = new long[REMEMBERED];
 
+  private Countdown flying = new Countdown();
+
+  /** The evidence may be old, since no hit of a pilot is returned. */
   FloorGuesser(
-      Loop loop, Allowance memory, Dispatcher dispatcher, int pilotLeaves, MeterRegistry meters) {
+      Loop loop, Allowance memory, Dispatcher dispatcher, QueryEvidence evidence, int pilotLeaves, MeterRegistry meters) {
     timelyPilots = meters.counter("quillstone.search.pilots", "outcome", "in_time");
     latePilots = meters.counter("quillstone.search.pilots", "outcome", "late");
     this.loop = loop;
     this.memory = memory;
     this.dispatcher = dispatcher;
+    this.evidence = evidence;
     this.pilotLeaves = pilotLeaves;
+  }
+
+  /** Counts the pilots from now to the next call, each until it has ended. */
+  Countdown countPilots() {
+    flying = new Countdown();
+    return flying;
   }
 
   /** What the leaves send when there is no floor. */
@@ -89,7 +100,6 @@ final class FloorGuesser {
       Search search,
       int hash,
       Statistics statistics,
-      QueryEvidence evidence,
       long deadlineNanos,
       Consumer<Guess> then) {
     if (!search.sort().isEmpty() || search.limit() == 0) {
@@ -103,7 +113,7 @@ final class FloorGuesser {
     } else if (dispatcher.leaves(collection) >= pilotLeaves
         && search.limit() <= MAX_PILOT_LIMIT
         && deadlineNanos - loop.nanos() >= MIN_REMAINING_NANOS) {
-      pilot(collection, search, statistics, evidence, deadlineNanos, then);
+      pilot(collection, search, statistics, deadlineNanos, then);
     } else {
       then.accept(none(collection, search));
     }
@@ -124,7 +134,6 @@ final class FloorGuesser {
       ShardSet collection,
       Search search,
       Statistics statistics,
-      QueryEvidence evidence,
       long deadlineNanos,
       Consumer<Guess> then) {
     ShardSet sample = dispatcher.sample(collection);
@@ -133,6 +142,7 @@ final class FloorGuesser {
       then.accept(none(collection, search));
       return;
     }
+    Runnable landed = flying.add();
     var trial = search.trial(length);
     var round =
         new Round(
@@ -147,6 +157,7 @@ final class FloorGuesser {
               boolean enough = sampled.shards().size() >= ENOUGH_SHARE * sample.size();
               (enough ? timelyPilots : latePilots).increment();
               then.accept(guessFrom(sampled, collection, search));
+              landed.run();
             });
     round.onStall(round.gather()::end);
     round.onPart(

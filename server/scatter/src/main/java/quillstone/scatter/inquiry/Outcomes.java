@@ -1,5 +1,8 @@
 package quillstone.scatter.inquiry;
 
+import quillstone.scatter.inquiry.Timeline.Stage;
+import java.util.EnumMap;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -26,6 +29,9 @@ final class Outcomes {
   /** When one query is slow, thousands are. The log takes one in this time. */
   private static final long LOG_GAP_NANOS = SECONDS.toNanos(1);
 
+  /** More than one shard in so many. */
+  private static final int MANY_SHARDS = 10;
+
   private static final int MAX_LOGGED_CHARS = 500;
 
   private final Counter complete;
@@ -37,6 +43,11 @@ final class Outcomes {
   private final Counter missingShards;
   private final Counter repeats;
   private final Timer latency;
+  private final Map<Stage, Counter> completeStages;
+  private final Map<Stage, Counter> partialStages;
+  private final Counter lackingFew;
+  private final Counter lackingSome;
+  private final Counter lackingMany;
   private boolean hasLogged;
   private long loggedNanos;
   private long unlogged;
@@ -50,6 +61,11 @@ final class Outcomes {
     shedByWindow = meters.counter("quillstone.search.refusals", "cause", "window");
     missingShards = meters.counter("quillstone.search.shards.missing");
     repeats = meters.counter("quillstone.search.repeats");
+    completeStages = stageCounters("complete", meters);
+    partialStages = stageCounters("partial", meters);
+    lackingFew = meters.counter("quillstone.search.partials", "lacking", "slow_shards");
+    lackingSome = meters.counter("quillstone.search.partials", "lacking", "few_nodes");
+    lackingMany = meters.counter("quillstone.search.partials", "lacking", "many_nodes");
     latency =
         Timer.builder("quillstone.search.latency")
             .serviceLevelObjectives(
@@ -71,8 +87,8 @@ final class Outcomes {
   }
 
   void answered(
-      Search search, Answer answer, Supplier<String> laggards, long arrivedNanos, long nowNanos) {
-    long tookNanos = nowNanos - arrivedNanos;
+      Search search, Answer answer, Supplier<String> laggards, Timeline timeline, boolean lacksOnlyStragglers, long nowNanos) {
+    long tookNanos = timeline.end(nowNanos);
     latency.record(tookNanos, NANOSECONDS);
     if (!(answer instanceof Answer.Found(_, Coverage coverage, _, _))) {
       rejected.increment();
@@ -80,7 +96,13 @@ final class Outcomes {
     }
     ShardSet missing = coverage.partial() ? coverage.missing() : ShardSet.EMPTY;
     (missing.isEmpty() ? complete : partial).increment();
-    missingShards.increment(missing.size());
+    (missing.isEmpty() ? completeStages : partialStages)
+        .forEach((stage, seconds) -> seconds.increment(timeline.nanos(stage) / 1e9));
+    if (!missing.isEmpty()) {
+      missingShards.increment(missing.size());
+      boolean many = MANY_SHARDS * missing.size() > missing.size() + coverage.covered().size();
+      (lacksOnlyStragglers ? lackingFew : many ? lackingMany : lackingSome).increment();
+    }
     if (missing.isEmpty() && tookNanos < SLOW_NANOS) {
       return;
     }
@@ -89,15 +111,26 @@ final class Outcomes {
       return;
     }
     SLOW_LOG.info(
-        "took {} ms, slow shards [{}], missing shards [{}], {} others since the last line: {}",
+        "took {} ms, slow shards [{}], missing shards [{}], stages [{}], {} others since the last line: {}",
         NANOSECONDS.toMillis(tookNanos),
         brief(laggards.get()),
         brief(missing),
+        timeline,
         unlogged,
         brief(RedactedFailure.LOG_USER_TEXT ? search.query() : QueryShape.of(search.query())));
     hasLogged = true;
     loggedNanos = nowNanos;
     unlogged = 0;
+  }
+
+  private static Map<Stage, Counter> stageCounters(String outcome, MeterRegistry meters) {
+    var counters = new EnumMap<Stage, Counter>(Stage.class);
+    for (Stage stage : Stage.ALL) {
+      counters.put(
+          stage,
+          meters.counter("quillstone.search.stage.seconds", "outcome", outcome, "stage", stage.tag()));
+    }
+    return counters;
   }
 
   /** One line of bounded length, whatever the user's text holds. */

@@ -59,6 +59,7 @@ public final class QueryBatcher {
     this.margin = new StallMargin(loop.nanos());
     var outcomes = new Outcomes(meters);
     this.admission = new Admission(loop, dispatcher::queueNanos, dispatcher::leaves, outcomes);
+    meters.gauge("quillstone.search.window", admission, Admission::windowSize);
     var memory = Allowance.of(HeapShare.MERGED_FINDINGS);
     var terms = new StatisticsCache.Terms();
     this.newSurveyor =
@@ -70,8 +71,8 @@ public final class QueryBatcher {
             loop,
             memory,
             dispatcher,
-            new FloorGuesser(loop, memory, dispatcher, settings.pilotLeaves(), meters),
-            new TextPolicy(),
+            new FloorGuesser(loop, memory, dispatcher, reader::lastKnown, settings.pilotLeaves(), meters),
+            new TextPolicy(), margin,
             outcomes);
     loop.execute(() -> dispatcher.beforeEachTick(this::closeBatch));
   }
@@ -100,7 +101,7 @@ public final class QueryBatcher {
     return answer;
   }
 
-  /** The tick waits a little for the evidence, so that the batch need not wait for the next. */
+  /** The tick waits a little for the evidence and the pilots, so that the batch need not wait for the next. */
   private void closeBatch(Runnable tick) {
     margin.note(dispatcher.latenessNanos(), loop.nanos());
     admission.noteHeldUp(dispatcher.outlook().heldUp());
@@ -121,25 +122,33 @@ public final class QueryBatcher {
     long nowNanos = loop.nanos();
     var hurried = new ArrayList<QueryRun>();
     queries.removeIf(query -> query.deadlineNanos() - nowNanos < HURRY_NANOS && hurried.add(query));
-    sendWhenGathered(hurried, read);
-    sendWhenGathered(queries, read);
+    Countdown pilots = context.floors().countPilots();
+    begin(hurried, read);
+    begin(queries, read);
+    dispatcher.sendPressing();
+    Countdown awaited = dispatcher.hasLongTicks() ? pilots : new Countdown();
+    Runnable hasRead = awaited.add();
+    loop.when(read.gathering(), _ -> hasRead.run(), _ -> {});
     // Behind the tasks that send the queries, in whichever order the future runs them.
-    loop.when(read.gathering(), _ -> loop.execute(() -> ticking.accept(true)), _ -> {});
+    awaited.onZero(() -> loop.execute(() -> ticking.accept(true)));
   }
 
-  private void sendWhenGathered(List<QueryRun> queries, EvidenceReader.Read read) {
+  private void begin(List<QueryRun> queries, EvidenceReader.Read read) {
     if (!queries.isEmpty()) {
+      var pending = new PendingEvidence();
       var sending =
-          new Once<Evidence>(evidence -> prepare(queries, reader.startingWith(evidence, read)));
+          new Once<Evidence>(evidence -> pending.complete(reader.startingWith(evidence, read)));
       // Asking a peer is always a valid proof, so a query with little time need not wait for marks.
       sending.orAfter(loop, leastTimeLeft(queries) / 2, new Evidence.ByPeer());
       loop.when(read.gathering(), sending, _ -> sending.accept(new Evidence.ByPeer()));
+      prepare(queries, pending);
     }
   }
 
-  private void prepare(List<QueryRun> queries, QueryEvidence evidence) {
+  private void prepare(List<QueryRun> queries, PendingEvidence evidence) {
     var byCollection = new LinkedHashMap<ShardSet, List<QueryRun>>();
     for (QueryRun query : queries) {
+      query.enter(Timeline.Stage.SURVEY);
       byCollection.computeIfAbsent(query.collection(), _ -> new ArrayList<>()).add(query);
     }
     byCollection.forEach((collection, its) -> surveyorOf(collection).prepare(its, evidence));

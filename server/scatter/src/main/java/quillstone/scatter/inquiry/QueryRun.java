@@ -1,5 +1,6 @@
 package quillstone.scatter.inquiry;
 
+import quillstone.scatter.inquiry.Timeline.Stage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -44,6 +45,7 @@ final class QueryRun {
       Dispatcher dispatcher,
       FloorGuesser floors,
       TextPolicy text,
+      StallMargin margin,
       Outcomes outcomes) {}
 
   /** A late text round can leave a part that covers more shards, but none of those with hits. */
@@ -70,10 +72,12 @@ final class QueryRun {
   private final CompletableFuture<Answer> answer;
   private final List<Round> rounds = new ArrayList<>(2);
   private final Loop.Timer waiting;
+  private final Timeline timeline;
 
   /** Its drafts are resolved before it is ranked. */
   private Search search;
 
+  private PendingEvidence pending = new PendingEvidence();
   private QueryEvidence evidence = Evidence.ByPeer::new;
   private Statistics statistics = Statistics.NONE;
   private long cutTerms;
@@ -105,6 +109,7 @@ final class QueryRun {
     this.freshStatistics = freshStatistics;
     this.ticket = ticket;
     this.answer = answer;
+    timeline = new Timeline(ticket.arrivedNanos());
     best = Part.none(task(search, ScoreFloor.NONE));
     // Each round ends by the deadline, but a tick can outlast a short one before any has begun.
     long leftNanos = Math.max(0, deadlineNanos() - context.loop.nanos());
@@ -128,6 +133,10 @@ final class QueryRun {
     return ticket.deadlineNanos();
   }
 
+  void enter(Stage stage) {
+    timeline.enter(stage, context.loop.nanos());
+  }
+
   /** The query waits for shards that are down, and no longer adds to the cluster's load. */
   void stall() {
     ticket.release(context.loop.nanos());
@@ -139,11 +148,12 @@ final class QueryRun {
   }
 
   /** Ranks these shards. They are all of them, unless the statistics come from only these. */
-  void rank(Statistics statistics, ShardSet measured, QueryEvidence evidence) {
+  void rank(Statistics statistics, ShardSet measured, PendingEvidence pending) {
     waiting.cancel();
     this.statistics = statistics;
     this.shards = searchable(measured);
-    this.evidence = evidence;
+    this.pending = pending;
+    pending.whenRead(read -> evidence = read);
     if (search.countUpTo() > 0 && shards.equals(collection)) {
       search = search.sharingCount(true);
     }
@@ -151,7 +161,7 @@ final class QueryRun {
     if (drafts.isEmpty()) {
       rankWithBestGuess();
     } else {
-      expand(DraftResolver.patternsOf(drafts), measured);
+      pending.whenRead(_ -> expand(DraftResolver.patternsOf(drafts), measured));
     }
   }
 
@@ -204,17 +214,23 @@ final class QueryRun {
   }
 
   private void rankWithBestGuess() {
+    enter(Stage.PILOT);
+    guess(
+        guess -> {
+          enter(Stage.MARKS);
+          pending.whenRead(
+              _ -> {
+                enter(Stage.RANKING);
+                rankWith(guess, shards);
+              });
+        });
+  }
+
+  private void guess(Consumer<Guess> then) {
     if (MatchBound.isRare(search, statistics)) {
-      rankWith(new Guess(ScoreFloor.NONE, MatchBound.of(search.query(), statistics)), shards);
+      then.accept(new Guess(ScoreFloor.NONE, MatchBound.of(search.query(), statistics)));
     } else {
-      context.floors.guess(
-          collection,
-          search,
-          hash,
-          statistics,
-          evidence,
-          deadlineNanos(),
-          guess -> rankWith(guess, shards));
+      context.floors.guess(collection, search, hash, statistics, deadlineNanos(), then);
     }
   }
 
@@ -318,6 +334,7 @@ final class QueryRun {
             /* urgent= */ false,
             context.memory,
             ended -> {
+              enter(Stage.LATER_ROUNDS);
               onEnd.accept(ended);
               if (--running == 0) {
                 finish();
@@ -375,13 +392,17 @@ final class QueryRun {
     waiting.cancel();
     rounds.forEach(Round::cancel);
     long nowNanos = context.loop.nanos();
-    if (!rounds.isEmpty()
-        && rounds.stream().allMatch(each -> each.gather().lacksOnlyStragglers())) {
+    boolean lacksOnlyStragglers = !rounds.isEmpty();
+    for (Round round : rounds) {
+      lacksOnlyStragglers &= round.gather().lacksOnlyStragglers();
+    }
+    if (lacksOnlyStragglers) {
       ticket.noteEveryQueuePassed();
     }
     if (best.finding().equals(Finding.Rejected.BUSY)) {
       ticket.noteShed(nowNanos);
     }
+    context.margin.noteEnded(nowNanos - deadlineNanos() >= 0);
     ticket.release(nowNanos);
     Answer result =
         switch (best.finding()) {
@@ -400,7 +421,7 @@ final class QueryRun {
           case Finding.Measured _, Finding.Listed _, Finding.Counted _ ->
               throw new IllegalStateException("a ranking was not ranked");
         };
-    context.outcomes.answered(search, result, this::laggards, ticket.arrivedNanos(), nowNanos);
+    context.outcomes.answered(search, result, this::laggards, timeline, lacksOnlyStragglers, nowNanos);
     answer.complete(result);
   }
 

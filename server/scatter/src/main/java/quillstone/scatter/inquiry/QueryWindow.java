@@ -24,11 +24,15 @@ final class QueryWindow {
   /** A queue of this length keeps the leaves busy. A longer one only makes queries slower. */
   private static final double QUEUE_NANOS = MILLISECONDS.toNanos(25);
 
-  // The share of its time that the average query may use. While few are refused, each refusal is a
-  // miss that might have been spared. Once many are, a short queue costs nothing and saves the
-  // dearest queries.
-  private static final double USED = 0.5;
-  private static final double USED_IN_OVERLOAD = 0.25;
+  /** The share of its time that the average query may spend in the window. */
+  private static final double USED = 0.55;
+
+  /**
+   * A query with more time spends it before the window, and not in a queue that usual ones must
+   * stand in too. This is the same under any strain: a coordinator that aimed lower than the others
+   * would give up its whole window to them.
+   */
+  private static final double MOST_USED_NANOS = MILLISECONDS.toNanos(95);
 
   /** It grows to hold the queries of this long, so that a short stall holds none back. */
   private static final double SLACK_NANOS = MILLISECONDS.toNanos(125);
@@ -43,6 +47,7 @@ final class QueryWindow {
   private final Places running = new Places();
   private double atRest = AT_REST;
   private double size = AT_REST;
+  private double usualNanos;
 
   private final RecentPeak recentQueues;
 
@@ -62,6 +67,16 @@ final class QueryWindow {
 
   double size() {
     return size;
+  }
+
+  /** The queries that would come during a short stall, at the rate at which they have ended. */
+  double slack() {
+    return recentlyEnded * SLACK_NANOS / MEMORY_NANOS;
+  }
+
+  /** The mean time of about the last two windows of queries. */
+  double usualNanos() {
+    return usualNanos;
   }
 
   /** Notes that nothing is being refused, and how many data nodes a query reaches. */
@@ -106,14 +121,15 @@ final class QueryWindow {
   /**
    * Learns from a query that has ended.
    *
-   * @param mayBeQueued whether some of its work may still be in a queue
+   * @param tookNanos its time in the window
+   * @param lostInQueue whether it ran out of time while some of its work may have been in a queue
    * @param queueNanos how long work waits at the busiest copyset
    * @param strain from 0, while few are refused, to 1
    */
   void ended(
       long tookNanos,
       long timeoutNanos,
-      boolean mayBeQueued,
+      boolean lostInQueue,
       long queueNanos,
       double strain,
       long nowNanos) {
@@ -123,16 +139,15 @@ final class QueryWindow {
     recentlyEnded = recentlyEnded * (1 - gapNanos / MEMORY_NANOS) + 1;
     endedNanos = nowNanos;
 
-    // A query with more time spends it here, and not in a queue that usual ones must stand in too.
-    double used = tookNanos / Math.clamp((double) timeoutNanos, 1, Places.USUAL_NANOS);
-    double slowness = used / (USED + (USED_IN_OVERLOAD - USED) * strain);
+    double slowness = tookNanos / Math.clamp(USED * timeoutNanos, 1, MOST_USED_NANOS);
+    usualNanos += (Math.min(tookNanos, Places.USUAL_NANOS) - usualNanos) / (2 * size);
     // Relays tell of their queues only when they answer, which a jammed one seldom does. And a
     // queue may hide from the askers altogether, but not from the deadline.
     double recentQueueNanos = (double) recentQueues.with(queueNanos, nowNanos);
     double queued = Math.max((double) queueNanos, strain * recentQueueNanos) / QUEUE_NANOS;
-    boolean lost = tookNanos >= Math.max(1, timeoutNanos) && mayBeQueued && size > AT_REST / 2;
+    boolean lost = lostInQueue && size > AT_REST / 2;
     double pressure = lost ? slowness : Math.min(slowness, queued);
-    double useful = Math.max(recentlyEnded * SLACK_NANOS / MEMORY_NANOS, 2 * running.taken());
+    double useful = Math.max(slack(), 2 * running.taken());
     // With no queue it grows by whole steps, as in TCP's slow start. Going on until answers are
     // slow would let in more than can finish, since those come too late.
     boolean opening = recentQueueNanos < QUEUE_NANOS && strain * slowness < 1 && !lost;

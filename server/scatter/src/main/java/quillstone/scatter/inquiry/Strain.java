@@ -16,13 +16,16 @@ final class Strain {
   private int searches;
   private int refusals;
   private int step;
+  private long refusedNanos;
 
   Strain(long nowNanos) {
     periodNanos = nowNanos;
+    refusedNanos = nowNanos - PERIOD_NANOS;
   }
 
   void note(boolean refused, long nowNanos) {
     advance(nowNanos);
+    refusedNanos = refused ? nowNanos : refusedNanos;
     searches++;
     refusals += refused ? 1 : 0;
   }
@@ -31,6 +34,11 @@ final class Strain {
   double level(long nowNanos) {
     advance(nowNanos);
     return Math.min(1, (step + (isBad() ? 2 : 0)) / (double) STEPS);
+  }
+
+  /** Whether even one was refused in the last 100 ms. */
+  boolean hasRefusedAny(long nowNanos) {
+    return nowNanos - refusedNanos < PERIOD_NANOS;
   }
 
   boolean hasJustRefused(long nowNanos) {

@@ -76,7 +76,7 @@ final class Surveyor {
   }
 
   /** Starts each query's ranking, now or once its terms are measured. */
-  void prepare(List<QueryRun> batch, QueryEvidence evidence) {
+  void prepare(List<QueryRun> batch, PendingEvidence evidence) {
     long nowNanos = loop.nanos();
 
     var surveys = new ArrayList<Survey>();
@@ -113,7 +113,7 @@ final class Surveyor {
     cached.increment(ready.size());
     surveyed.increment(batch.size() - ready.size());
     // Surveys go first, since their queries have another round to come.
-    surveys.forEach(survey -> start(survey, evidence, nowNanos));
+    surveys.forEach(survey -> evidence.whenRead(read -> start(survey, evidence, read, nowNanos)));
     ready.forEach(waiter -> waiter.query.rank(waiter.cached, all, evidence));
   }
 
@@ -128,13 +128,13 @@ final class Surveyor {
     return surveys.getLast();
   }
 
-  private void start(Survey survey, QueryEvidence evidence, long nowNanos) {
+  private void start(Survey survey, PendingEvidence evidence, QueryEvidence read, long nowNanos) {
     var task = new Task.Measure(List.copyOf(survey.terms));
     var round =
         new Round(
             task,
             all,
-            evidence,
+            read,
             nowNanos + (long) (survey.remainingNanos * SURVEY_SHARE),
             /* urgent= */ true,
             memory,
@@ -153,7 +153,7 @@ final class Surveyor {
    * Invariant: an answer marked complete was scored on statistics of all shards. So a query ranks
    * only the shards that its survey covered, and is partial if the survey was.
    */
-  private void resume(Waiter waiter, Round survey, QueryEvidence evidence) {
+  private void resume(Waiter waiter, Round survey, PendingEvidence evidence) {
     ShardSet covered = survey.exact().shards();
     waiter.query.tookPartIn(survey);
     switch (survey.exact().finding()) {

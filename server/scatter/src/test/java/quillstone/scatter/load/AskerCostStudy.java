@@ -1,5 +1,6 @@
 package quillstone.scatter.load;
 
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNullElse;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
@@ -44,6 +45,9 @@ import quillstone.testkit.world.World;
 class AskerCostStudy implements Network {
   private static final int RATE = 2_083;
   private static final int SHARDS_PER_HIT = 10;
+
+  private static final int TITLE_BYTES = 70;
+  private static final Statistics.Field TOTALS = new Statistics.Field(5_000_000, 1_000_000_000);
 
   private record Sent(NodeId to, ShardRequest request) {}
 
@@ -107,13 +111,15 @@ class AskerCostStudy implements Network {
     bytesOut = 0;
     bytesIn = 0;
     for (int i = 0; i < queries; i++) {
+      var holders = new LinkedHashMap<Query.Term, Long>();
+      world.random().ints(6, 0, 1 << 20).forEach(word -> holders.put(new Query.Term("body", "w" + word), 50_000L));
       Search search =
-          Search.top(
-              new Query.Boost(new Query.MatchAll(), world.random().nextFloat()), 20, Fetch.NOTHING);
+          Search.top(new Query.Bool(List.of(), List.copyOf(holders.keySet()), List.of(), List.of(), 0), 20, Fetch.NOTHING)
+              .scoredOn(new Statistics(Map.of("body", TOTALS), holders));
       nanos -= thread.getCurrentThreadCpuTime();
       garbage -= thread.getCurrentThreadAllocatedBytes();
       long deadlineNanos = world.machine(self()).nanos() + 200 * MILLIS;
-      var _ = searches.search(search.scoredOn(Statistics.NONE), false, deadlineNanos);
+      var _ = searches.search(search, false, deadlineNanos);
       world.runFor(SECONDS / RATE);
       nanos += thread.getCurrentThreadCpuTime();
       garbage += thread.getCurrentThreadAllocatedBytes();
@@ -169,7 +175,7 @@ class AskerCostStudy implements Network {
                         1,
                         floor + 2 - (float) u,
                         List.of(),
-                        new byte[0],
+                        new byte[TITLE_BYTES],
                         Map.of()))
             .toList();
     return new Finding.Ranked(hits, count, false, List.of());

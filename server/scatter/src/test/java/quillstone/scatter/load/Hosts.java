@@ -37,7 +37,7 @@ record Hosts(Cost asker, Cost leaf, long jobNanos, boolean noisy, int relays) {
   static Hosts noisy(long jobNanos, long askerItemNanos, int relays, int weight) {
     return new Hosts(
         new Cost(32 * MICROS, weight * askerItemNanos),
-        new Cost(200 * MICROS, weight * 6_000L),
+        new Cost(200 * MICROS, weight * jobNanos * 2 / 5),
         weight * jobNanos,
         true,
         relays);
