@@ -7,10 +7,13 @@ import quillstone.scatter.message.ShardReply.JobId;
 /** The attempts that went to a peer in one request. */
 final class Call {
   /** Whether a reply has come since it was last reviewed. */
-  boolean hasNews = true;
+  boolean hasNews;
 
   /** Whether any result has come. */
   boolean isAnswered;
+
+  /** Whether other attempts had taken over all that it owes, when it was last judged. */
+  boolean isBackedUp;
 
   /** Those that the peer had not begun by then. */
   int queuedShards;
@@ -18,7 +21,7 @@ final class Call {
   private final long id;
   private final long sentNanos;
   private final List<Attempt> attempts;
-  private final List<Attempt> open;
+  private List<Attempt> open;
 
   /**
    * Takes the attempts in the order of the request's items.
@@ -29,7 +32,7 @@ final class Call {
     this.id = id;
     this.sentNanos = sentNanos;
     this.attempts = attempts;
-    open = new ArrayList<>(attempts);
+    open = attempts;
   }
 
   long id() {
@@ -52,7 +55,13 @@ final class Call {
 
   /** An attempt that is not wanted never is again. */
   void prune() {
-    open.removeIf(attempt -> !attempt.isWanted());
+    var wanted = new ArrayList<Attempt>(0);
+    for (int i = 0; i < open.size(); i++) {
+      if (open.get(i).isWanted()) {
+        wanted.add(open.get(i));
+      }
+    }
+    open = wanted;
   }
 
   /** The pieces of one task take turns at a leaf, so each stands for all of them. */

@@ -83,6 +83,7 @@ final class CallLog {
       awaited.add(call);
       for (Attempt attempt : call.attempts()) {
         attempt.place = nextPlace++;
+        call.queuedShards += attempt.asked.size();
       }
     }
   }
@@ -111,7 +112,7 @@ final class CallLog {
     reviewed.clear();
     for (Call call : awaited) {
       long ageNanos = nowNanos - call.sentNanos();
-      if (sweep || call.hasNews || ageNanos < OLD_NANOS) {
+      if (sweep || call.hasNews || (ageNanos < OLD_NANOS && !isUneventful(call, nowNanos))) {
         review(call);
       }
       queuedShards += call.queuedShards;
@@ -123,8 +124,20 @@ final class CallLog {
 
   /** Whether a review could find anything to repeat. */
   boolean needsReview(long nowNanos) {
-    return !awaited.isEmpty()
-        && (awaited.getFirst().isAnswered || oldestAgeNanos(nowNanos) >= WaitEstimate.LATE_NANOS);
+    for (int i = 0; i < awaited.size(); i++) {
+      Call call = awaited.get(i);
+      if (!call.isBackedUp && !isUneventful(call, nowNanos)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it is young, and nothing is known of it yet. */
+  private boolean isUneventful(Call call, long nowNanos) {
+    return !call.isAnswered
+        && nowNanos - call.sentNanos() < WaitEstimate.LATE_NANOS
+        && !isOvertaken(call.attempts().getFirst());
   }
 
   /** Those that the last review looked at. */

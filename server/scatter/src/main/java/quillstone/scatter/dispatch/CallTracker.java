@@ -35,6 +35,7 @@ final class CallTracker {
           hedger.reroute(attempt, peer, attempt.unbacked(), nowNanos);
           attempt.pending = ShardSet.EMPTY;
         }
+        lost.hasNews = true;
         more = true;
       }
     }
@@ -47,6 +48,9 @@ final class CallTracker {
         call.isAnswered = true;
         more |= take(call.attempts().get(result.item()), result, peer, call, nowNanos);
       }
+    }
+    if (call != null && call.hasNews) {
+      call.prune(); // While its attempts are in the processor's cache.
     }
     if (delivered) {
       peer.liveness.delivered();

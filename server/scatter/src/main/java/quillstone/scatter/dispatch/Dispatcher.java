@@ -1,10 +1,10 @@
 package quillstone.scatter.dispatch;
 
-import io.micrometer.core.instrument.Tags;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,9 +39,17 @@ public final class Dispatcher {
   private final Hedger hedger;
   private final CallTracker tracker;
   private final StandingQueue ownQueue = new StandingQueue();
+
+  /** The peers that may owe answers. */
+  private final List<Peer> owing = new ArrayList<>();
+
   private final Stopwatch sinceSweep = new Stopwatch();
   private Consumer<Runnable> beforeTick = Runnable::run;
   private ShardSet sample = ShardSet.EMPTY;
+
+  /** When the present tick, or pass between ticks, began. */
+  private long sendingNanos;
+
   private long nextId;
   private long gathers;
   private volatile long queueNanos;
@@ -84,7 +92,11 @@ public final class Dispatcher {
           dispatcher.nextId = loop.random().nextLong(Long.MAX_VALUE / 2);
           dispatcher.tick();
         });
-    meters.gauge("quillstone.search.queue.seconds", Tags.of("at", AskedShards.tag(level)), dispatcher, each -> each.queueNanos / 1e9);
+    meters.gauge(
+        "quillstone.search.queue.seconds",
+        Tags.of("at", AskedShards.tag(level)),
+        dispatcher,
+        each -> each.queueNanos / 1e9);
     network.listen(level.replies(), loop, dispatcher::receive);
     return dispatcher;
   }
@@ -117,19 +129,19 @@ public final class Dispatcher {
       return;
     }
     long awakeNanos = ticker.awakeNanos();
-    List<Peer> owing = new ArrayList<>();
-    boolean busy = false;
-    for (Peer peer : router.peers()) {
-      busy |= !peer.calls.awaited().isEmpty();
-      if (peer.calls.needsReview(awakeNanos)) {
+    review(
+        owing.stream().filter(peer -> peer.calls.needsReview(awakeNanos)).toList(),
+        false,
+        awakeNanos);
+    owing.removeIf(peer -> peer.calls.awaited().isEmpty());
+    sendingNanos = loop.nanos();
+    for (Peer peer : router.assignPressing(express, awakeNanos)) {
+      boolean owed = !peer.calls.awaited().isEmpty();
+      if (send(peer, false, awakeNanos) && !owed) {
         owing.add(peer);
       }
     }
-    review(owing, false, awakeNanos);
-    for (Peer peer : router.assignPressing(express, awakeNanos)) {
-      busy |= send(peer, false, awakeNanos);
-    }
-    if (busy) {
+    if (!owing.isEmpty()) {
       express.schedule();
     }
   }
@@ -169,8 +181,8 @@ public final class Dispatcher {
   }
 
   /**
-   * About a twentieth of a collection's shards. They are the same for a whole tick,
-   * since each further copyset would cost a message.
+   * About a twentieth of a collection's shards. They are the same for a whole tick, since each
+   * further copyset would cost a message.
    */
   public ShardSet sample(ShardSet collection) {
     Topology topology = router.topology();
@@ -229,16 +241,22 @@ public final class Dispatcher {
     }
     review(peers, sweep, awakeNanos);
     queueNanos =
-        Math.max(router.queueNanos(awakeNanos), relayedQueueNanos) + ownQueue.with(ticker.latenessNanos(), awakeNanos);
+        Math.max(router.queueNanos(awakeNanos), relayedQueueNanos)
+            + ownQueue.with(ticker.latenessNanos(), awakeNanos);
     relayedQueueNanos /= 2;
     outlook = router.outlook(awakeNanos);
     router.assign(awakeNanos);
+    sendingNanos = loop.nanos();
+    owing.clear();
     boolean busy = router.hasWaiting();
     var silent = new ArrayList<NodeId>();
     int calls = 0;
     for (Peer peer : peers) {
       calls += send(peer, peer.needsProbe(awakeNanos), awakeNanos) ? 1 : 0;
-      busy |= !peer.calls.awaited().isEmpty() || !peer.outbox.isEmpty();
+      if (!peer.calls.awaited().isEmpty()) {
+        owing.add(peer);
+      }
+      busy |= !owing.isEmpty() || !peer.outbox.isEmpty();
       if (peer.level == Level.LEAF && peer.is(Liveness.State.OUT_OF_REACH, awakeNanos)) {
         silent.add(peer.node);
       }
@@ -260,7 +278,8 @@ public final class Dispatcher {
   private boolean mayRest(Peer peer, long awakeNanos) {
     long restNanos = peer.restNanos(awakeNanos);
     return restNanos > 0
-        && !peer.outbox.hasRepeatDueBy(loop.nanos() + restNanos + ticker.intervalNanos() + WaitEstimate.PATIENCE_NANOS);
+        && !peer.outbox.hasRepeatDueBy(
+            loop.nanos() + restNanos + ticker.intervalNanos() + WaitEstimate.PATIENCE_NANOS);
   }
 
   /** Returns whether it sent any work. */
@@ -269,7 +288,7 @@ public final class Dispatcher {
       return false;
     }
     long mostJoined = ShardQueue.LONG_JOB_NANOS / Math.max(1, peer.costNanos(1));
-    Outbox.Load load = peer.outbox.take(mostJoined, loop.nanos());
+    Outbox.Load load = peer.outbox.take(mostJoined, sendingNanos);
     asked.count(load.attempts());
     long[] awaited = peer.calls.awaitedIds();
     var call = new Call(nextId++, awakeNanos, load.attempts());

@@ -2,9 +2,11 @@ package quillstone.scatter.dispatch;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
@@ -16,6 +18,7 @@ import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Task;
 import quillstone.scatter.message.EncodedTask;
 import quillstone.scatter.message.Part;
+import quillstone.scatter.message.ShardRequest.Item;
 
 /** One task on its way to a set of shards: which are still missing, and who has failed them. */
 public final class Gather {
@@ -51,6 +54,7 @@ public final class Gather {
   private record Failure(Peer peer, ShardSet shards, boolean declined, long atNanos) {}
 
   private final EncodedTask task;
+  private final ScoreFloor ownFloor;
   private final QueryEvidence evidence;
   private final long cutoffNanos;
   private final boolean urgent;
@@ -60,6 +64,7 @@ public final class Gather {
   private final List<ShardSet> stragglers = new ArrayList<>(0);
   private long number;
   private long firstTick;
+  private @Nullable Item lastItem;
   private boolean pilot;
   private Loop.Timer cutoff = () -> {};
   private long paceNanos = -1;
@@ -86,6 +91,7 @@ public final class Gather {
       boolean urgent,
       Listener listener) {
     this.task = task;
+    this.ownFloor = task.task() instanceof Task.Rank rank ? rank.floor() : ScoreFloor.NONE;
     this.missing = new ShardTally(shards);
     this.evidence = evidence;
     this.cutoffNanos = cutoffNanos;
@@ -186,13 +192,29 @@ public final class Gather {
 
   /** The floor that the task carries. */
   ScoreFloor ownFloor() {
-    return task.task() instanceof Task.Rank rank ? rank.floor() : ScoreFloor.NONE;
+    return ownFloor;
   }
 
   /** A floor above the task's own, if the parts so far give one. */
-  @Nullable ScoreFloor raisedFloor() {
+  private @Nullable ScoreFloor raisedFloor() {
     ScoreFloor floor = listener == null ? ScoreFloor.NONE : listener.floor();
-    return floor.isAbove(ownFloor()) ? floor : null;
+    return floor.isAbove(ownFloor) ? floor : null;
+  }
+
+  /**
+   * What a request says of it. All those of one tick share one for their usual shards.
+   *
+   * @param shards null for the request's usual ones
+   */
+  Item item(@Nullable ShardSet shards, boolean isUrgent, long nowNanos) {
+    long remainingMicros = NANOSECONDS.toMicros(remainingNanos(nowNanos));
+    if (lastItem == null
+        || lastItem.remainingMicros() != remainingMicros
+        || lastItem.urgent() != isUrgent
+        || !Objects.equals(lastItem.shards(), shards)) {
+      lastItem = new Item(task, shards, raisedFloor(), remainingMicros, isUrgent);
+    }
+    return lastItem;
   }
 
   Hedges hedges() {

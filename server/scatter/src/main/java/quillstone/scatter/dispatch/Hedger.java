@@ -37,6 +37,7 @@ final class Hedger {
     boolean silent = peer.is(State.SILENT, nowNanos);
     boolean rerouted = false;
     for (Call call : peer.calls.reviewed()) {
+      call.isBackedUp = true;
       for (Attempt attempt : call.open()) {
         if (attempt.repeated.containsAll(attempt.pending)) {
           continue;
@@ -47,6 +48,7 @@ final class Hedger {
         } else {
           judge(attempt, peer, call, nowNanos);
         }
+        call.isBackedUp &= attempt.repeated.containsAll(attempt.pending);
       }
     }
     if (rerouted) {
@@ -76,7 +78,8 @@ final class Hedger {
 
   /**
    * Work stays with a silent leaf while its fellows are silent too. It may be their survivor, and
-   * only busy, and must not then get all of its work a second time. It stays a little longer while they have queues, since most silences are brief.
+   * only busy, and must not then get all of its work a second time. It stays a little longer while
+   * they have queues, since most silences are brief.
    */
   private void leaveSilent(Attempt attempt, Peer peer, long nowNanos) {
     divide(
@@ -84,7 +87,8 @@ final class Hedger {
         attempt.unbacked(),
         (queue, shards) -> {
           if (queue.isRelayed() || !queue.allAre(State.SILENT, nowNanos)) {
-            long graceNanos = Math.min(PATIENCE_NANOS, queue.fellowsWaitNanos(peer, nowNanos) - LATE_NANOS);
+            long graceNanos =
+                Math.min(PATIENCE_NANOS, queue.fellowsWaitNanos(peer, nowNanos) - LATE_NANOS);
             if (queue.isRelayed() || peer.is(State.SILENT, nowNanos - graceNanos)) {
               reroute(attempt, peer, shards, nowNanos);
             }

@@ -1,7 +1,5 @@
 package quillstone.scatter.dispatch;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -109,12 +107,9 @@ final class Outbox {
   }
 
   private static Item item(Attempt attempt, ShardSet usual, long nowNanos) {
-    attempt.floor = attempt.gather.raisedFloor();
-    return new Item(
-        attempt.gather.task(),
-        attempt.asked.equals(usual) ? null : attempt.asked,
-        attempt.floor,
-        NANOSECONDS.toMicros(attempt.gather.remainingNanos(nowNanos)),
-        attempt.urgent);
+    ShardSet shards = attempt.asked.equals(usual) ? null : attempt.asked;
+    Item item = attempt.gather.item(shards, attempt.urgent, nowNanos);
+    attempt.floor = item.floor();
+    return item;
   }
 }

@@ -25,7 +25,10 @@ final class Peer {
   /** What a peer says of its queues holds for this long. */
   private static final long RECENT_NANOS = MILLISECONDS.toNanos(250);
 
-  /** A probe costs a reply too, so a busy peer gets one with every other request at most, and half as many once it has told of its queue. */
+  /**
+   * A probe costs a reply too, so a busy peer gets one with every other request at most, and half
+   * as many once it has told of its queue.
+   */
   private static final int PROBE_SPACINGS = 2;
 
   final NodeId node;
@@ -117,7 +120,8 @@ final class Peer {
     if (trials.isWanted()) {
       return true;
     }
-    long gapNanos = PROBE_SPACINGS * spacingNanos() * (isWorkingOff(2 * PATIENCE_NANOS, nowNanos) ? 2 : 1);
+    long gapNanos =
+        PROBE_SPACINGS * spacingNanos() * (isWorkingOff(2 * PATIENCE_NANOS, nowNanos) ? 2 : 1);
     boolean due = !liveness.wasProbedWithin(Math.max(gapNanos, PATIENCE_NANOS), nowNanos);
     if (liveness.isSuspect() || liveness.wasProbedWithin(gapNanos, nowNanos)) {
       return due;
@@ -150,7 +154,8 @@ final class Peer {
     outlook = requireNonNullElse(reply.outlook(), Outlook.CLEAR);
     Activity activity = reply.activity();
     if (activity != null) {
-      toldQueue(MICROSECONDS.toNanos(activity.waitMicros()), calls.oldestQueuedNanos(nowNanos), nowNanos);
+      toldQueue(
+          MICROSECONDS.toNanos(activity.waitMicros()), calls.oldestQueuedNanos(nowNanos), nowNanos);
       calls.awaited().forEach(call -> call.noteComputing(activity.computing()));
     }
   }
@@ -165,7 +170,7 @@ final class Peer {
   }
 
   private void toldQueue(long queueNanos, long waitNanos, long nowNanos) {
-    waitWhenToldNanos = waitNanos;
+    waitWhenToldNanos = waitNanos > LATE_NANOS ? waitNanos : Long.MAX_VALUE;
     toldQueueNanos = queueNanos;
     sinceQueueTold.restart(nowNanos);
   }

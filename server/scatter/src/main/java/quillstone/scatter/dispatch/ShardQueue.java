@@ -42,6 +42,7 @@ final class ShardQueue {
   private final Turns turns;
   private final StandingQueue standing = new StandingQueue();
   private boolean holdsPilot;
+  private int testedRepeats;
 
   ShardQueue(ShardSet shards, List<Peer> peers, int firstTurn, long tickNanos) {
     fullNanos = Math.max(FULL_NANOS, FULL_TICKS * (tickNanos - FULL_NANOS)) / peers.size();
@@ -63,9 +64,11 @@ final class ShardQueue {
     return holdsPilot;
   }
 
+  /** A repeat that fails the test is not tested again. */
   boolean holdsRepeat(Predicate<Gather> of) {
-    for (int i = 0; i < repeats.size(); i++) {
-      if (of.test(repeats.get(i).gather) && repeats.get(i).isWanted()) {
+    for (; testedRepeats < repeats.size(); testedRepeats++) {
+      Attempt attempt = repeats.get(testedRepeats);
+      if (of.test(attempt.gather) && attempt.isWanted()) {
         return true;
       }
     }
@@ -93,6 +96,7 @@ final class ShardQueue {
       shardNanos = Math.min(shardNanos, peer.costNanos(1));
     }
     holdsPilot = false;
+    testedRepeats = 0;
     moveWanted(firsts, all, shardNanos);
     moveWanted(repeats, all, shardNanos);
     return all;
@@ -110,7 +114,10 @@ final class ShardQueue {
     int room = 0;
     int needed = 0;
     for (Attempt attempt : takeAll()) {
-      boolean lastChance = attempt.isSmallRepeat() && !attempt.gather.isPilot() && attempt.gather.remainingNanos(lastChanceNanos) < 0;
+      boolean lastChance =
+          attempt.isSmallRepeat()
+              && !attempt.gather.isPilot()
+              && attempt.gather.remainingNanos(lastChanceNanos) < 0;
       Peer peer = target;
       if (peer == null
           || (attempt.isRepeat() && attempt.gather.failures(peer, attempt.asked) > 0)) {
@@ -216,7 +223,9 @@ final class ShardQueue {
         && !any(peer -> !peer.isHeldUp(nowNanos) && peer.showsItsQueue(nowNanos));
   }
 
-  /** The wait that stands at the best peer that is fit for work, or 0 if none is. Each tick asks. */
+  /**
+   * The wait that stands at the best peer that is fit for work, or 0 if none is. Each tick asks.
+   */
   long queueNanos(long nowNanos) {
     long least = Long.MAX_VALUE;
     for (Peer peer : peers) {
@@ -224,7 +233,8 @@ final class ShardQueue {
         least = Math.min(least, peer.wait.nanos(nowNanos));
       }
     }
-    return standing.with(least == Long.MAX_VALUE || allAre(State.STUCK, nowNanos) ? 0 : least, nowNanos);
+    return standing.with(
+        least == Long.MAX_VALUE || allAre(State.STUCK, nowNanos) ? 0 : least, nowNanos);
   }
 
   /** The share of the peers that would rather get no work. */

@@ -1,6 +1,7 @@
 package quillstone.scatter.dispatch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,8 +1,5 @@
 package quillstone.scatter.dispatch;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-
 /** The order in which a queue's peers take turns. One at which work waits longer gets fewer. */
 final class Turns {
   /** The peers' numbers, in order. */

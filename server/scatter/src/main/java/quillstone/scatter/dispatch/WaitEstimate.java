@@ -15,7 +15,9 @@ final class WaitEstimate {
   /** Repeating work any sooner would spend the budget on noise. */
   static final long PATIENCE_NANOS = MILLISECONDS.toNanos(38);
 
-  /** The longest wait that is remembered. It fades to {@link #LATE_NANOS} in a third of a second. */
+  /**
+   * The longest wait that is remembered. It fades to {@link #LATE_NANOS} in a third of a second.
+   */
   static final long WORST_NANOS = MILLISECONDS.toNanos(180);
 
   /** The clock runs this many times as fast as a wait fades. */
@@ -43,7 +45,9 @@ final class WaitEstimate {
 
   /** The wait as last seen, unless that is long ago, for deciding whether to add load. */
   long recentNanos(long nowNanos) {
-    return nowNanos - seenAtNanos < WORST_NANOS ? Math.max(oldestNanos, seenNanos) : nanos(nowNanos);
+    return nowNanos - seenAtNanos < WORST_NANOS
+        ? Math.max(oldestNanos, seenNanos)
+        : nanos(nowNanos);
   }
 
   boolean isLate(long nowNanos) {
@@ -68,7 +72,7 @@ final class WaitEstimate {
     if (call.id() > timedCall) {
       timedCall = call.id();
       see(nowNanos - call.sentNanos(), nowNanos);
-      usualNanos += (Math.min(seenNanos, SLIGHT_NANOS+2*usualNanos) - usualNanos) / USUAL_CALLS;
+      usualNanos += (Math.min(seenNanos, SLIGHT_NANOS + 2 * usualNanos) - usualNanos) / USUAL_CALLS;
     }
   }
 

@@ -204,7 +204,8 @@ final class Admission implements Gate {
   private boolean isFull(long timeoutNanos, long nowNanos) {
     double size = window.size();
     boolean overload = strain.isOverload(nowNanos) && !window.seesNoQueue(0, nowNanos);
-    double more = overload ? WAITING_IN_OVERLOAD * size : Math.max(Math.max(BURST, size), window.slack());
+    double more =
+        overload ? WAITING_IN_OVERLOAD * size : Math.max(Math.max(BURST, size), window.slack());
     return admitted.queries() >= MOST_QUERIES || !admitted.hasRoom(size + more, timeoutNanos);
   }
 
@@ -239,11 +240,14 @@ final class Admission implements Gate {
     }
   }
 
-  /** Whether some must be refused anyway, and its wait has left it less time than a queue now makes most queries need. */
+  /**
+   * Whether some must be refused anyway, and its wait has left it less time than a queue now makes
+   * most queries need.
+   */
   private synchronized boolean isTooLate(Ticket ticket) {
     double neededNanos = Math.min(NEEDED_MEANS * window.usualNanos(), 0.9 * ticket.timeoutNanos());
     return strain.hasRefusedAny(loop.nanos())
- && QueryWindow.isQueue(queueNanos.getAsLong())
+        && QueryWindow.isQueue(queueNanos.getAsLong())
         && ticket.deadlineNanos - loop.nanos() < neededNanos;
   }
 
@@ -285,7 +289,9 @@ final class Admission implements Gate {
     window.ended(
         nowNanos - ticket.startedNanos,
         ticket.timeoutNanos(),
-        nowNanos - ticket.arrivedNanos >= Math.max(1, ticket.timeoutNanos()) && ticket.mayBeQueued && !(heldUp && window.seesNoQueue(queueNanos.getAsLong(), nowNanos)),
+        nowNanos - ticket.arrivedNanos >= Math.max(1, ticket.timeoutNanos())
+            && ticket.mayBeQueued
+            && !(heldUp && window.seesNoQueue(queueNanos.getAsLong(), nowNanos)),
         queueNanos.getAsLong(),
         strain.level(nowNanos),
         nowNanos);

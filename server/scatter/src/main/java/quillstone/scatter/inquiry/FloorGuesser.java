@@ -74,7 +74,12 @@ final class FloorGuesser {
 
   /** The evidence may be old, since no hit of a pilot is returned. */
   FloorGuesser(
-      Loop loop, Allowance memory, Dispatcher dispatcher, QueryEvidence evidence, int pilotLeaves, MeterRegistry meters) {
+      Loop loop,
+      Allowance memory,
+      Dispatcher dispatcher,
+      QueryEvidence evidence,
+      int pilotLeaves,
+      MeterRegistry meters) {
     timelyPilots = meters.counter("quillstone.search.pilots", "outcome", "in_time");
     latePilots = meters.counter("quillstone.search.pilots", "outcome", "late");
     this.loop = loop;

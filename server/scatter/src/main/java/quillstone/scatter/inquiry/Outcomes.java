@@ -1,8 +1,5 @@
 package quillstone.scatter.inquiry;
 
-import quillstone.scatter.inquiry.Timeline.Stage;
-import java.util.EnumMap;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,6 +8,8 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -20,6 +19,7 @@ import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Search;
+import quillstone.scatter.inquiry.Timeline.Stage;
 
 /** Counts how queries end, and logs the slow ones. */
 final class Outcomes {
@@ -87,7 +87,12 @@ final class Outcomes {
   }
 
   void answered(
-      Search search, Answer answer, Supplier<String> laggards, Timeline timeline, boolean lacksOnlyStragglers, long nowNanos) {
+      Search search,
+      Answer answer,
+      Supplier<String> laggards,
+      Timeline timeline,
+      boolean lacksOnlyStragglers,
+      long nowNanos) {
     long tookNanos = timeline.end(nowNanos);
     latency.record(tookNanos, NANOSECONDS);
     if (!(answer instanceof Answer.Found(_, Coverage coverage, _, _))) {
@@ -128,7 +133,8 @@ final class Outcomes {
     for (Stage stage : Stage.ALL) {
       counters.put(
           stage,
-          meters.counter("quillstone.search.stage.seconds", "outcome", outcome, "stage", stage.tag()));
+          meters.counter(
+              "quillstone.search.stage.seconds", "outcome", outcome, "stage", stage.tag()));
     }
     return counters;
   }

@@ -21,7 +21,6 @@ import quillstone.model.search.Search;
 import quillstone.scatter.ScatterSettings;
 import quillstone.scatter.census.WordTables;
 import quillstone.scatter.dispatch.Dispatcher;
-import quillstone.scatter.dispatch.QueryEvidence;
 
 /**
  * Admits queries, and gathers the evidence for those that arrive between two ticks. Owned by the
@@ -71,8 +70,10 @@ public final class QueryBatcher {
             loop,
             memory,
             dispatcher,
-            new FloorGuesser(loop, memory, dispatcher, reader::lastKnown, settings.pilotLeaves(), meters),
-            new TextPolicy(), margin,
+            new FloorGuesser(
+                loop, memory, dispatcher, reader::lastKnown, settings.pilotLeaves(), meters),
+            new TextPolicy(),
+            margin,
             outcomes);
     loop.execute(() -> dispatcher.beforeEachTick(this::closeBatch));
   }
@@ -101,7 +102,10 @@ public final class QueryBatcher {
     return answer;
   }
 
-  /** The tick waits a little for the evidence and the pilots, so that the batch need not wait for the next. */
+  /**
+   * The tick waits a little for the evidence and the pilots, so that the batch need not wait for
+   * the next.
+   */
   private void closeBatch(Runnable tick) {
     margin.note(dispatcher.latenessNanos(), loop.nanos());
     admission.noteHeldUp(dispatcher.outlook().heldUp());

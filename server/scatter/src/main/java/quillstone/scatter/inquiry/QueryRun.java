@@ -1,6 +1,5 @@
 package quillstone.scatter.inquiry;
 
-import quillstone.scatter.inquiry.Timeline.Stage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +26,7 @@ import quillstone.model.search.WordPattern;
 import quillstone.scatter.dispatch.Dispatcher;
 import quillstone.scatter.dispatch.QueryEvidence;
 import quillstone.scatter.inquiry.FloorGuesser.Guess;
+import quillstone.scatter.inquiry.Timeline.Stage;
 import quillstone.scatter.message.Part;
 
 /**
@@ -421,7 +421,8 @@ final class QueryRun {
           case Finding.Measured _, Finding.Listed _, Finding.Counted _ ->
               throw new IllegalStateException("a ranking was not ranked");
         };
-    context.outcomes.answered(search, result, this::laggards, timeline, lacksOnlyStragglers, nowNanos);
+    context.outcomes.answered(
+        search, result, this::laggards, timeline, lacksOnlyStragglers, nowNanos);
     answer.complete(result);
   }
 

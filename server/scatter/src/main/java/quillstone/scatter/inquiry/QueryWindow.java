@@ -140,7 +140,7 @@ final class QueryWindow {
     endedNanos = nowNanos;
 
     double slowness = tookNanos / Math.clamp(USED * timeoutNanos, 1, MOST_USED_NANOS);
-    usualNanos += (Math.min(tookNanos, Places.USUAL_NANOS) - usualNanos) / (2 * size);
+    usualNanos += (Math.min((double) tookNanos, Places.USUAL_NANOS) - usualNanos) / (2 * size);
     // Relays tell of their queues only when they answer, which a jammed one seldom does. And a
     // queue may hide from the askers altogether, but not from the deadline.
     double recentQueueNanos = (double) recentQueues.with(queueNanos, nowNanos);

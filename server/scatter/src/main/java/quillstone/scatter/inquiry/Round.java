@@ -83,7 +83,7 @@ final class Round implements Gather.Listener {
 
   /** The shards that have answered. */
   ShardSet answered() {
-    return all.merged().shards();
+    return all.shards();
   }
 
   /** The widest result that no floor has spoilt. */
@@ -99,7 +99,7 @@ final class Round implements Gather.Listener {
 
   @Override
   public void found(Part part) {
-    long bytes = part.finding().heapBytes();
+    long bytes = part.heapBytes();
     if (bytes > Finding.SMALL_BYTES) {
       if (!memory.tryTake(bytes, heldBytes)) {
         return; // Its shards stay out of the result, which is then partial.

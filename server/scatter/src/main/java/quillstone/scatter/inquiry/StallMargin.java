@@ -7,7 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * Ends queries early by as long as this coordinator has lately been held up. One that is cold,
  * collecting or short of processors stalls again, and a stall that meets a query at its cutoff
  * makes the answer late. But while hardly any query runs to its cutoff, the margin would only cut
- * off those that are about to complete, so there is none. The loop notes stalls, and any thread may ask.
+ * off those that are about to complete, so there is none. The loop notes stalls, and any thread may
+ * ask.
  */
 final class StallMargin {
   /** A stall counts for one to two of these. */

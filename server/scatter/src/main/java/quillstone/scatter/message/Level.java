@@ -14,7 +14,7 @@ public enum Level {
   LEAF;
 
   private static final Codec<ShardRequest> REQUEST = Codec.of(ShardRequest.class);
-  private static final Codec<ShardReply> REPLY = Codec.of(ShardReply.class);
+  private static final Codec<ShardReply> REPLY = new ReplyFormat();
 
   /** How requests reach this level: protocol 40 for a leaf, 41 for a relay. */
   public Protocol<ShardRequest> requests() {

@@ -28,6 +28,11 @@ public record Part(ShardSet shards, Finding finding, ScoreFloor floor) {
     return finding instanceof Finding.Ranked ranked ? ranked.hits() : List.of();
   }
 
+  /** About how much heap it takes, where that may be much. It decodes nothing. */
+  public long heapBytes() {
+    return hits() instanceof EncodedHits ? 0 : finding.heapBytes();
+  }
+
   /** The floor that a further hit must reach to get into this part's list. */
   public ScoreFloor bar(Task task) {
     List<Hit> hits = hits();

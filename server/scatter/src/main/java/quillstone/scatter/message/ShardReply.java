@@ -29,6 +29,11 @@ public record ShardReply(
     long queueMicros,
     @Added(1) @Nullable Activity activity,
     @Added(2) @Nullable Outlook outlook) {
+  ShardReply withResults(List<Result> others) {
+    return new ShardReply(
+        from, call, others, unknown, shardNanos, parallelism, queueMicros, activity, outlook);
+  }
+
   /**
    * What a leaf is doing with its asker's calls.
    *

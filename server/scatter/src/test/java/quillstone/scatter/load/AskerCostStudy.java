@@ -1,6 +1,5 @@
 package quillstone.scatter.load;
 
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNullElse;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
@@ -9,6 +8,7 @@ import com.sun.management.ThreadMXBean;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -112,9 +112,15 @@ class AskerCostStudy implements Network {
     bytesIn = 0;
     for (int i = 0; i < queries; i++) {
       var holders = new LinkedHashMap<Query.Term, Long>();
-      world.random().ints(6, 0, 1 << 20).forEach(word -> holders.put(new Query.Term("body", "w" + word), 50_000L));
+      world
+          .random()
+          .ints(6, 0, 1 << 20)
+          .forEach(word -> holders.put(new Query.Term("body", "w" + word), 50_000L));
       Search search =
-          Search.top(new Query.Bool(List.of(), List.copyOf(holders.keySet()), List.of(), List.of(), 0), 20, Fetch.NOTHING)
+          Search.top(
+                  new Query.Bool(List.of(), List.copyOf(holders.keySet()), List.of(), List.of(), 0),
+                  20,
+                  Fetch.NOTHING)
               .scoredOn(new Statistics(Map.of("body", TOTALS), holders));
       nanos -= thread.getCurrentThreadCpuTime();
       garbage -= thread.getCurrentThreadAllocatedBytes();

@@ -1,7 +1,5 @@
 package quillstone.scatter.load;
 
-import static quillstone.testkit.world.Delay.MICROS;
-
 import java.util.function.LongConsumer;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;

@@ -1,19 +1,15 @@
 package quillstone.scatter.load;
 
-import quillstone.scatter.Maps;
-import io.micrometer.core.instrument.Tag;
-import java.util.stream.Collectors;
-import static quillstone.testkit.world.Delay.MICROS;
-import static quillstone.testkit.world.Delay.MILLIS;
-
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tag;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -21,11 +17,11 @@ import quillstone.model.cluster.ShardMap;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.search.Searches;
+import quillstone.scatter.Maps;
 import quillstone.scatter.SearchCoordinator;
 import quillstone.scatter.SearchLeaf;
 import quillstone.scatter.SearchRelay;
 import quillstone.testkit.world.Boot;
-import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.World;
 
 /** The real coordinators, relays and leaves, over modelled processors. */
@@ -94,9 +90,7 @@ final class ModelCluster {
 
   private void startDataNode(NodeId id, Boot boot) {
     var node = new ModelNode(boot.loop(), shape, hosts);
-    var network =
-        new CostlyNetwork(
-            boot.network(), boot.loop(), hosts.leaf(), node::charge);
+    var network = new CostlyNetwork(boot.network(), boot.loop(), hosts.leaf(), node::charge);
     hosts.occupy(world, node);
     dataNodes.put(id, node);
     networks.add(network);
@@ -118,7 +112,10 @@ final class ModelCluster {
     EvidenceSource oneRoundTrip =
         () -> {
           var evidence = new CompletableFuture<Evidence>();
-          boot.loop().schedule(hosts.readOfMarks().nanos(boot.loop().random()), () -> evidence.complete(new Evidence.ByPeer()));
+          boot.loop()
+              .schedule(
+                  hosts.readOfMarks().nanos(boot.loop().random()),
+                  () -> evidence.complete(new Evidence.ByPeer()));
           return evidence;
         };
     coordinators.put(

@@ -1,9 +1,5 @@
 package quillstone.scatter.load;
 
-import java.util.LinkedHashMap;
-import java.util.Collections;
-import quillstone.model.search.Hit;
-import quillstone.model.search.ScoreFloor;
 import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
@@ -11,6 +7,8 @@ import static quillstone.testkit.world.Delay.SECONDS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import quillstone.model.cluster.ShardSet;
@@ -18,7 +16,9 @@ import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.Prover;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Finding;
+import quillstone.model.search.Hit;
 import quillstone.model.search.Query;
+import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.store.ShardSearcher;
@@ -239,7 +239,8 @@ final class ModelNode implements ShardSearcher, Prover {
     job.answer(
         shards,
         switch (job.task()) {
-          case Task.Rank rank -> new Finding.Ranked(hits(rank), count + extraMatches, true, List.of());
+          case Task.Rank rank ->
+              new Finding.Ranked(hits(rank), count + extraMatches, true, List.of());
           case Task.Measure measure ->
               new Finding.Measured(new Statistics(Map.of("body", totals), holders(measure)));
           case Task.Read _, Task.Expand _, Task.ListWords _, Task.CountWords _ ->
