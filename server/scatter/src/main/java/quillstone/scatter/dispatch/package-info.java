@@ -8,6 +8,8 @@
  *
  * </blockquote>
  *
+ * <p>Between long ticks, the {@link Express} carries the little that must not wait for one.
+ *
  * <p>A {@link Gather} is one task on its way to its shards. It waits in each copyset's {@link
  * ShardQueue} for the {@link Ticker} as an {@link Attempt}, and then goes in a {@link Call} to a
  * {@link Peer}, which is chosen by its {@link Liveness} and its {@link WaitEstimate}. The {@link
