@@ -31,13 +31,27 @@ class ReadMarksTest {
   }
 
   @Test
-  @KnownBug("a-get-marks-an-absent-replica-that-missed-no-write")
   void norIsItMarkedIfAnotherReplicaHasRestartedMeanwhile() {
     leaveAloneAfter(
         () -> {
           trio.machine(A).kill();
           trio.start(A);
           trio.awaitServing(A);
+          trio.get("old");
+        });
+
+    assertThat(trio.groups().getFirst().seats()).allMatch(seat -> seat.mark() == null);
+  }
+
+  @Test
+  @KnownBug("a-get-marks-an-absent-replica-that-missed-no-write")
+  void norIfBothOthersHave() {
+    leaveAloneAfter(
+        () -> {
+          trio.machine(A).kill();
+          trio.machine(B).kill();
+          trio.start(A, B);
+          trio.awaitServing(A, B);
           trio.get("old");
         });
 

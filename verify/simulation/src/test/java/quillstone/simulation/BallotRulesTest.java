@@ -275,6 +275,25 @@ class BallotRulesTest {
   }
 
   @Test
+  void aVersionOnAllThreeIsNotDecidedWhileTheirPromiseToARivalIsOpen() {
+    Condition unchanged = putAndRead();
+    Write shown = script.put();
+    Write rival = script.put().onCondition(unchanged);
+    Fabric.Rule noCopies = script.strandOn(B, shown);
+    fabric.drop(any(Request.ReadVersions.class).and(sentBy(X)).and(to(B)));
+    Fabric.Rule slow = fabric.hold(carrying(rival));
+    assertThat(script.send(rival)).isInstanceOf(Outcome.Unknown.class);
+    noCopies.lift();
+    script.world.runFor(20 * SECONDS);
+    assertThat(script.get().body()).isEqualTo(shown.body());
+
+    slow.lift();
+    script.world.runFor(SECONDS);
+
+    assertThat(script.get().body()).isEqualTo(shown.body());
+  }
+
+  @Test
   void aRestartedReplicaLearnsOfARivalFromThePeerThatPromisedItToo() {
     Condition unchanged = putAndRead();
     Write shown = script.put();
@@ -336,14 +355,27 @@ class BallotRulesTest {
   }
 
   @Test
-  @KnownBug("a-get-that-must-store-again-fails-on-full-disks")
   void norIfThatOneRestartedWhileTheFirstWasDown() {
-    script.acknowledge(script.put());
-    script.crash(A);
-    script.restart(B);
-    script.await(() -> script.serves(B));
+    restartWhileAIsDown(B);
+    script.fillMoreThanAPage();
 
     assertFoundOnFullDisks();
+  }
+
+  @Test
+  @KnownBug("a-get-that-must-store-again-fails-on-full-disks")
+  void norIfBothOthersDid() {
+    restartWhileAIsDown(B, C);
+
+    assertFoundOnFullDisks();
+  }
+
+  private void restartWhileAIsDown(NodeId... nodes) {
+    script.acknowledge(script.put());
+    script.world.runFor(10 * SECONDS);
+    script.crash(A);
+    List.of(nodes).forEach(script::restart);
+    script.await(() -> script.serves(B) && script.serves(C));
   }
 
   private void assertFoundOnFullDisks() {

@@ -13,7 +13,7 @@ import quillstone.replication.message.Reply.Standing;
  *
  * @param group as it was in the round's view
  * @param head the greatest that any replica reported
- * @param settled whether all three have it, or all who answered have it and know that the others do
+ * @param settled whether all three are known to have it, or to have had it
  * @param standings what each of the holders says of its rivals
  * @param promised whether a majority granted the operation's claim
  */
@@ -35,6 +35,7 @@ record Reading(
    */
   boolean isUnrivalled() {
     return !mayHaveRivals(version())
+        || standings.contains(Standing.DECIDED)
         || Collections.frequency(standings, Standing.CONFIRMED) >= Group.MAJORITY
         || (holders.size() == Group.REPLICAS && !standings.contains(Standing.CHALLENGED));
   }

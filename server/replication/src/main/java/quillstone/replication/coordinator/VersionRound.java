@@ -273,7 +273,10 @@ final class VersionRound {
         }
       }
     }
-    boolean settled = everywhere == replies.size() || holders.size() == REPLICAS;
+    boolean settled =
+        everywhere == replies.size()
+            || holders.size() == REPLICAS
+            || standings.contains(Reply.Standing.DECIDED);
     return new Reading(
         batch.group(), read, holders, settled, standings, grantsFor(index) >= MAJORITY);
   }

@@ -50,7 +50,10 @@ public sealed interface Reply {
     UNCHALLENGED,
     /** There is none. */
     @Tag(2)
-    CONFIRMED
+    CONFIRMED,
+    /** Nor is there at either peer, and it is settled. */
+    @Tag(3)
+    DECIDED
   }
 
   /** Those renewals of a {@link Request.Recall} that had no rival at the former member. */
@@ -125,8 +128,9 @@ public sealed interface Reply {
    * Where a replica stood just before it began to answer.
    *
    * @param vouched what another may claim once it has all that this one held then
+   * @param uncontested the shards in which the change of each of its promises is in its log by then
    */
-  record Moment(LogPosition logEnd, Cursors vouched, boolean serving) {}
+  record Moment(LogPosition logEnd, Cursors vouched, boolean serving, ShardSet uncontested) {}
 
   /** Why a replica declined. */
   enum Obstacle {

@@ -72,6 +72,7 @@ final class Duties {
   void reconcile() {
     local.earlierOverrides.review(this::reconcile);
     local.intake.promises().noteSeats(local.self, local.seating().groups(), local.serving());
+    local.intake.decided().keepOnly(local.serving());
     var wanted = new LinkedHashMap<Post, Group>();
     for (Group group : local.seating().groups()) {
       Post post = postIn(group);

@@ -1,6 +1,7 @@
 package quillstone.replication.replica;
 
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -26,7 +27,10 @@ final class Follower {
   private final Scope scope;
   private final NodeId peer;
   private final Proofs proofs;
-  private final PromiseBriefing briefing;
+
+  /** Called as each pull begins. What it gives takes the result. */
+  private final Supplier<Consumer<Pull.Result>> onPull;
+
   private final Runnable onProgress;
   private final PullShardChooser triage;
   private @Nullable Pull pull;
@@ -44,13 +48,13 @@ final class Follower {
       Scope scope,
       NodeId peer,
       Proofs proofs,
-      PromiseBriefing briefing,
+      Supplier<Consumer<Pull.Result>> onPull,
       Runnable onProgress) {
     this.local = local;
     this.scope = scope;
     this.peer = peer;
     this.proofs = proofs;
-    this.briefing = briefing;
+    this.onPull = onPull;
     this.onProgress = onProgress;
     this.triage = new PullShardChooser(scope.shards());
     pullAfter(0);
@@ -109,7 +113,7 @@ final class Follower {
     urged = false;
     idle = false;
     long latestQuery = proofs.latestQuery();
-    Consumer<ShardSet> briefed = briefing.pullBegins(peer);
+    Consumer<Pull.Result> onResult = onPull.get();
     var part = new Scope(scope.view(), triage.next());
     pull =
         new Pull(
@@ -119,7 +123,7 @@ final class Follower {
             purpose,
             /* roomClaim= */ null,
             result -> {
-              briefed.accept(result.withServingPeer());
+              onResult.accept(result);
               pulled(latestQuery, result);
             });
     pull.start(caughtUp);

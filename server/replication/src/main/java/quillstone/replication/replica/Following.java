@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
@@ -34,6 +35,7 @@ final class Following implements Duty {
   private final Proofs proofs;
   private final TreeMap<NodeId, Follower> followers = new TreeMap<>();
   private final PromiseBriefing briefing;
+  private final DecisionWatch decisions;
   private Group group;
   private ShardSet behind = ShardSet.EMPTY;
   private long behindSinceNanos;
@@ -46,6 +48,7 @@ final class Following implements Duty {
     this.group = group;
     this.proofs = proofs;
     this.briefing = new PromiseBriefing(local, scope);
+    this.decisions = new DecisionWatch(local, scope);
     pruneCursors();
   }
 
@@ -121,7 +124,17 @@ final class Following implements Duty {
 
   private void follow(NodeId node) {
     followers.computeIfAbsent(
-        node, peer -> new Follower(local, scope, peer, proofs, briefing, this::progressed));
+        node,
+        peer -> new Follower(local, scope, peer, proofs, () -> pullBegins(peer), this::progressed));
+  }
+
+  private Consumer<Pull.Result> pullBegins(NodeId peer) {
+    Consumer<ShardSet> briefed = briefing.pullBegins(peer);
+    Consumer<ShardSet> cleared = decisions.pullBegins(peer);
+    return result -> {
+      briefed.accept(result.withServingPeer());
+      cleared.accept(result.uncontested());
+    };
   }
 
   private boolean isMember(NodeId node) {

@@ -32,6 +32,11 @@ final class PeerPlaces {
     byView.put(scope.view(), placesIn(scope.view()).raised(peer, scope.shards(), place));
   }
 
+  /** The least that the peer has reached in the scope's shards. */
+  Cursors.Cursor of(NodeId peer, Scope scope) {
+    return placesIn(scope.view()).earliest(peer, scope.shards());
+  }
+
   /** The position that every other member has reached in these shards of the group. */
   LogPosition reachedByAll(Group group, ShardSet shards) {
     return group.members().stream()

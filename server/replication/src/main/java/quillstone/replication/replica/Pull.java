@@ -29,10 +29,16 @@ final class Pull {
    *
    * @param caughtUp the shards that now hold all that the peer did
    * @param withServingPeer those of them that the peer was serving at that moment
+   * @param uncontested those of them in which it had no open promise either
    * @param changes how many the peer's log named
    * @param failed whether a step went wrong, such as a read here or at the peer
    */
-  record Result(ShardSet caughtUp, ShardSet withServingPeer, int changes, boolean failed) {}
+  record Result(
+      ShardSet caughtUp,
+      ShardSet withServingPeer,
+      ShardSet uncontested,
+      int changes,
+      boolean failed) {}
 
   private final PullSteps talk;
   private final Holdings holdings;
@@ -42,6 +48,7 @@ final class Pull {
   private final Consumer<Result> onEnd;
   private ShardSet caughtUp = ShardSet.EMPTY;
   private ShardSet withServingPeer = ShardSet.EMPTY;
+  private ShardSet uncontested = ShardSet.EMPTY;
   private int changes;
 
   Pull(
@@ -176,11 +183,12 @@ final class Pull {
     caughtUp = caughtUp.union(reached);
     if (moment.serving()) {
       withServingPeer = withServingPeer.union(reached);
+      uncontested = uncontested.union(moment.uncontested().intersect(reached));
     }
   }
 
   private void end(boolean failed) {
     talk.close();
-    onEnd.accept(new Result(caughtUp, withServingPeer, changes, failed));
+    onEnd.accept(new Result(caughtUp, withServingPeer, uncontested, changes, failed));
   }
 }

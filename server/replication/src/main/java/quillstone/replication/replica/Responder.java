@@ -196,8 +196,15 @@ final class Responder {
       var claimed = new Stamp[heads.size()];
       claims.forEach(claim -> claimed[claim.place()] = claim.ballot());
       return IntStream.range(0, heads.size())
-          .mapToObj(i -> promises.standingOf(heads.get(i), askedAt, claimed[i]))
+          .mapToObj(i -> standingOf(heads.get(i), askedAt, claimed[i]))
           .toList();
+    }
+
+    private Reply.Standing standingOf(Head head, long askedAt, @Nullable Stamp claimed) {
+      Reply.Standing own = promises.standingOf(head, askedAt, claimed);
+      return own != Reply.Standing.CHALLENGED && local.intake.decided().covers(head)
+          ? Reply.Standing.DECIDED
+          : own;
     }
 
     /** Even a change that is screened out counts, since this replica has it or a greater one. */
@@ -351,7 +358,10 @@ final class Responder {
 
     private Reply.Moment now() {
       return new Reply.Moment(
-          local.intake.end(), local.vouched().about(shards), local.serving().containsAll(shards));
+          local.intake.end(),
+          local.vouched().about(shards),
+          local.serving().containsAll(shards),
+          local.intake.uncontested(shards));
     }
 
     /** Adds the next shard to the page: any part of the first, and the others only whole. */

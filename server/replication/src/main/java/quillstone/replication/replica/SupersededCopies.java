@@ -20,7 +20,7 @@ import quillstone.replication.message.Request;
 final class SupersededCopies {
   /** No log can be followed from the start, so a peer will compare the shards once they count. */
   private static final Reply.Moment NOTHING_YET =
-      new Reply.Moment(LogPosition.START, Cursors.NONE, /* serving= */ false);
+      new Reply.Moment(LogPosition.START, Cursors.NONE, /* serving= */ false, ShardSet.EMPTY);
 
   private final ReplicaContext local;
   private ShardSet discarded = ShardSet.EMPTY;

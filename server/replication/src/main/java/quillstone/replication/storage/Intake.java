@@ -69,6 +69,7 @@ public final class Intake {
   private final History history;
   private final RecentChanges recent;
   private final LatestChanges latest;
+  private final DecidedVersions decided;
   private final Promises promises;
   private final BatchTimer beat;
   private final long boot;
@@ -107,6 +108,7 @@ public final class Intake {
     this.history = history;
     this.recent = new RecentChanges(settings.recentChanges());
     this.latest = new LatestChanges(boot, settings.clockSlots());
+    this.decided = new DecidedVersions(boot);
     this.promises = new Promises(loop, settings.recentChanges() / 8);
     this.frameBytes = settings.batchBytes();
   }
@@ -118,6 +120,16 @@ public final class Intake {
 
   public Promises promises() {
     return promises;
+  }
+
+  public DecidedVersions decided() {
+    return decided;
+  }
+
+  /** Those of the shards in which the change of every promise is before {@link #end}. */
+  public ShardSet uncontested(ShardSet shards) {
+    boolean overtaken = !unfinished.isEmpty() && unfinished.getFirst().ticket <= confirmedTicket;
+    return overtaken ? ShardSet.EMPTY : shards.minus(promises.withOpenPromises(shards));
   }
 
   /** Notes that a search has come. */
@@ -313,6 +325,7 @@ public final class Intake {
     }
     Frame frame = seal(draft);
     latest.add(frame);
+    decided.add(frame);
     writeBeganNanos = loop.nanos();
     log.write(
         frame,

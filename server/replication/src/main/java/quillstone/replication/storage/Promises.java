@@ -220,6 +220,17 @@ public final class Promises {
     return open;
   }
 
+  ShardSet withOpenPromises(ShardSet shards) {
+    var found = new ArrayList<Integer>();
+    for (int shard : shards) {
+      ShardPromises memory = memoryOf(shard);
+      if (!memory.open.isEmpty() || !memory.unfulfilled.isEmpty()) {
+        found.add(shard);
+      }
+    }
+    return ShardSet.of(found, Integer::intValue);
+  }
+
   /** Takes over those of a peer's promises that this seat may have made too, and forgotten. */
   public void adopt(List<OpenPromise> open) {
     for (OpenPromise promise : open) {
@@ -247,9 +258,10 @@ public final class Promises {
 
   public void release(Key key, Claim claim) {
     Contest contest = contests.get(new Subject(key, claim.external()));
-    if (contest != null
-        && contest.promises.removeIf(
-            made -> made.releasable && made.ballot.equals(claim.ballot()))) {
+    Promise made = contest == null ? null : contest.find(claim.ballot());
+    if (contest != null && made != null && made.releasable && made.ballot.equals(claim.ballot())) {
+      contest.promises.remove(made);
+      contest.memory.open.remove(made);
       promiseCount--;
     }
   }
@@ -278,6 +290,7 @@ public final class Promises {
       var unconfirmed = new ArrayList<Stamp>();
       for (Accepted each : accepted) {
         each.promise.storedAt = Math.min(each.promise.storedAt, ++moment);
+        each.contest.memory.open.remove(each.promise);
         if (!each.contest.confirms(each.version)) {
           unconfirmed.add(each.version.stamp());
         }
@@ -358,6 +371,7 @@ public final class Promises {
       drop(contest, lowest);
     }
     contest.promises.add(new Promise(ballot, ++moment));
+    contest.memory.open.add(contest.promises.getLast());
     promiseCount++;
     return contest.promises.getLast();
   }
@@ -383,6 +397,7 @@ public final class Promises {
   private void drop(Contest contest, Promise promise) {
     promiseCount--;
     ShardPromises memory = contest.memory;
+    memory.open.remove(promise);
     memory.floor = higher(memory.floor, promise.ballot);
     if (contest.isUnfulfilled(promise)) {
       memory.noteUnfulfilled(slotOf(contest.subject.key()), promise.ballot);

@@ -1,6 +1,8 @@
 package quillstone.replication.storage;
 
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
@@ -12,6 +14,9 @@ final class ShardPromises {
 
   /** By a hash of the id, the highest dropped or reported ballot whose version never came. */
   final Map<Integer, Stamp> unfulfilled = new TreeMap<>();
+
+  /** Those that are kept, and whose versions have not been stored. */
+  final Set<Promise> open = new HashSet<>();
 
   final Tenure tenure = new Tenure();
 
