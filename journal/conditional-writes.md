@@ -39,6 +39,33 @@ Its claim has the next turn, so that a stream of updates cannot keep it out. A r
 The price is that a plain version can have rivals, so its `GET` needs two replicas that remember. A restarted replica therefore [learns from both peers](bugs/a-get-that-must-store-again-fails-on-full-disks.md) what it may have promised.
 Logging each promise would have cost every versioned write an fsync more, and would not have outlasted a lost disk. A disk that comes back with a rival [is discarded](bugs/a-rival-on-a-returned-disk-replaces-what-a-get-showed.md).
 
+### Deciding in the background
+
+That left a bad case. With one replica away and a second restarted meanwhile, the first `GET` of every plain document indexed it again, even in a cluster that had never seen an update.
+
+So the pulls between replicas now say in which shards the peer has no open promise. Once both peers have had a version, and have said so since, it is decided for good, and one replica's word is enough.
+
+| how a replica knows which versions those are | against it |
+| --- | --- |
+| The position of each id's last change, by hash, as for marks | A minute of writes fills every slot while a replica is away. |
+| Those of earlier views | A plain write may arrive late, and most documents are of the present view. |
+| **The least stamp that each shard has logged since** | Chosen. One late version holds back its shard until the next pulls. |
+
+### What a plain load pays
+
+Bulk loads had been 4 to 9% slower than those of `f9b1651`, and we suspected the ballots. That was wrong. This is the CPU of three nodes, without their compilers, over a second load of 60,000 documents of 200 words, in 68,000 samples:
+
+| in | share |
+| --- | --- |
+| Confirming plain writes | 0.13% |
+| Deciding in the background | 0.15% |
+| Claims and confirmations at the coordinator | 0.03% |
+| Comparing and encoding versions | 0.14% |
+| All of replication | 7.4% |
+| The store and the index | 63% |
+
+So nothing was changed for it. We did not find where the difference lies.
+
 ## A lost race would be a 500
 
 In plain CASPaxos the later promise wins, and the earlier writer learns that only after it has sent its change. It cannot then say whether it took effect, so healthy contention would give 500s.

@@ -8,7 +8,9 @@ With room that succeeds, once for each document, and changes neither its source 
 
 **Fix.** A replica that has restarted takes both peers' open promises, and then their changes (`PromiseBriefing`). It then knows of every rival that can still win, and nothing is stored again. That covers a rolling restart.
 
-**Still open** if the restart comes while the other replica is away already, since that one cannot be asked. Plain documents can have rivals too, so they now fare the same there.
+If the restart comes while the other replica is away already, the third [has decided](../conditional-writes.md#deciding-in-the-background) all but the last few seconds' versions.
+
+**Still open** for those, in a shard that has a promise whose write never came, and if both running replicas have restarted since the first left. Plain documents can have rivals too, so they now fare the same there.
 It needs a log record that raises a ballot and has no body: the reserve is kept for deletes and takedowns.
 
-**Tests.** `BallotRulesTest.aGetNeedsNoRoomWhileOneReplicaIsDownAndAnotherHasRestarted`, and `norIfThatOneRestartedWhileTheFirstWasDown`, which is expected to fail.
+**Tests.** `BallotRulesTest.aGetNeedsNoRoomWhileOneReplicaIsDownAndAnotherHasRestarted` and the two after it, of which the last is expected to fail.

@@ -14,13 +14,15 @@ That also covers errors that a start meets, and damage to the searchable index a
 We first meant to let only one replica give up a file for read errors. But three real bad sectors would then not have been pooled before an override.
 
 **Restarts.** That memory was at first the process's own, so three nodes that were restarted during the errors still waited (`restarts-during-read-errors-need-an-override`).
-The log's `Knowledge` now has the lost copies and their cursors, and the manifest says which shards may lack more than their damaged files have. A log that is old or damaged passes none of it on.
+The log's `Knowledge` now has the lost copies and their cursors, and the manifest says which shards may lack more than their damaged files have. A log that is old passes none of it on.
 
 **Logs.** Starts that could not read their logs also waited for good (`logs-that-can-be-read-again-need-an-override`). `Pieces` records which frames the start found.
 Once the kept files fill every gap, up to the last report, the copy counts as regained, with the cursors of the whole log.
 
-**Still open.** It still takes an override, which loses nothing, if each node has a second fault too: a log with a torn or damaged end beside its unreadable segments, a second start that finds its new log unreadable,
-or a crash within the moment between a loss and its record. `PassingDamageTest.evenIfAPowerFailureLeftZerosAtTheEndOfEachLog` shows the first.
+**Power failures.** A log with a damaged end passed none of it on either, though the same log beside undamaged segments counts as merely restarted. Now both do, unless it ends before its last report.
+
+**Still open.** It still takes an override, which loses nothing, if each node has a second fault too: a second start that finds its new log unreadable,
+or a crash within the moment between a loss and its record. `PassingDamageTest.evenIfEachCrashedBeforeItsLogHadTheLoss` shows the last.
 
 **A test's fake was wrong.** The store in `PassingDamageTest` called a shard undiminished though it had been created empty, which the real one never does. `aCopyThatWasNeverCompleteGainsNothingByComingBackWhole` passed only because a restart forgot everything.
 The fake now follows the real store, and `norDoesOneThatItsStoreCannotKnowToBeOld` asks the same of a store that does vouch for its shards.

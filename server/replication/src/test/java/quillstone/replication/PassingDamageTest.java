@@ -369,6 +369,21 @@ class PassingDamageTest {
 
   @Test
   @KnownBug("a-minute-of-read-errors-leaves-every-shard-waiting-for-an-override")
+  void evenIfEachCrashedBeforeItsLogHadTheLoss() {
+    NODES.forEach(node -> trio.drive(node).setStalled(true));
+    damage.values().forEach(Damage::strike);
+    trio.world.runFor(SECONDS);
+    NODES.forEach(node -> trio.machine(node).crash());
+    NODES.forEach(node -> trio.drive(node).setStalled(false));
+    NODES.forEach(this::start);
+    assertNoneServes();
+
+    damage.values().forEach(Damage::pass);
+
+    assertAllRecover();
+  }
+
+  @Test
   void evenIfAPowerFailureLeftZerosAtTheEndOfEachLog() {
     trio.mustWrite(Trio.puts("d", DOCUMENTS));
     damage.values().forEach(Damage::strike);

@@ -35,7 +35,7 @@ final class LostCopies {
             known.unread()));
   }
 
-  /** Takes over what the last process left in a sound log. */
+  /** Takes over what the last process left in a log that is not old. */
   void recall(Lost earlier) {
     note(earlier.shards(), earlier.cursors());
     if (earlier.unread() != null) {

@@ -231,10 +231,8 @@ public final class Replica implements Prover {
     if (!booted.diskIsOld()) {
       recall(opened, local.self);
     }
-    // A blank seat's recovery may have been cut short just after it took a peer's files. And
-    // peers that compared a shard after its rebuild have not seen what the replay revived.
-    boolean suspect = booted.diskIsOld() || opened.damaged();
-    if (!suspect && !opened.ofEarlierRelease()) {
+    // A copy that comes back whole is as good as one that was never lost, whatever its log's end.
+    if (!booted.diskIsOld() && !opened.ofEarlierRelease()) {
       local.lostCopies.note(lostAtStart, opened.knowledge().vouchedAt(local.self, opened.end()));
       local.lostCopies.recall(opened.knowledge().losses());
     }
@@ -248,6 +246,9 @@ public final class Replica implements Prover {
     local.lostCopies.forgetAllBut(local.seating().answerable());
     local.lostCopies.restoreCursors(holdings.held());
     waitFor("writing to its log");
+    // A blank seat's recovery may have been cut short just after it took a peer's files. And
+    // peers that compared a shard after its rebuild have not seen what the replay revived.
+    boolean suspect = booted.diskIsOld() || opened.damaged();
     local.intake.recordRebuilt(
         suspect ? holdings.held() : local.seating().blank().union(revived),
         () -> {
