@@ -50,7 +50,7 @@ public record CopyClaims(
   public CopyClaims {
     doubted = Cursors.NONE.equals(doubted) ? null : doubted;
     lost = Lost.NONE.equals(lost) ? null : lost;
-    superseded = ShardSet.EMPTY.equals(superseded) ? null : superseded;
+    superseded = superseded == null || superseded.isEmpty() ? null : superseded;
   }
 
   /**
