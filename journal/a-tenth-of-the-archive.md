@@ -7,3 +7,18 @@ The target is 200 million documents in 100 shards of 3, on about 100 machines of
 **The question.** Each machine is to hold 6 million documents in 16 GB of memory and under 30 GB of disk. Nine such nodes need more cores, memory and disk than our one machine has.
 Do they fit through a load and its merges, how long does the load take, and what does a search cost them? The answers decide how many machines the tenth needs, and how its shards are placed.
 Three copysets are the fewest in which a pilot's floor comes from other machines.
+
+`f12fc68a` on nine data nodes of 4 cores, with 3 coordinators of 4, 3 controllers of 2 and 2 drivers of 4. 18 million documents in 9 shards, *unique* queries, 3 writes for each 1,000. One run; answers were checked, and not audited.
+
+| what | result |
+| --- | --- |
+| The load, by a `bench load` on each data machine, through its own node | 6.5 minutes |
+| Disk, at the peak | 16.5 GB |
+| Memory, at the peak | 14.9 GB of 16. The searchable index took 9.2, of a budget of 10.7. |
+| Segments of one node | About 55 as the load ended, and 10 four minutes later |
+| Slow shards and pauses, steps of 20 s | 99.999% good at 9,000 a second; 96.3% and later 98.7% at 12,000; 79% at 15,000 |
+| A search of three shards | About 780 µs, with the floor of only nine |
+| *pages* | 99.85% at 500 a second, and 92% at 1,000 |
+| A node that returned with an empty disk, at 6,000 a second | 30 MB a second, with 99.95% good. The receiver was 80% idle, and the senders were merging. |
+
+So three shards fit a machine, and 12,000 a second needs the better floor of a hundred shards.
