@@ -44,7 +44,6 @@ final class RoundPacer {
 
   /** The least time from the start of one round to that of the next, or 0. */
   long spacingNanos() {
-    if (quillstone.model.runtime.Knobs.nanos[1] > 0) return quillstone.model.runtime.Knobs.nanos[1];
     double spacingNanos = SHARE_OF_LATENCY * medianNanos;
     return spacingNanos < LEAST_BATCH * meanGapNanos ? 0 : (long) spacingNanos;
   }

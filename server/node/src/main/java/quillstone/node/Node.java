@@ -136,7 +136,7 @@ public final class Node {
 
   /** With no shards to search, a second core would idle while one thread fell behind a flood. */
   static int clientThreads(int cores, boolean holdsData) {
-    return Math.clamp(cores / (holdsData ? 5 : 2), holdsData ? 1 : Math.min(cores, 2), 8);
+    return Math.clamp(cores / 2, holdsData ? 1 : Math.min(cores, 2), 8);
   }
 
   /**

@@ -45,8 +45,7 @@ final class Batcher<T> {
   void add(T item) {
     waiting.add(item);
     if (waiting.size() == 1) {
-      long w = quillstone.model.runtime.Knobs.nanos[2];
-      if (w > 0 && item instanceof Operation) loop.schedule(w - Math.floorMod(loop.nanos(), w), this::flush); else loop.execute(this::flush);
+      loop.execute(this::flush);
     }
   }
 

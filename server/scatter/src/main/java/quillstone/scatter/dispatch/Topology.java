@@ -148,7 +148,7 @@ final class Topology {
   }
 
   long tickNanos() {
-    return Math.max(tickNanos, quillstone.model.runtime.Knobs.nanos[0]);
+    return tickNanos;
   }
 
   boolean hasRelays() {

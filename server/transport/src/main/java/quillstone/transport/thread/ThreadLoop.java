@@ -37,16 +37,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
             SocketThreads.handlerFactory(),
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
-            TASKS_MILLIS) {
-          private long round;
-          @Override
-          protected int runIo() {
-            long p = quillstone.model.runtime.Knobs.nanos[3];
-            if (p > 0 && !hasTasks()) java.util.concurrent.locks.LockSupport.parkNanos(round + p - System.nanoTime());
-            round = System.nanoTime();
-            return super.runIo();
-          }
-        };
+            TASKS_MILLIS);
     this.onFailure = onFailure;
     executor.execute(() -> CURRENT.set(this));
   }
