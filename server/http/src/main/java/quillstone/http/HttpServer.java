@@ -86,6 +86,7 @@ public final class HttpServer implements AutoCloseable {
     this.resources = new Resources(settings.bytesInFlight(), threads.group(), meters);
     this.connections = new DefaultChannelGroup(threads.group().next(), true);
     meters.gauge("quillstone.http.connections", connections, ChannelGroup::size);
+    meters.gauge("quillstone.http.round.seconds", this, server -> server.spacingNanos() / 1e9);
     ChannelFuture bound =
         threads
             .server()
@@ -108,6 +109,20 @@ public final class HttpServer implements AutoCloseable {
                 stallNanos,
                 stallNanos,
                 TimeUnit.NANOSECONDS);
+  }
+
+  /** Tells it what share of the machine's cores is in use. Any thread may call it. */
+  public void noteMachineLoad(double load) {
+    resources.pacedLoops().forEach(loop -> loop.noteMachineLoad(load));
+  }
+
+  /** The time between its rounds of requests, or 0 while it serves each as it comes. */
+  public long spacingNanos() {
+    long longest = 0;
+    for (PacedLoop loop : resources.pacedLoops()) {
+      longest = Math.max(longest, loop.spacingNanos());
+    }
+    return longest;
   }
 
   public int port() {

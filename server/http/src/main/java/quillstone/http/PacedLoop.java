@@ -17,10 +17,22 @@ final class PacedLoop {
   private long roundNanos = System.nanoTime();
   private boolean restIsDue;
   private int requestsInRound;
+  private volatile double machineLoad;
+  private volatile long spacingNanos;
 
   PacedLoop(SingleThreadEventLoop loop, ServerClock clock) {
     this.pauses = new PauseWatch(clock.nanos());
     this.loop = loop;
+  }
+
+  /** Any thread may call it. */
+  void noteMachineLoad(double load) {
+    machineLoad = load;
+  }
+
+  /** Any thread may call it. */
+  long spacingNanos() {
+    return spacingNanos;
   }
 
   void noteRequest() {
@@ -30,11 +42,12 @@ final class PacedLoop {
 
   void noteAnswer(long tookNanos) {
     pacer.answered(tookNanos, System.nanoTime());
+    spacingNanos = pacer.spacingNanos(machineLoad);
     planRest();
   }
 
   private void planRest() {
-    if (!restIsDue && pacer.spacingNanos() > 0 && !loop.isShuttingDown()) {
+    if (!restIsDue && spacingNanos > 0 && !loop.isShuttingDown()) {
       restIsDue = true;
       loop.executeAfterEventLoopIteration(rest);
     }
@@ -44,7 +57,7 @@ final class PacedLoop {
   private void rest() {
     restIsDue = false;
     if (loop.pendingTasks() == 0 && requestsInRound < FULL_ROUND) {
-      LockSupport.parkNanos(roundNanos + pacer.spacingNanos() - System.nanoTime());
+      LockSupport.parkNanos(roundNanos + spacingNanos - System.nanoTime());
     }
     requestsInRound = 0;
     roundNanos = System.nanoTime();

@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,10 @@ final class Resources implements AutoCloseable {
 
   PacedLoop paced(EventLoop loop) {
     return loops.computeIfAbsent((SingleThreadEventLoop) loop, each -> new PacedLoop(each, clock));
+  }
+
+  Collection<PacedLoop> pacedLoops() {
+    return loops.values();
   }
 
   private void watchForPauses(EventLoop loop) {

@@ -90,11 +90,12 @@ public final class Node {
           machine.metrics());
     }
     if (config.self().has(Role.COORDINATOR)) {
+      MachineLoad.reportTo(http::noteMachineLoad);
+      var scatter = config.scatter().withRounds(http::spacingNanos);
       http.serve(Console.routes(config.faults()));
       http.serve(MembershipApi.afterJoining(new Operator(control)));
       http.serve(
-          CoordinatorRole.start(
-              machine, control, keys, collection, config.eraseWithin(), config.scatter()));
+          CoordinatorRole.start(machine, control, keys, collection, config.eraseWithin(), scatter));
     }
     if (config.faults()) {
       serveRackPauses(machine, control, http);
@@ -134,9 +135,12 @@ public final class Node {
         new RackPauseApi(() -> control.state().members(), network.port(Pause.PROTOCOL)).routes());
   }
 
-  /** With no shards to search, a second core would idle while one thread fell behind a flood. */
+  /**
+   * Beside searches, fewer threads serve more requests in each round, and so more cheaply. With no
+   * shards to search, a second core would idle while one thread fell behind a flood.
+   */
   static int clientThreads(int cores, boolean holdsData) {
-    return Math.clamp(cores / 2, holdsData ? 1 : Math.min(cores, 2), 8);
+    return holdsData ? Math.clamp(cores / 4, 1, 8) : Math.clamp(cores / 2, Math.min(cores, 2), 8);
   }
 
   /**

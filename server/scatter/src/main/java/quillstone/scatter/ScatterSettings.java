@@ -2,6 +2,8 @@ package quillstone.scatter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.LongSupplier;
+
 /**
  * The settings of the query path. None affects what an answer may contain.
  *
@@ -17,8 +19,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param tickNanos the time between a busy node's messages to one copyset, or {@link #AUTOMATIC}
  * @param cellLeaves the most data nodes that one relay should send a query to
  * @param pilotLeaves a query that reaches this many data nodes first guesses a floor from a sample
+ * @param roundNanos the present time between the rounds in which this node takes its clients'
+ *     requests. An automatic tick is no shorter. See journal/pace-of-a-full-machine.md.
  */
-public record ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves) {
+public record ScatterSettings(
+    long tickNanos, int cellLeaves, int pilotLeaves, LongSupplier roundNanos) {
   /** A tick that grows with the cluster, from 1 to 20 ms. */
   public static final long AUTOMATIC = 0;
 
@@ -40,6 +45,16 @@ public record ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves) {
     if (pilotLeaves < 1) {
       throw new IllegalArgumentException("a pilot needs at least 1 data node");
     }
+  }
+
+  public ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves) {
+    this(tickNanos, cellLeaves, pilotLeaves, () -> 0);
+  }
+
+  public ScatterSettings withRounds(LongSupplier roundNanos) {
+    return tickNanos == AUTOMATIC
+        ? new ScatterSettings(tickNanos, cellLeaves, pilotLeaves, roundNanos)
+        : this;
   }
 
   /** The relays that so many data nodes need: none while they are one cell. */

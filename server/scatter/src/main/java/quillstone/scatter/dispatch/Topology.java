@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -61,6 +62,7 @@ final class Topology {
   private final Map<ShardSet, ShardSampler> samplers = new HashMap<>();
   private final int leaves;
   private final long tickNanos;
+  private final LongSupplier roundNanos;
 
   /** Queues that hold each shard at most once. */
   private record Tier(List<ShardQueue> queues, ShardIndex index) {
@@ -97,6 +99,8 @@ final class Topology {
         settings.tickNanos() != ScatterSettings.AUTOMATIC
             ? settings.tickNanos()
             : automaticTickNanos(asked, askedAtOnce, coordinators.size());
+
+    roundNanos = settings.roundNanos();
 
     int allRelays = withRole(map, Role.RELAY).size();
     int askers =
@@ -148,7 +152,7 @@ final class Topology {
   }
 
   long tickNanos() {
-    return tickNanos;
+    return Math.max(tickNanos, roundNanos.getAsLong());
   }
 
   boolean hasRelays() {
