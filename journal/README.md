@@ -29,6 +29,7 @@ and [the layout](layout.md) lists those that have changed since.
 ## Controllers and membership
 
 - [Ratis over our own network, and what its source showed](ratis.md)
+- [Health as metrics, sizes on request, and changes without a restart](seeing-trouble.md)
 - [A restarted controller votes as if it remembered](controllers-old-disks.md)
 - [Read the marks by asking a majority, not through the leader](linearizable-read.md)
 - [Reading the marks past a lost leader's last entry](unapplied-marks.md)

@@ -34,6 +34,7 @@ import quillstone.model.store.ShardExport;
 import quillstone.model.store.ShardImport;
 import quillstone.model.store.ShardSearcher;
 import quillstone.model.store.ShardStore;
+import quillstone.model.store.StoreSize;
 import quillstone.store.PoolStatus;
 import quillstone.store.SegmentStore;
 import quillstone.store.state.NotHeldException;
@@ -110,6 +111,13 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
     }
     PoolStatus.register(settings.store().pool(), meters);
     SegmentStore.registerGauges(meters, this::sum);
+  }
+
+  /** By the ids of the collections. Any thread may call it. */
+  public Map<Integer, StoreSize> sizes() {
+    var sizes = new HashMap<Integer, StoreSize>();
+    open.all().forEach(index -> sizes.put(index.spec().firstShard(), index.store().size()));
+    return sizes;
   }
 
   /** What an operator should know of the indexes. Any thread may call it. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.runtime.HeapShare;
 import quillstone.transport.net.Address;
@@ -50,13 +51,13 @@ public final class HttpServer implements AutoCloseable {
   /**
    * How to serve.
    *
-   * @param tls null for plain HTTP
+   * @param tls is asked for each connection, and null for plain HTTP
    * @param bytesInFlight the most that large bulks may hold, from which each other budget follows
    * @param stall a client that stops in mid-request, or stops reading, is dropped after this long
    */
   public record Settings(
       Address address,
-      @Nullable SslContext tls,
+      @Nullable Supplier<SslContext> tls,
       Authenticator authenticator,
       int connections,
       long bytesInFlight,
@@ -70,7 +71,7 @@ public final class HttpServer implements AutoCloseable {
           address, null, Authenticator.NONE, 10_000, bytesInFlight, Duration.ofSeconds(30));
     }
 
-    public Settings secured(@Nullable SslContext tls, Authenticator authenticator) {
+    public Settings secured(@Nullable Supplier<SslContext> tls, Authenticator authenticator) {
       return new Settings(address, tls, authenticator, connections, bytesInFlight, stall);
     }
   }
@@ -192,7 +193,7 @@ public final class HttpServer implements AutoCloseable {
               holdups,
               new ResponseSlicer());
       if (settings.tls() != null) {
-        channel.pipeline().addLast(settings.tls().newHandler(channel.alloc()));
+        channel.pipeline().addLast(settings.tls().get().newHandler(channel.alloc()));
       }
       var decoding =
           new HttpDecoderConfig()

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import quillstone.api.CollectionApi;
 import quillstone.api.index.AliasApi;
 import quillstone.api.index.AutoCreation;
+import quillstone.api.index.FieldCapsApi;
 import quillstone.api.index.IndexAdminApi;
 import quillstone.api.index.IndexEditApi;
 import quillstone.api.index.Indices;
@@ -16,6 +17,10 @@ import quillstone.api.index.TemplateApi;
 import quillstone.api.search.SearchDefaults;
 import quillstone.api.search.SharedScrollTokens;
 import quillstone.api.status.IndexCatApi;
+import quillstone.api.status.IndexStatsApi;
+import quillstone.api.status.IndexStatsReader;
+import quillstone.api.status.NodeUsage;
+import quillstone.api.status.NodesApi;
 import quillstone.api.status.StatusApi;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
@@ -78,6 +83,7 @@ final class CoordinatorRole {
       Machine machine,
       ControlClient controllers,
       Authenticator keys,
+      NodeUsage.Source usages,
       CollectionSpec collection,
       Duration eraseWithin,
       ScatterSettings scatter) {
@@ -132,6 +138,8 @@ final class CoordinatorRole {
             new AutoCreation(collections, () -> new Parameters(controllers.state().settings())));
     var copies = new WholeCopies(collections, indices, listings);
     var jobs = new LocalJobs(network.self());
+    var status = new StatusView(controllers, collection);
+    var stats = new IndexStatsReader(status, usages);
     // On one core the searches take turns with the compiler and the warm-up.
     Duration longest = Duration.ofSeconds(machine.cores() == 1 ? 25 : 5);
     Thread.ofPlatform()
@@ -159,7 +167,10 @@ final class CoordinatorRole {
                     () -> coordinatorsIn(controllers.state()))
                 .routes(),
             new SettingsApi(new Operator(controllers)).routes(),
-            new IndexCatApi(indices, new StatusView(controllers, collection)).routes(),
+            new IndexCatApi(indices, stats).routes(),
+            new IndexStatsApi(indices, stats).routes(),
+            new NodesApi(network.self(), status, usages).routes(),
+            new FieldCapsApi(indices).routes(),
             new ReceiptApi(indices, collections, listings, controllers).routes(),
             new BackupApi(indices, listings, controllers).routes(),
             new RestoreApi(indices, listings, controllers).routes())

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -97,6 +98,10 @@ public final class DataFolder implements AutoCloseable {
   /** The API keys that this node knows to be revoked. */
   Path keys() {
     return root.resolve("keys");
+  }
+
+  FileStore device() throws IOException {
+    return Files.getFileStore(root);
   }
 
   Path raft() {

@@ -48,8 +48,8 @@ final class DataRole {
     }
   }
 
-  /** Returns once the node takes searches. Its replicas may still be catching up. */
-  static void start(
+  /** Returns the index once the node takes searches. Its replicas may still be catching up. */
+  static IndexRouter start(
       Machine machine, ControlClient controllers, Duration eraseWithin, CompletableFuture<?> warmUp)
       throws IOException {
     var network = machine.network();
@@ -131,5 +131,6 @@ final class DataRole {
             metrics);
     controllers.reportProblemsFrom(() -> eraser.problems(replica.keepsDamagedFiles()));
     Purger.start(loop, network.self(), controllers, copies, eraseWithin);
+    return index;
   }
 }

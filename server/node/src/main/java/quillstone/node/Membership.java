@@ -1,5 +1,6 @@
 package quillstone.node;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -56,11 +57,18 @@ final class Membership {
           loop, machine.network(), raft, controllers, founding, settings, machine.metrics());
     }
     var disk = machine.disk(machine.folder().membership());
+    var moved = new MovedControllers(config.controllers(), machine.folder().membership(), disk);
+    moved.forEach(
+        (node, address) -> {
+          // Told of both in turn, the network tries the later first.
+          machine.tcp().learn(node, requireNonNull(config.controllers().get(node)));
+          machine.tcp().learn(node, address);
+        });
     var client =
         ControlClient.start(
             loop, machine.network(), disk, config.self(), controllers, settings, machine.metrics());
     TcpNetwork tcp = machine.tcp();
-    client.watch(loop, new AddressWatcher(tcp));
+    client.watch(loop, new AddressWatcher(tcp, members -> moved.follow(members, loop)));
     client.reportProblemsFrom(machine::diskProblems);
     loop.execute(() -> probe(loop, disk));
     client.reportProblemsFrom(() -> tcp.nameClashes().stream().map(HealthProblem::yellow).toList());
@@ -98,9 +106,11 @@ final class Membership {
    */
   private static final class AddressWatcher implements Consumer<ClusterState> {
     private final TcpNetwork tcp;
+    private final Consumer<List<Member>> onChange;
     private List<Member> known = List.of();
 
-    AddressWatcher(TcpNetwork tcp) {
+    AddressWatcher(TcpNetwork tcp, Consumer<List<Member>> onChange) {
+      this.onChange = onChange;
       this.tcp = tcp;
     }
 
@@ -109,6 +119,7 @@ final class Membership {
       if (!state.members().equals(known)) {
         known = state.members();
         known.forEach(member -> tcp.learn(member.id(), Address.parse(member.address())));
+        onChange.accept(known);
       }
     }
   }

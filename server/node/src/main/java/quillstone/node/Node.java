@@ -3,11 +3,13 @@ package quillstone.node;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.api.status.ClusterMetrics;
 import quillstone.api.status.FaultsApi;
 import quillstone.api.status.RackPauseApi;
 import quillstone.api.status.StatusApi;
@@ -15,6 +17,7 @@ import quillstone.console.Console;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
 import quillstone.control.state.ClusterState;
+import quillstone.engine.IndexRouter;
 import quillstone.http.Authenticator;
 import quillstone.http.HttpServer;
 import quillstone.model.cluster.HealthProblem;
@@ -61,7 +64,7 @@ public final class Node {
     control.reportProblemsFrom(() -> starting.get() ? List.of(refusal) : List.of());
     Authenticator keys = guarded.authenticator();
     control.reportProblemsFrom(() -> keys.obstacle().map(HealthProblem::yellow).stream().toList());
-    http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.collection())));
+    serveStatus(config, machine, control, http);
     http.serve(MembershipApi.beforeJoining(control));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
     Priorities.keep();
@@ -71,9 +74,12 @@ public final class Node {
     http.belongTo(Origin.uuidOf(joined.cluster()));
     CollectionSpec collection = joined.founding();
 
+    var usages = new UsageExchange(machine, controlLoop);
     if (config.self().has(Role.DATA)) {
-      DataRole.start(machine, control, config.eraseWithin(), warmUp);
+      IndexRouter index = DataRole.start(machine, control, config.eraseWithin(), warmUp);
+      usages.answerOn(machine.network(), index::sizes);
     } else {
+      usages.answerOn(machine.network(), Map::of);
       NodeId self = config.self().id();
       var retired = new RetiredData(self, machine.folder(), control);
       control.reportProblemsFrom(retired::problems);
@@ -95,7 +101,8 @@ public final class Node {
       http.serve(Console.routes(config.faults()));
       http.serve(MembershipApi.afterJoining(new Operator(control)));
       http.serve(
-          CoordinatorRole.start(machine, control, keys, collection, config.eraseWithin(), scatter));
+          CoordinatorRole.start(
+              machine, control, keys, usages, collection, config.eraseWithin(), scatter));
     }
     if (config.faults()) {
       serveRackPauses(machine, control, http);
@@ -105,6 +112,24 @@ public final class Node {
     starting.set(false);
     log.info("{} is ready at {}", config.self().id(), config.self().http());
     new CountDownLatch(1).await();
+  }
+
+  /**
+   * Only coordinators and controllers show health in their metrics, since that loads the latter.
+   */
+  private static void serveStatus(
+      NodeConfig config, Machine machine, ControlClient control, HttpServer http) {
+    var status = new StatusView(control, config.collection());
+    http.serve(StatusApi.routes(config.self().id(), status));
+    if (config.self().has(Role.COORDINATOR) || config.self().has(Role.CONTROLLER)) {
+      var health = new ClusterMetrics(status, machine.metrics());
+      http.serve(
+          StatusApi.metrics(
+              () -> {
+                health.refresh();
+                return machine.metrics().scrape();
+              }));
+    }
   }
 
   /** Runs beside the rest of the start, which mostly waits for the disk and for peers. */

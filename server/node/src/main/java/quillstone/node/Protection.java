@@ -41,6 +41,7 @@ final class Protection {
     if (credentials == null) {
       return open;
     }
+    credentials.followCertificate(machine.metrics());
     return open.secured(
         credentials.https(),
         credentials.authenticate(

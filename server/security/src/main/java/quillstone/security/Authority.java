@@ -13,7 +13,6 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
 import java.util.UUID;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -59,10 +58,24 @@ final class Authority {
   }
 
   static Authority create() throws IOException {
-    KeyPair keys = newKeys();
-    X500Name name = named("Quillstone cluster " + UUID.randomUUID());
+    return of(named("Quillstone cluster " + UUID.randomUUID()), newKeys(), newSerial());
+  }
+
+  /**
+   * With the same name, key and serial number, so that either certificate vouches for what the
+   * other has issued.
+   */
+  Authority renewed() throws IOException {
+    var known = new JcaPEMKeyConverter().getPublicKey(own.certificate.getSubjectPublicKeyInfo());
+    return of(
+        own.certificate.getSubject(),
+        new KeyPair(known, own.key),
+        own.certificate.getSerialNumber());
+  }
+
+  private static Authority of(X500Name name, KeyPair keys, BigInteger serial) throws IOException {
     var certificate =
-        begin(name, name, keys)
+        begin(name, name, keys, serial)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     return new Authority(new Identity(sign(certificate, keys.getPrivate()), keys.getPrivate()));
@@ -70,9 +83,7 @@ final class Authority {
 
   static Authority read(Path certificate, Path key) throws IOException {
     return new Authority(
-        new Identity(
-            Pem.read(certificate, X509CertificateHolder.class),
-            new JcaPEMKeyConverter().getPrivateKey(Pem.read(key, PrivateKeyInfo.class))));
+        new Identity(Pem.read(certificate, X509CertificateHolder.class), Pem.readKey(key)));
   }
 
   Identity own() {
@@ -84,7 +95,7 @@ final class Authority {
     KeyPair keys = newKeys();
     var uses = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     var certificate =
-        begin(own.certificate.getSubject(), named(node), keys)
+        begin(own.certificate.getSubject(), named(node), keys, newSerial())
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses))
@@ -100,10 +111,9 @@ final class Authority {
   }
 
   @SuppressWarnings("JavaUtilDate") // The builder takes nothing else.
-  private static X509v3CertificateBuilder begin(X500Name issuer, X500Name subject, KeyPair keys)
-      throws IOException {
+  private static X509v3CertificateBuilder begin(
+      X500Name issuer, X500Name subject, KeyPair keys, BigInteger serial) throws IOException {
     Instant now = Instant.now();
-    var serial = new BigInteger(127, new SecureRandom());
     return new JcaX509v3CertificateBuilder(
             issuer,
             serial,
@@ -124,6 +134,10 @@ final class Authority {
     } catch (OperatorCreationException e) {
       throw new IOException("cannot sign with the authority's key: " + e.getMessage(), e);
     }
+  }
+
+  private static BigInteger newSerial() {
+    return new BigInteger(127, new SecureRandom());
   }
 
   private static X500Name named(String name) {

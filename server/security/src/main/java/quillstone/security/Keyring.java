@@ -84,6 +84,17 @@ public final class Keyring {
     OperatorFiles.replace(own.resolve(NodeCredentials.API_KEYS), apiKeys().toJson());
   }
 
+  /** Makes the authority's certificate and every node's anew, for the same hosts. */
+  public void renew() throws IOException {
+    Authority authority = Authority.read(authorityCertificate(), authorityKey()).renewed();
+    OperatorFiles.replace(authorityCertificate(), authority.own().certificatePem());
+    for (Path list : listsOfNodes()) {
+      if (Files.exists(list.resolveSibling(NodeCredentials.CERTIFICATE))) {
+        addNode(list.getName(list.getNameCount() - 2).toString());
+      }
+    }
+  }
+
   public void addKey(String name, Scope scope) throws IOException {
     addKey(name, scope, List.of());
   }

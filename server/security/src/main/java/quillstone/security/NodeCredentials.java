@@ -1,16 +1,13 @@
 package quillstone.security;
 
-import io.netty.handler.ssl.ClientAuth;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
-import org.bouncycastle.cert.X509CertificateHolder;
 import quillstone.http.Authenticator;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Disk;
@@ -25,15 +22,11 @@ public final class NodeCredentials {
   static final String KEY = "node.key";
   static final String API_KEYS = "api-keys.json";
 
-  private static final String TLS = "TLSv1.3";
-
-  private final LinkSecurity links;
-  private final SslContext https;
+  private final WatchedCertificate certificate;
   private final WatchedKeys keys;
 
-  private NodeCredentials(LinkSecurity links, SslContext https, WatchedKeys keys) {
-    this.links = links;
-    this.https = https;
+  private NodeCredentials(WatchedCertificate certificate, WatchedKeys keys) {
+    this.certificate = certificate;
     this.keys = keys;
   }
 
@@ -43,40 +36,22 @@ public final class NodeCredentials {
         throw new NoSuchFileException(folder.resolve(name).toString());
       }
     }
-    String subject =
-        Pem.read(folder.resolve(CERTIFICATE), X509CertificateHolder.class).getSubject().toString();
-    if (!subject.equals(LinkSecurity.subjectOf(self))) {
-      throw new IOException(folder + " holds the certificate of " + subject + ", not of " + self);
-    }
-    File authority = folder.resolve(AUTHORITY).toFile();
-    File certificate = folder.resolve(CERTIFICATE).toFile();
-    File key = folder.resolve(KEY).toFile();
-    var links =
-        new LinkSecurity.MutualTls(
-            SslContextBuilder.forServer(certificate, key)
-                .trustManager(authority)
-                .clientAuth(ClientAuth.REQUIRE)
-                .protocols(TLS)
-                .build(),
-            // A peer is checked by its name, which is stricter than by its host.
-            SslContextBuilder.forClient()
-                .keyManager(certificate, key)
-                .trustManager(authority)
-                .endpointIdentificationAlgorithm(null)
-                .protocols(TLS)
-                .build());
     return new NodeCredentials(
-        links,
-        SslContextBuilder.forServer(certificate, key).protocols(TLS, "TLSv1.2").build(),
-        new WatchedKeys(folder.resolve(API_KEYS)));
+        new WatchedCertificate(folder, self), new WatchedKeys(folder.resolve(API_KEYS)));
   }
 
   public LinkSecurity links() {
-    return links;
+    return new LinkSecurity.MutualTls(
+        () -> certificate.served().acceptedLinks, () -> certificate.served().dialledLinks);
   }
 
-  public SslContext https() {
-    return https;
+  public Supplier<SslContext> https() {
+    return () -> certificate.served().https;
+  }
+
+  /** Starts to take up renewed certificates, and to show when they expire. Call it once. */
+  public void followCertificate(MeterRegistry meters) {
+    certificate.follow(meters);
   }
 
   /**

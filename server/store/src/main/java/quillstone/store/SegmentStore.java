@@ -31,6 +31,7 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.store.ShardExport;
 import quillstone.model.store.ShardImport;
 import quillstone.model.store.ShardStore;
+import quillstone.model.store.StoreSize;
 import quillstone.store.copy.ShardExporter;
 import quillstone.store.copy.ShardImporter;
 import quillstone.store.disk.Bodies;
@@ -361,6 +362,18 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     return state.bufferedBytes();
   }
 
+  /** Any thread may call it. */
+  public StoreSize size() {
+    List<SegmentFile> written = List.copyOf(files.all());
+    try (Snapshot snapshot = state.pin()) {
+      return new StoreSize(
+          snapshot.views().stream().mapToLong(view -> view.liveCount()).sum(),
+          snapshot.views().stream().mapToLong(view -> view.deletions().count()).sum(),
+          written.size(),
+          written.stream().mapToLong(SegmentFile::bytes).sum());
+    }
+  }
+
   /** Has the meters show the sizes of a node's stores, which the function adds up. */
   public static void registerGauges(
       MeterRegistry meters, ToLongFunction<ToLongFunction<SegmentStore>> sum) {
@@ -369,6 +382,8 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
             SegmentStore::bufferedBytes,
             "segments",
             store -> store.files.all().size(),
+            "documents",
+            store -> store.size().documents(),
             "disk.bytes",
             store -> store.files.all().stream().mapToLong(SegmentFile::bytes).sum())
         .forEach(

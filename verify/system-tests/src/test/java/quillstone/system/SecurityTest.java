@@ -8,6 +8,9 @@ import static quillstone.system.harness.Program.quillstone;
 import static quillstone.system.harness.RunningCluster.PATIENCE;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -15,11 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -66,6 +71,36 @@ class SecurityTest {
   }
 
   @Test
+  void aRenewedCertificateIsServedWithoutARestartToAClientWithTheFormerAuthority()
+      throws IOException {
+    var trust =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(credentials.resolve("ca.pem").toFile())
+                .build();
+    quillstone("credentials", "--out", credentials, "--renew").expectSuccess();
+    String renewed = Files.readString(credentials.resolve("nodes/n1/node.pem")).replace("\n", "");
+    int port = URI.create(cluster.http("n1").url()).getPort();
+
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              try (var socket =
+                  (SSLSocket) trust.context().getSocketFactory().createSocket("127.0.0.1", port)) {
+                byte[] served = socket.getSession().getPeerCertificates()[0].getEncoded();
+                socket.getSession().invalidate();
+                return renewed.contains(Base64.getEncoder().encodeToString(served));
+              }
+            });
+    try (var client = client(key("read"))) {
+      assertThat(client.send(Request.read("/metrics")).join().text())
+          .contains("quillstone_certificate_expiry_timestamp_seconds{certificate=\"node\"}");
+    }
+  }
+
+  @Test
   void aKeyIsAddedAndRevokedWithoutARestart() throws IOException {
     quillstone("credentials", "--out", credentials, "--key", "clerk=read").expectSuccess();
     String clerk = key("clerk");
@@ -100,9 +135,19 @@ class SecurityTest {
                   "/public,papers/_count",
                   "/papers/_doc/embargoed",
                   "/absent/_search",
+                  "/archive/_stats",
+                  "/archive/_field_caps?fields=*",
                   "/archive"))
           .allSatisfy(target -> assertThat(get.apply(target).status()).isEqualTo(403));
       assertThat(get.apply("/_cat/indices").text()).doesNotContain("archive");
+      assertThat(get.apply("/_stats").text())
+          .contains("primaries")
+          .doesNotContain("archive", "count", "size_in_bytes");
+      assertThat(get.apply("/_field_caps?fields=*").text())
+          .contains("title")
+          .doesNotContain("archive", "published");
+      assertThat(get.apply("/_nodes/stats/indices").json().findValuesAsText("count"))
+          .containsOnly("0");
       assertThat(admin.send(Request.write("DELETE", "/papers", new byte[0])).join().ok()).isTrue();
     }
   }

@@ -48,6 +48,11 @@ public final class CredentialsCommand implements Callable<Integer> {
   @Option(names = "--revoke", paramLabel = "NAME", description = "Withdraw that API key.")
   List<String> revoked = new ArrayList<>();
 
+  @Option(
+      names = "--renew",
+      description = "Make the authority's certificate and every node's anew.")
+  boolean renew;
+
   @Override
   public Integer call() throws IOException {
     Map<String, List<String>> hosts = byName("--node NAME=HOST", nodes);
@@ -58,7 +63,7 @@ public final class CredentialsCommand implements Callable<Integer> {
     revoked.forEach(NodeOptions::requireName);
     var keyring = new Keyring(out);
     boolean existed = keyring.exists();
-    if (!existed && !revoked.isEmpty()) {
+    if (!existed && (renew || !revoked.isEmpty())) {
       throw new IOException("there are no credentials in " + out);
     }
     keyring.createIfAbsent();
@@ -69,11 +74,18 @@ public final class CredentialsCommand implements Callable<Integer> {
       for (var key : grants.entrySet()) {
         keyring.addKey(key.getKey(), key.getValue().scope, key.getValue().indices);
       }
+      if (renew) {
+        keyring.renew();
+      }
       for (var node : hosts.entrySet()) {
         keyring.addNode(node.getKey(), node.getValue().toArray(String[]::new));
       }
     }
     System.out.println("The credentials are in " + out + ".");
+    if (renew) {
+      System.out.println(
+          "Copy each node's folder to it, which needs no restart, and give the clients the new ca.pem.");
+    }
     if (existed && !keys.isEmpty()) {
       System.out.println("A node learns of a new key once its copy of api-keys.json is replaced.");
     }

@@ -97,8 +97,12 @@ final class FieldJson {
     return flag("index", true) || (field.type() != Mapping.Type.TEXT && flag("doc_values", true));
   }
 
+  static String typeName(Field field) {
+    return field.leadingWildcards() ? WILDCARD : lower(field.type());
+  }
+
   static void write(Field field, ObjectNode node) {
-    node.put("type", field.leadingWildcards() ? WILDCARD : lower(field.type()));
+    node.put("type", typeName(field));
     if (field.analysis() != Analysis.STANDARD && field.analysis() != Analysis.CUSTOM) {
       node.put(ANALYZER, lower(field.analysis()));
     }

@@ -115,6 +115,11 @@ public final class MappingJson {
     }
   }
 
+  /** The type that {@link #format} shows. */
+  public static String typeOf(Mapping.Field field) {
+    return FieldJson.typeName(field);
+  }
+
   /** The object with the properties, which {@link #parse} reads back. */
   public static byte[] format(Mapping mapping) {
     ObjectNode root = JsonNodeFactory.instance.objectNode().put("dynamic", "false");

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import quillstone.api.status.ClusterStatus.Node;
 import quillstone.api.status.ClusterStatus.ReplicaState;
@@ -76,10 +77,8 @@ final class Health {
   }
 
   private Colour colourOfReplicas() {
-    for (int shard = 0; shard < startedByShard.length; shard++) {
-      if (2 * startedByShard[shard] <= assignedByShard[shard]) {
-        return Colour.RED;
-      }
+    if (shardsWithoutMajority() > 0) {
+      return Colour.RED;
     }
     return isEveryReplicaStarted() ? Colour.GREEN : Colour.YELLOW;
   }
@@ -87,6 +86,16 @@ final class Health {
   boolean isEveryReplicaStarted() {
     return collections.stream().allMatch(CollectionEntry::isOpen)
         && Arrays.equals(startedByShard, assignedByShard);
+  }
+
+  long shardsWithoutMajority() {
+    return IntStream.range(0, startedByShard.length)
+        .filter(shard -> 2 * startedByShard[shard] <= assignedByShard[shard])
+        .count();
+  }
+
+  long nodesDown() {
+    return snapshot.nodes().size() - nodesUp();
   }
 
   long nodesUp() {
@@ -166,7 +175,7 @@ final class Health {
     return names.isEmpty() ? Stream.of() : Stream.of(sentence + String.join(", ", names) + ".");
   }
 
-  private int replicas(ReplicaState state) {
+  int replicas(ReplicaState state) {
     return replicasByState.getOrDefault(state, 0);
   }
 }

@@ -4,16 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Gatherers;
-import quillstone.api.index.Index;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.index.IndexJson;
 import quillstone.api.index.IndexNames;
-import quillstone.api.index.IndexSelection;
 import quillstone.api.index.Indices;
 import quillstone.http.Access;
 import quillstone.http.Request;
@@ -21,19 +17,10 @@ import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Glob;
-import quillstone.model.search.Answer;
-import quillstone.model.search.Fetch;
-import quillstone.model.search.Query;
-import quillstone.model.search.Search;
+import quillstone.model.store.StoreSize;
 
 /** {@code _cat/indices} and {@code _cat/aliases}. */
-public record IndexCatApi(Indices indices, ClusterStatus status) {
-  private static final Search COUNT =
-      new Search(
-          new Query.MatchAll(), 0, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING);
-  private static final long COUNTING_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final int COUNTS_AT_ONCE = 64;
-
+public record IndexCatApi(Indices indices, IndexStatsReader reader) {
   public List<Route> routes() {
     return List.of(
         Route.of(
@@ -42,7 +29,7 @@ public record IndexCatApi(Indices indices, ClusterStatus status) {
                 Access.READ,
                 request -> indices.withLatest(names -> listIndices(request, names)))
             .taking(Table.PARAMETERS)
-            .taking("expand_wildcards"),
+            .taking("expand_wildcards health"),
         Route.of(
                 "GET",
                 "/_cat/aliases /_cat/aliases/{name}",
@@ -54,68 +41,53 @@ public record IndexCatApi(Indices indices, ClusterStatus status) {
   }
 
   private CompletableFuture<Response> listIndices(Request request, IndexNames names) {
-    List<Index> chosen = names.select(IndexSelection.of(request.parameters()), request.caller());
-    var counts = new ConcurrentHashMap<String, Long>();
-    long deadlineNanos = request.clock().nanos() + COUNTING_NANOS;
-    CompletableFuture<Void> counted = completedFuture(null);
-    for (List<Index> some :
-        chosen.stream().gather(Gatherers.windowFixed(COUNTS_AT_ONCE)).toList()) {
-      counted =
-          counted.thenCompose(
-              _ ->
-                  CompletableFuture.allOf(
-                      some.stream()
-                          .map(index -> count(index, deadlineNanos, counts))
-                          .toArray(CompletableFuture<?>[]::new)));
-    }
-    return counted
-        .thenCompose(_ -> status.snapshot())
-        .thenApplyAsync(
-            now -> {
-              var table =
-                  new Table(
-                      "health",
-                      "status",
-                      "index",
-                      "uuid",
-                      "pri",
-                      "rep",
-                      "docs.count",
-                      "lineage",
-                      "shard.numbers");
-              for (Index index : chosen) {
-                CollectionEntry entry = index.entry();
-                table.add(
-                    new Health(now, List.of(entry)).colour().name().toLowerCase(Locale.ROOT),
-                    entry.shut() ? "close" : entry.isOpen() ? "open" : "opening",
-                    entry.name(),
-                    IndexJson.uuidOf(entry),
-                    Integer.toString(entry.spec().shardCount()),
-                    "2",
-                    Objects.toString(counts.get(entry.name()), ""),
-                    Integer.toString(entry.lineage()),
-                    entry.shards().toString());
-              }
+    String wanted = request.parameters().choice("health", "any", "green", "yellow", "red");
+    var table =
+        new Table(
+            "health",
+            "status",
+            "index",
+            "uuid",
+            "pri",
+            "rep",
+            "docs.count",
+            "docs.deleted",
+            "store.size",
+            "pri.store.size",
+            "lineage",
+            "shard.numbers");
+    return reader
+        .read(request, names)
+        .thenApply(
+            all -> {
+              all.stream()
+                  .filter(
+                      index ->
+                          wanted.equals("any") || wanted.equalsIgnoreCase(index.health().name()))
+                  .forEach(index -> addRow(table, index));
               return table.toResponse(request.parameters());
-            },
-            Indices.OFF_LOOP);
+            });
   }
 
-  /** An index that cannot be counted whole, or is seen through a filter, gets no count. */
-  private static CompletableFuture<Void> count(
-      Index index, long deadlineNanos, Map<String, Long> counts) {
-    if (!index.entry().isOpen() || !index.filter().isEmpty()) {
-      return completedFuture(null);
-    }
-    return index
-        .searches()
-        .search(COUNT, false, deadlineNanos)
-        .thenAccept(
-            answer -> {
-              if (answer instanceof Answer.Found found && !found.coverage().partial()) {
-                counts.put(index.name(), found.ranked().total());
-              }
-            });
+  private static void addRow(Table table, IndexStats index) {
+    CollectionEntry entry = index.entry();
+    table.add(
+        index.health().name().toLowerCase(Locale.ROOT),
+        entry.shut() ? "close" : entry.isOpen() ? "open" : "opening",
+        entry.name(),
+        IndexJson.uuidOf(entry),
+        Integer.toString(index.shards()),
+        Integer.toString(IndexStats.COPIES - 1),
+        Objects.toString(index.documents(), ""),
+        cell(index.primaries(), StoreSize::deleted),
+        cell(index.total(), StoreSize::bytes),
+        cell(index.primaries(), StoreSize::bytes),
+        Integer.toString(entry.lineage()),
+        entry.shards().toString());
+  }
+
+  private static String cell(@Nullable StoreSize size, ToLongFunction<StoreSize> figure) {
+    return size == null ? "" : Long.toString(figure.applyAsLong(size));
   }
 
   private static Response listAliases(Request request, IndexNames names) {

@@ -27,9 +27,9 @@ import quillstone.model.cluster.NodeId;
 /** {@code /}, {@code /_cluster/health}, {@code /_cat} and {@code /metrics}. */
 public final class StatusApi {
   /** The release of OpenSearch whose behaviour the API follows. Clients choose by it. */
-  private static final String COMPATIBLE_VERSION = "3.9.0";
+  static final String COMPATIBLE_VERSION = "3.9.0";
 
-  private static final String CLUSTER_NAME = "quillstone";
+  static final String CLUSTER_NAME = "quillstone";
   private static final Duration DEFAULT_WAIT = Duration.ofSeconds(30);
   private static final long POLL_MILLIS = 50;
 

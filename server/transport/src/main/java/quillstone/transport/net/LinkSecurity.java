@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import quillstone.model.cluster.NodeId;
 
@@ -42,10 +43,11 @@ public sealed interface LinkSecurity {
   }
 
   /** Both ends show a certificate of the cluster's own authority, made out to their names. */
-  record MutualTls(SslContext server, SslContext client) implements LinkSecurity {
+  record MutualTls(Supplier<SslContext> server, Supplier<SslContext> client)
+      implements LinkSecurity {
     @Override
     public void prepare(Channel channel, boolean accepted) {
-      channel.pipeline().addLast((accepted ? server : client).newHandler(channel.alloc()));
+      channel.pipeline().addLast((accepted ? server : client).get().newHandler(channel.alloc()));
     }
 
     @Override

@@ -1,0 +1,75 @@
+package quillstone.security;
+
+import static quillstone.security.NodeCredentials.AUTHORITY;
+import static quillstone.security.NodeCredentials.CERTIFICATE;
+import static quillstone.security.NodeCredentials.KEY;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import quillstone.model.cluster.NodeId;
+import quillstone.transport.net.LinkSecurity;
+
+/** A node's certificate and key as they were at one moment, and the TLS contexts that show them. */
+final class TlsIdentity {
+  private static final String TLS = "TLSv1.3";
+
+  final X509Certificate certificate;
+  final X509Certificate authority;
+  final SslContext acceptedLinks;
+  final SslContext dialledLinks;
+  final SslContext https;
+  private final PrivateKey key;
+
+  TlsIdentity(Path folder, NodeId self) throws IOException {
+    X509Certificate[] chain = Pem.readCertificates(folder.resolve(CERTIFICATE));
+    X509Certificate[] trusted = Pem.readCertificates(folder.resolve(AUTHORITY));
+    certificate = chain[0];
+    authority = trusted[0];
+    key = Pem.readKey(folder.resolve(KEY));
+    String subject = certificate.getSubjectX500Principal().getName();
+    if (!subject.equals(LinkSecurity.subjectOf(self))) {
+      throw new IOException(folder + " holds the certificate of " + subject + ", not of " + self);
+    }
+    acceptedLinks =
+        SslContextBuilder.forServer(key, chain)
+            .trustManager(trusted)
+            .clientAuth(ClientAuth.REQUIRE)
+            .protocols(TLS)
+            .build();
+    // A peer is checked by its name, which is stricter than by its host.
+    dialledLinks =
+        SslContextBuilder.forClient()
+            .keyManager(key, chain)
+            .trustManager(trusted)
+            .endpointIdentificationAlgorithm(null)
+            .protocols(TLS)
+            .build();
+    https = SslContextBuilder.forServer(key, chain).protocols(TLS, "TLSv1.2").build();
+  }
+
+  /** Fails unless peers and clients that took the earlier one will take this one. */
+  void requireFitToReplace(TlsIdentity earlier) throws GeneralSecurityException {
+    if (!authority.getPublicKey().equals(earlier.authority.getPublicKey())) {
+      throw new GeneralSecurityException(
+          AUTHORITY + " is of another authority, which takes a restart");
+    }
+    certificate.verify(authority.getPublicKey());
+    certificate.checkValidity();
+    var signature =
+        Signature.getInstance(
+            key.getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA");
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    if (!signature.verify(signed)) {
+      throw new GeneralSecurityException(KEY + " is not the key of " + CERTIFICATE);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package quillstone.security;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.model.cluster.NodeId;
+
+/**
+ * Follows a node's certificate, so that new connections get a renewed one without a restart. Its
+ * files are copied one by one, so the last good set stays in use until they fit each other again.
+ */
+final class WatchedCertificate {
+  private static final Logger log = LoggerFactory.getLogger(WatchedCertificate.class);
+  private static final int PERIOD_SECONDS = 2;
+
+  private final Path folder;
+  private final NodeId self;
+  private volatile TlsIdentity served;
+  private String lastFailure = "";
+
+  WatchedCertificate(Path folder, NodeId self) throws IOException {
+    this.folder = folder;
+    this.self = self;
+    served = new TlsIdentity(folder, self);
+  }
+
+  TlsIdentity served() {
+    return served;
+  }
+
+  void follow(MeterRegistry meters) {
+    showExpiry("node", () -> served.certificate, meters);
+    showExpiry("authority", () -> served.authority, meters);
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("certificate").daemon().factory())
+            .scheduleWithFixedDelay(this::reread, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
+  }
+
+  void reread() {
+    try {
+      if (differs(NodeCredentials.CERTIFICATE, served.certificate)
+          || differs(NodeCredentials.AUTHORITY, served.authority)) {
+        var renewed = new TlsIdentity(folder, self);
+        renewed.requireFitToReplace(served);
+        served = renewed;
+        log.info("Serving a new certificate, valid until {}", expiryOf(renewed.certificate));
+      }
+      lastFailure = "";
+    } catch (IOException | GeneralSecurityException | RuntimeException e) {
+      if (!lastFailure.equals(e.toString())) {
+        lastFailure = e.toString();
+        log.warn("Keeping the certificate last read: {}", lastFailure);
+      }
+    }
+  }
+
+  private boolean differs(String file, X509Certificate known) throws IOException {
+    return !Pem.readCertificates(folder.resolve(file))[0].equals(known);
+  }
+
+  private static void showExpiry(
+      String which, Supplier<X509Certificate> latest, MeterRegistry meters) {
+    Gauge.builder(
+            "quillstone.certificate.expiry.timestamp.seconds",
+            () -> expiryOf(latest.get()).getEpochSecond())
+        .tag("certificate", which)
+        .register(meters);
+  }
+
+  private static Instant expiryOf(X509Certificate certificate) {
+    return certificate.getNotAfter().toInstant();
+  }
+}

@@ -1,0 +1,103 @@
+package quillstone.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.model.cluster.NodeId;
+
+class WatchedCertificateTest {
+  private static final NodeId NODE = new NodeId("n1");
+
+  @TempDir Path folder;
+  private Keyring keyring;
+  private WatchedCertificate watched;
+  private X509Certificate first;
+
+  @BeforeEach
+  void start() throws IOException {
+    keyring = keyring("ours");
+    copy(keyring, "ca.pem", "node.pem", "node.key");
+    watched = new WatchedCertificate(folder, NODE);
+    first = watched.served().certificate;
+  }
+
+  @Test
+  void aRenewalIsTakenUpOnlyOnceItsKeyHasComeToo() throws Exception {
+    X509Certificate formerAuthority = watched.served().authority;
+    keyring.renew();
+
+    copy(keyring, "ca.pem", "node.pem");
+    assertThat(served()).isEqualTo(first);
+    copy(keyring, "node.key");
+
+    assertThat(served()).isNotEqualTo(first);
+    assertThat(served().getSubjectAlternativeNames())
+        .containsExactlyElementsOf(first.getSubjectAlternativeNames());
+    assertThat(watched.served().authority).isNotEqualTo(formerAuthority);
+    requireTrust(formerAuthority, served());
+    requireTrust(watched.served().authority, first);
+  }
+
+  private static void requireTrust(X509Certificate authority, X509Certificate node)
+      throws Exception {
+    var rules = new PKIXParameters(Set.of(new TrustAnchor(authority, null)));
+    rules.setRevocationEnabled(false);
+    CertPathValidator.getInstance("PKIX")
+        .validate(CertificateFactory.getInstance("X.509").generateCertPath(List.of(node)), rules);
+  }
+
+  @Test
+  void aFileThatIsHalfCopiedOrGoneChangesNothing() throws IOException {
+    Path file = folder.resolve("node.pem");
+    Files.writeString(file, Files.readString(file).substring(0, 200));
+    assertThat(served()).isEqualTo(first);
+    Files.delete(file);
+    assertThat(served()).isEqualTo(first);
+  }
+
+  @Test
+  void norDoTheFilesOfAnotherClusterOrNode() throws IOException {
+    copy(keyring("theirs"), "ca.pem", "node.pem", "node.key");
+    assertThat(served()).isEqualTo(first);
+    copy(keyring, "ca.pem");
+    assertThat(served()).isEqualTo(first);
+
+    keyring.addNode("n2", "search-02");
+    copyFrom(keyring.nodeFolder("n2"), "node.pem", "node.key");
+    assertThat(served()).isEqualTo(first);
+  }
+
+  private X509Certificate served() {
+    watched.reread();
+    return watched.served().certificate;
+  }
+
+  private Keyring keyring(String name) throws IOException {
+    var made = new Keyring(folder.resolve(name));
+    made.createIfAbsent();
+    made.addNode("n1", "search-01");
+    return made;
+  }
+
+  private void copy(Keyring from, String... names) throws IOException {
+    copyFrom(from.nodeFolder("n1"), names);
+  }
+
+  private void copyFrom(Path from, String... names) throws IOException {
+    for (String name : names) {
+      Files.write(folder.resolve(name), Files.readAllBytes(from.resolve(name)));
+    }
+  }
+}
