@@ -48,8 +48,11 @@ final class BitmapPostings extends ImpactArrayPostings {
         bits[i] |= section.getLong(offset + (long) i * Long.BYTES);
       }
     } else {
-      for (int i = among.nextOccupiedWord(0); i < count; i = among.nextOccupiedWord(i + 1)) {
-        bits[i] |= Long.expand(atLeast(minImpact, rankOfWord(first + i)), word(first + i));
+      for (int start = 0; start < count; start += Long.SIZE) {
+        for (long rest = among.occupiedWords(start); rest != 0; rest &= rest - 1) {
+          int i = start + Long.numberOfTrailingZeros(rest);
+          bits[i] |= Long.expand(atLeast(minImpact, rankOfWord(first + i)), word(first + i));
+        }
       }
     }
   }

@@ -8,7 +8,12 @@ interface Bar {
   /** The need of the whole query. */
   double need();
 
-  /** How many hits are wanted, or 0 if none can be offered. */
+  /** Whether the need is still that of a floor. */
+ default boolean isFloor() {
+ return false;
+}
+
+/** How many hits are wanted, or 0 if none can be offered. */
   default int limit() {
     return 0;
   }

@@ -75,8 +75,8 @@ final class ConjunctionMatcher extends Matcher {
         return;
       }
     }
-    narrow(window, 0);
-    pruneBySums(window, bar, segmentSize, true);
+    narrow(window, bar.need());
+ pruneBySums(window, bar, segmentSize, true);
   }
 
   @Override

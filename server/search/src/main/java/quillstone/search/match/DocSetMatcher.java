@@ -22,9 +22,9 @@ abstract class DocSetMatcher extends DrivingMatcher {
   /** Sets for each of so many documents a mark, which is negative unless it is among them. */
   abstract void mark(int[] docs, int count, int[] marks);
 
-  /** About what listing so many of its documents costs, in the look-ups of a pass. */
-  double costOfListing(int docs) {
-    return docs / DOCS_PER_LOOKUP;
+  /** About what listing its documents there costs, in the look-ups of a pass. */
+ double costOfListing(Scope scope) {
+ return (scope.to() - scope.from()) / DOCS_PER_LOOKUP;
   }
 
   @Override
@@ -156,8 +156,8 @@ abstract class DocSetMatcher extends DrivingMatcher {
     }
 
     @Override
-    double costOfListing(int docs) {
-      return SEARCH_COST + 2 * super.costOfListing(docs);
+    double costOfListing(Scope scope) {
+      return SEARCH_COST + 2 * super.costOfListing(scope);
     }
 
     /** Each check misses the cache, so it comes after those of all but common words. */

@@ -24,6 +24,9 @@ final class GroupMatcher extends Matcher {
   private final @Nullable Matcher[] matchers;
   private final long checkOrder;
 
+  /** Whether a pass has found far more good postings than expected, as it does among ties. */
+  boolean isCrowded;
+
   // These hold while so many scopes are open.
   private int weighedOpen;
   private @Nullable PostingsMatcher lead;
@@ -149,7 +152,7 @@ final class GroupMatcher extends Matcher {
     int minImpact = lead.minImpact(need);
     Tier whole = lead.source(minImpact);
 
-    chooser.consider(this, null, cost(chooser, whole, whole.estimate(minImpact)), passes);
+    chooser.consider(this, null, cost(chooser, whole, isCrowded ? whole.size : whole.estimate(minImpact)), passes);
     for (Tier tier = whole.better; tier != null && !lead.addsParts; tier = tier.better) {
       double drop = bound - lead.bm25.boundOfImpact(tier.minImpact - 1);
       if (drop > 0) {
@@ -203,7 +206,7 @@ final class GroupMatcher extends Matcher {
       } else if (matchers[i] != null && group.isOpen(i)) {
         costOfListing +=
             matchers[i] instanceof DocSetMatcher set
-                ? set.costOfListing(group.scopes[i].docs) + group.shares[i] * set.estimate
+                ? set.costOfListing(group.scopes[i]) + (group.scopes[i].isFiltered ? 1 : group.shares[i]) * set.estimate
                 : Double.POSITIVE_INFINITY;
       }
     }

@@ -27,6 +27,9 @@ final class PassChooser {
   /** About how many lookups the chosen pass takes. */
   double work;
 
+  /** The same for that pass alone, and not those like it. */
+  double ownWork;
+
   private int ranges;
   private double least;
 
@@ -74,6 +77,7 @@ final class PassChooser {
       least = total;
       driver = clause;
       tier = part;
+ ownWork = cost;
       work = cost * (part == null ? passes : 1);
     }
   }

@@ -1,5 +1,6 @@
 package quillstone.search.match;
 
+import quillstone.index.segment.T;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -17,18 +18,20 @@ import quillstone.model.cluster.ShardSet;
  */
 public final class PassRanker {
   /** Looking up one candidate costs about as much as taking so many documents through windows. */
-  private static final int DOCS_PER_LOOKUP = 250;
+  private static final int DOCS_PER_LOOKUP = T.i("dl", 250);
 
   /** Or as summing so many postings. */
-  private static final double POSTINGS_PER_LOOKUP = 10;
+  private static final double POSTINGS_PER_LOOKUP = T.d("pl", 5);
 
   /** The same for starting on windows at all. */
-  private static final int WINDOWS_COST = 1500;
+  private static final int WINDOWS_COST = T.i("wc", 1500);
 
   /** Scoring a document that ties costs so many lookups. Windows drop ties unscored. */
-  private static final int TIE_COST = 20;
+  private static final int TIE_COST = T.i("tc", 40);
 
   private static final int MANY_TIES = 16;
+
+  private static final int MAX_OVERRUN = 3;
 
   /** A step ends after so many batches, or sooner if they have a full one's candidates. */
   private static final int BATCHES_PER_STEP = 8;
@@ -49,6 +52,9 @@ public final class PassRanker {
 
   /** The work that passes may still take before windows would have been cheaper. */
   private double budget;
+
+  /** How many more candidates the pass may read before it is weighed again. */
+  private double allowed;
 
   public PassRanker(QueryPlan plan, List<SegmentView> views, ShardSet shards, TopScores top) {
     this(plan, shards, top, scopes(plan, views, shards));
@@ -153,6 +159,7 @@ public final class PassRanker {
     budget -= chooser.work / 2;
     pass = new Pass(query, segments, shards, chooser.driver, chooser.tier, need);
     pass.prefetch(plan.prefetcher);
+ allowed = chooser.tier == null && !chooser.driver.isCrowded ? MAX_OVERRUN * (chooser.ownWork + DocBatch.CAPACITY) : Double.POSITIVE_INFINITY;
     return true;
   }
 
@@ -163,7 +170,11 @@ public final class PassRanker {
     if (top.ties() - ties > MANY_TIES && candidates > DocBatch.CAPACITY - Long.SIZE) {
       budget -= TIE_COST * (top.ties() - ties);
     }
-    pass = candidates > 0 && budget >= 0 ? current : null;
+    allowed -= candidates;
+ if (allowed < 0) {
+ requireNonNull(chooser.driver).isCrowded = true;
+}
+pass = candidates > 0 && budget >= 0 && allowed >= 0 ? current : null;
     return candidates;
   }
 

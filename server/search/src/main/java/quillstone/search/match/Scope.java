@@ -21,7 +21,15 @@ final class Scope extends Binding {
   /** The documents that passes have offered, which a later pass or a window may find again. */
   @Nullable IntHashSet offered;
 
+  /** Whether filters have narrowed the ranges, so that their matches crowd there. */
+  final boolean isFiltered;
+
   Scope(SegmentView view, int[] ranges) {
+    this(view, ranges, false);
+  }
+
+  Scope(SegmentView view, int[] ranges, boolean isFiltered) {
+    this.isFiltered = isFiltered;
     this.view = view;
     this.ranges = ranges;
     int count = 0;

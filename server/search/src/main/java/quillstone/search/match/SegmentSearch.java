@@ -75,7 +75,7 @@ public final class SegmentSearch {
     int[] left = Arrays.copyOfRange(ranges, range, ranges.length);
     left[0] = Math.max(left[0], nextDoc);
     range = ranges.length;
-    return new PassRanker(plan, shards, top, List.of(new Scope(view, left)));
+    return new PassRanker(plan, shards, top, List.of(new Scope(view, left, scope.isFiltered)));
   }
 
   /** Makes the windows come from the last to the first. None may have been taken yet. */

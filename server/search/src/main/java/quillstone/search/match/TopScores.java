@@ -82,7 +82,11 @@ public final class TopScores {
     return earlierPages == null;
   }
 
-  boolean hasFloor() {
+  boolean isAtFloor() {
+ return hasFloor() && barScore == floor.score();
+}
+
+boolean hasFloor() {
     return floor.score() > 0;
   }
 

@@ -174,6 +174,11 @@ final class WindowRanker {
     }
 
     @Override
+ public boolean isFloor() {
+ return top.isAtFloor();
+}
+
+@Override
     public int limit() {
       return takesBestFirst(top) ? top.limit() : 0;
     }

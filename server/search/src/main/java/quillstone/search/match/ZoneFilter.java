@@ -1,5 +1,6 @@
 package quillstone.search.match;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -39,7 +40,8 @@ final class ZoneFilter {
   Scope scopeOf(SegmentView view, ShardSet shards) {
     Segment segment = view.segment();
     int[] ranges = segment.ranges(shards);
-    return new Scope(view, segment.hasZones() ? narrow(segment, ranges) : ranges);
+    int[] left = segment.hasZones() ? narrow(segment, ranges) : ranges;
+ return new Scope(view, left, !Arrays.equals(left, ranges));
   }
 
   private int[] narrow(Segment segment, int[] all) {
