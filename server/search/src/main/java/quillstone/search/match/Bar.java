@@ -9,11 +9,11 @@ interface Bar {
   double need();
 
   /** Whether the need is still that of a floor. */
- default boolean isFloor() {
- return false;
-}
+  default boolean isFloor() {
+    return false;
+  }
 
-/** How many hits are wanted, or 0 if none can be offered. */
+  /** How many hits are wanted, or 0 if none can be offered. */
   default int limit() {
     return 0;
   }

@@ -76,7 +76,7 @@ final class ConjunctionMatcher extends Matcher {
       }
     }
     narrow(window, bar.need());
- pruneBySums(window, bar, segmentSize, true);
+    pruneBySums(window, bar, segmentSize, true);
   }
 
   @Override

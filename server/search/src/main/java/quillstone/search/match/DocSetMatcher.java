@@ -23,8 +23,8 @@ abstract class DocSetMatcher extends DrivingMatcher {
   abstract void mark(int[] docs, int count, int[] marks);
 
   /** About what listing its documents there costs, in the look-ups of a pass. */
- double costOfListing(Scope scope) {
- return (scope.to() - scope.from()) / DOCS_PER_LOOKUP;
+  double costOfListing(Scope scope) {
+    return (scope.to() - scope.from()) / DOCS_PER_LOOKUP;
   }
 
   @Override

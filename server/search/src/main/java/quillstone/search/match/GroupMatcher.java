@@ -19,6 +19,9 @@ final class GroupMatcher extends Matcher {
   /** Stands for a deferred clause that has not been bound yet. */
   private static final Matcher UNBOUND = new DocSetMatcher.All(0, 0);
 
+  /** Listing it is taken to give one document in so many. */
+  private static final int UNBOUND_ONE_IN = 16;
+
   private final SegmentGroup group;
   private final LeafClause leaf;
   private final @Nullable Matcher[] matchers;
@@ -152,7 +155,11 @@ final class GroupMatcher extends Matcher {
     int minImpact = lead.minImpact(need);
     Tier whole = lead.source(minImpact);
 
-    chooser.consider(this, null, cost(chooser, whole, isCrowded ? whole.size : whole.estimate(minImpact)), passes);
+    chooser.consider(
+        this,
+        null,
+        cost(chooser, whole, isCrowded ? whole.size : whole.estimate(minImpact)),
+        passes);
     for (Tier tier = whole.better; tier != null && !lead.addsParts; tier = tier.better) {
       double drop = bound - lead.bm25.boundOfImpact(tier.minImpact - 1);
       if (drop > 0) {
@@ -187,6 +194,15 @@ final class GroupMatcher extends Matcher {
     return chooser.cost(list.size, candidates, searchedPerLeadPosting, present);
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  private double costOfListing(DocSetMatcher set, int index) {
+    Scope scope = group.scopes[index];
+    double matches =
+        set == UNBOUND ? scope.segment().size() / (double) UNBOUND_ONE_IN : set.estimate;
+    return set.costOfListing(scope)
+        + (scope.isFiltered ? Math.min(scope.docs, matches) : group.shares[index] * matches);
+  }
+
   private void findLead() {
     weighedOpen = group.open;
     lead = null;
@@ -206,7 +222,7 @@ final class GroupMatcher extends Matcher {
       } else if (matchers[i] != null && group.isOpen(i)) {
         costOfListing +=
             matchers[i] instanceof DocSetMatcher set
-                ? set.costOfListing(group.scopes[i]) + (group.scopes[i].isFiltered ? 1 : group.shares[i]) * set.estimate
+                ? costOfListing(set, i)
                 : Double.POSITIVE_INFINITY;
       }
     }

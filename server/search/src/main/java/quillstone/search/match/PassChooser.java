@@ -77,7 +77,7 @@ final class PassChooser {
       least = total;
       driver = clause;
       tier = part;
- ownWork = cost;
+      ownWork = cost;
       work = cost * (part == null ? passes : 1);
     }
   }

@@ -1,6 +1,5 @@
 package quillstone.search.match;
 
-import quillstone.index.segment.T;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -18,16 +17,16 @@ import quillstone.model.cluster.ShardSet;
  */
 public final class PassRanker {
   /** Looking up one candidate costs about as much as taking so many documents through windows. */
-  private static final int DOCS_PER_LOOKUP = T.i("dl", 250);
+  private static final int DOCS_PER_LOOKUP = 250;
 
   /** Or as summing so many postings. */
-  private static final double POSTINGS_PER_LOOKUP = T.d("pl", 5);
+  private static final double POSTINGS_PER_LOOKUP = 7;
 
   /** The same for starting on windows at all. */
-  private static final int WINDOWS_COST = T.i("wc", 1500);
+  private static final int WINDOWS_COST = 1500;
 
   /** Scoring a document that ties costs so many lookups. Windows drop ties unscored. */
-  private static final int TIE_COST = T.i("tc", 40);
+  private static final int TIE_COST = 40;
 
   private static final int MANY_TIES = 16;
 
@@ -159,7 +158,10 @@ public final class PassRanker {
     budget -= chooser.work / 2;
     pass = new Pass(query, segments, shards, chooser.driver, chooser.tier, need);
     pass.prefetch(plan.prefetcher);
- allowed = chooser.tier == null && !chooser.driver.isCrowded ? MAX_OVERRUN * (chooser.ownWork + DocBatch.CAPACITY) : Double.POSITIVE_INFINITY;
+    allowed =
+        chooser.tier == null && !chooser.driver.isCrowded
+            ? MAX_OVERRUN * (chooser.ownWork + DocBatch.CAPACITY)
+            : Double.POSITIVE_INFINITY;
     return true;
   }
 
@@ -171,10 +173,10 @@ public final class PassRanker {
       budget -= TIE_COST * (top.ties() - ties);
     }
     allowed -= candidates;
- if (allowed < 0) {
- requireNonNull(chooser.driver).isCrowded = true;
-}
-pass = candidates > 0 && budget >= 0 && allowed >= 0 ? current : null;
+    if (allowed < 0) {
+      requireNonNull(chooser.driver).isCrowded = true;
+    }
+    pass = candidates > 0 && budget >= 0 && allowed >= 0 ? current : null;
     return candidates;
   }
 

@@ -63,8 +63,9 @@ abstract class PostingsMatcher extends DrivingMatcher {
   final void prune(DocWindow window, Bar bar, int segmentSize) {
     if (parts.length > 1) {
       narrow(window, bar.need());
+    } else {
+      pruneBySums(window, bar, segmentSize, false);
     }
-    pruneBySums(window, bar, segmentSize, parts.length > 1);
   }
 
   final Postings rarest() {

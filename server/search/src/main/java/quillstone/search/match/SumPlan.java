@@ -1,6 +1,5 @@
 package quillstone.search.match;
 
-import quillstone.index.segment.T;
 import java.util.ArrayList;
 import java.util.List;
 import quillstone.index.segment.DocWindow;
@@ -13,16 +12,16 @@ import quillstone.index.segment.ScoreSums;
  */
 final class SumPlan {
   /** What a document that the sums leave costs later on. */
-  private static final double SURVIVOR_COST = T.d("sc", 25);
+  private static final double SURVIVOR_COST = 25;
 
   /** Sums that are too high by this share of the need leave e times as many documents. */
-  private static final double SPREAD = T.d("sp", 0.08);
+  private static final double SPREAD = 0.08;
 
   /** About the share of documents that even the closest sums leave. */
-  private static final double LEAST_LEFT = 1 / T.d("ll", 4000.0);
+  private static final double LEAST_LEFT = 1 / 4000.0;
 
   /** The same while no hit has beaten the floor, which may be that of a far larger collection. */
-  private static final double LEAST_LEFT_BY_FLOOR = 1 / T.d("lf", 200000);
+  private static final double LEAST_LEFT_BY_FLOOR = 1 / 60000.0;
 
   // The highest score, and about the highest that any document gets.
   final double bound;
@@ -99,13 +98,8 @@ final class SumPlan {
 
   /** How many are likely to pay, before any window has shown what they leave. */
   int guessWorthSumming(double need, boolean isFloor) {
-    return worthKeeping(addends.length, isFloor ? LEAST_LEFT_BY_FLOOR : LEAST_LEFT, need);
-  }
-
-  /** How many of so many pay, which leave this share of the documents. */
-  int worthKeeping(int most, double share, double need) {
-    double left = share;
-    int count = most;
+    double left = isFloor ? LEAST_LEFT_BY_FLOOR : LEAST_LEFT;
+    int count = addends.length;
     for (; count > 1; count--) {
       double more = left * Math.expm1(addends[count - 1].gain / spread(need));
       if (more * SURVIVOR_COST > addends[count - 1].cost) {

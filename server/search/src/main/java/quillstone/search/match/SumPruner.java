@@ -1,6 +1,5 @@
 package quillstone.search.match;
 
-import quillstone.index.segment.T;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.ScoreSums;
@@ -50,9 +49,6 @@ final class SumPruner {
   /** The words of the longest window so far. A window that is no longer adds few hits. */
   private int longest;
 
-  private boolean hasSummedTooFew;
-static final boolean DOWN=T.i("down",1)>0;
-
   SumPruner(Matcher whole, int segmentSize) {
     this.whole = whole;
     plan = new SumPlan(whole, segmentSize);
@@ -65,11 +61,11 @@ static final boolean DOWN=T.i("down",1)>0;
    */
   void prune(DocWindow window, Bar bar, boolean isNarrowed) {
     // Phrases are dearer to sum than ties are to remove.
- boolean tiesFirst = isNarrowed && !whole.narrowsExactly;
- if (tiesFirst) {
- bar.removeTies(window);
-}
-int count = window.count();
+    boolean tiesFirst = isNarrowed && !whole.narrowsExactly;
+    if (tiesFirst) {
+      bar.removeTies(window);
+    }
+    int count = window.count();
     if (plan.bound < bar.need()) {
       window.clear();
       return;
@@ -80,7 +76,7 @@ int count = window.count();
     toSum = toSum < 0 ? plan.guessWorthSumming(likelyNeed(bar), bar.isFloor()) : toSum;
     double probing = PROBE_COST * count * (1 + plan.clauses()) / (plan.summed() > 0 ? 1 : 2);
     ScoreSums sums = null;
-    if ((!tiesFirst || plan.clauses() > 1) && probing > (SUM_COST + plan.cost(toSum)) * (window.to() - window.from())) {
+    if (probing > (SUM_COST + plan.cost(toSum)) * (window.to() - window.from())) {
       sums = sum(window, bar);
     } else {
       take(0, bar);
@@ -88,9 +84,10 @@ int count = window.count();
     if (sums != null && !isNarrowed && bar.need() <= plan.assumed()) {
       whole.narrow(window, 0);
     }
-    if (!tiesFirst) { bar.removeTies(window);
-}
- boolean waits = !plan.areConstant && bar.awaits(this);
+    if (!tiesFirst) {
+      bar.removeTies(window);
+    }
+    boolean waits = !plan.areConstant && bar.awaits(this);
     DocBatch batch = DocBatch.ofThread();
     for (batch.start(); batch.takeNext(window); ) {
       setBounds(batch, sums);
@@ -160,7 +157,7 @@ int count = window.count();
         left = window.count();
       }
       double share = left / (double) (window.to() - window.from());
-      reconsider(share, 0.5 / (window.to() - window.from()), bar);
+      toSum = plan.worthSumming(share, likelyNeed(bar));
       if (toSum == plan.summed() || !plan.paysToRepeat(toSum, share)) {
         TieBar ties = bar.ties();
         if (plan.areConstant && plan.sumsAll() && ties != null) {
@@ -168,15 +165,6 @@ int count = window.count();
         }
         return sums;
       }
-    }
-  }
-
-  /** Chooses how many clauses the next window sums, if this one has left a share of its documents. */
-  private void reconsider(double share, double leastShare, Bar bar) {
-    toSum = plan.worthSumming(share, likelyNeed(bar));
-    hasSummedTooFew |= toSum > plan.summed();
-    if (DOWN && !hasSummedTooFew && survivors.size() == 0 && bar.need() > 0) {
-      toSum = plan.worthKeeping(toSum, share + leastShare, bar.need());
     }
   }
 

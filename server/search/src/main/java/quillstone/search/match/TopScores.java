@@ -83,10 +83,10 @@ public final class TopScores {
   }
 
   boolean isAtFloor() {
- return hasFloor() && barScore == floor.score();
-}
+    return hasFloor() && barScore == floor.score();
+  }
 
-boolean hasFloor() {
+  boolean hasFloor() {
     return floor.score() > 0;
   }
 

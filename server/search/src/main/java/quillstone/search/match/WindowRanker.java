@@ -170,15 +170,15 @@ final class WindowRanker {
 
     @Override
     public boolean meetsTies() {
-      return ties.hasModels();
+      return ties.hasModels() || top.ties() > TiePruner.MIN_CANDIDATES;
     }
 
     @Override
- public boolean isFloor() {
- return top.isAtFloor();
-}
+    public boolean isFloor() {
+      return top.isAtFloor();
+    }
 
-@Override
+    @Override
     public int limit() {
       return takesBestFirst(top) ? top.limit() : 0;
     }
@@ -191,7 +191,10 @@ final class WindowRanker {
     @Override
     public boolean awaits(SumPruner pruner) {
       return awaited.contains(pruner)
-          || (takesBestFirst(top) && awaited.size() < MAX_AWAITED && awaited.add(pruner));
+          || (takesBestFirst(top)
+              && !top.isAtFloor()
+              && awaited.size() < MAX_AWAITED
+              && awaited.add(pruner));
     }
 
     @Override

@@ -1,7 +1,7 @@
 package quillstone.search.match;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
@@ -41,7 +41,7 @@ final class ZoneFilter {
     Segment segment = view.segment();
     int[] ranges = segment.ranges(shards);
     int[] left = segment.hasZones() ? narrow(segment, ranges) : ranges;
- return new Scope(view, left, !Arrays.equals(left, ranges));
+    return new Scope(view, left, !Arrays.equals(left, ranges));
   }
 
   private int[] narrow(Segment segment, int[] all) {
