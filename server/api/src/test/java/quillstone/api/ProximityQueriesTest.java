@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.TreeSet;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.api.RawClient.Reply;
@@ -87,6 +88,23 @@ class ProximityQueriesTest {
 
     assertThat(reply.status()).isEqualTo(400);
     assertThat(reply.body()).contains(reason);
+  }
+
+  @Test
+  void validationSaysWhetherAQueryWouldBeRefused() throws IOException {
+    assertThat(
+            served.client.call("POST /archive/_validate/query", "{'query':" + GROSS + "}").body())
+        .isEqualTo("{\"valid\":true}");
+    assertThat(served.client.call("GET /_validate/query?q=(a", "").body())
+        .isEqualTo("{\"valid\":false}");
+    assertThat(
+            served
+                .client
+                .call("GET /archive/_validate/query?q=soon&df=published&explain=true", "")
+                .at("/error")
+                .asText())
+        .contains("[published]");
+    assertThat(served.client.call("GET /absent/_validate/query", "").status()).isEqualTo(404);
   }
 
   private static Reply search(String query) throws IOException {

@@ -62,6 +62,7 @@ public final class SearchApi {
                 this::scroll)
             .taking("scroll_id " + ScrollId.PARAMETER)
             .in(Lane.SEARCHES),
+        new ValidationApi(indices, defaults).route(),
         route("_search", this::search, this::forSearch)
             .taking(QueryParser.PARAMETERS)
             .taking(SearchParser.PARAMETERS),

@@ -1,0 +1,63 @@
+package quillstone.api.search;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.index.Index;
+import quillstone.api.index.IndexSelection;
+import quillstone.api.index.Indices;
+import quillstone.api.input.Options;
+import quillstone.api.mapping.UnmappedFields;
+import quillstone.api.query.QueryParser;
+import quillstone.http.Access;
+import quillstone.http.ApiException;
+import quillstone.http.Lane;
+import quillstone.http.Request;
+import quillstone.http.Response;
+import quillstone.http.Route;
+
+/** {@code _validate/query}, which reads a query and runs nothing. */
+record ValidationApi(Indices indices, Supplier<SearchDefaults> defaults) {
+  Route route() {
+    return Route.of(
+            "GET POST", "/{index}/_validate/query /_validate/query", Access.READ, this::validate)
+        .taking(QueryParser.PARAMETERS)
+        .taking(
+            "explain ignore_unavailable allow_no_indices expand_wildcards " + UnmappedFields.OPTION)
+        .in(Lane.SEARCHES);
+  }
+
+  private CompletableFuture<Response> validate(Request request) {
+    boolean explains = request.parameters().flag("explain", false);
+    return indices.withLatest(
+        names -> {
+          List<Index> chosen =
+              names.toSearch(IndexSelection.of(request.parameters()), request.caller());
+          String problem = problemOf(request, chosen);
+          return CompletableFuture.completedFuture(
+              Response.json(
+                  200,
+                  json -> {
+                    json.writeBooleanField("valid", problem == null);
+                    if (explains && problem != null) {
+                      json.writeStringField("error", problem);
+                    }
+                  }));
+        });
+  }
+
+  private @Nullable String problemOf(Request request, List<Index> chosen) {
+    try {
+      Options body = Options.parse("validate", request.body());
+      var _ =
+          SearchPlan.of(
+              chosen,
+              indices.gate(),
+              parser -> parser.count(request.parameters(), body, defaults.get().forCount()));
+      return null;
+    } catch (ApiException refusal) {
+      return refusal.getMessage();
+    }
+  }
+}
