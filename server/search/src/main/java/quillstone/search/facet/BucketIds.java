@@ -88,7 +88,8 @@ final class BucketIds {
    * The id of a document's only bucket if two reads can tell it, and otherwise {@link #UNKNOWN}.
    */
   int onlyOf(int doc) {
-    return table == null ? UNKNOWN : byCode[table.onlyCodeOf(doc)] - 1;
+    int code = table == null ? 0 : table.onlyCodeOf(doc);
+    return code < BucketCodes.FIRST ? UNKNOWN : ofCode(code);
   }
 
   int ofOrdinal(int ordinal) {

@@ -114,6 +114,7 @@ final class NestedCounter implements SlotCounter {
     for (int i = 0; i < size; i++) {
       int cell = cellsInOrder.applyAsInt(i);
       BytesRef key = buckets.keyOf(ids.get(cell));
+      context.reserve(key.length);
       builder.add(key.bytes, key.offset, key.offset + key.length, counts[cell]);
       if (inner != null) {
         details.add(inner.detailOf(cell));
@@ -151,7 +152,7 @@ final class NestedCounter implements SlotCounter {
   private void addCell(long key, int slot, int id) {
     int cell = ids.size();
     context.account.charge(CELL_BYTES);
-    context.reserve((long) FacetCounts.BUCKET_BYTES + buckets.keyOf(id).length);
+    context.reserve(FacetCounts.BUCKET_BYTES);
     if (cells != null) {
       cells.put(key, cell);
     }
