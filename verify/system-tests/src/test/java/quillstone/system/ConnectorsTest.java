@@ -43,7 +43,11 @@ class ConnectorsTest {
     String english =
         "{\"mappings\":{\"properties\":{\"body\":{\"type\":\"text\",\"analyzer\":\"english\"}}}}";
     assertThat(api.send("PUT", "/stemmed?timeout=30s", english).status()).isEqualTo(200);
+    assertThat(
+            api.send("PUT", "/letters?timeout=30s", english.replace("english", "simple")).status())
+        .isEqualTo(200);
     for (int i = 0; i < TEXTS.size(); i++) {
+      put("letters", "d" + i, TEXTS.get(i));
       put("archive", "d" + i, TEXTS.get(i));
       put("stemmed", "d" + i, TEXTS.get(i));
     }
@@ -77,6 +81,8 @@ class ConnectorsTest {
           archive => "neglig! was found" => d1 negligence was found
           archive => yahoo! => d2 Yahoo d3 Yahoos
           archive => light /2 9/11 => d2 light 9 11
+          letters => smith +s neglig! => d1 Smith negligence
+          letters => city /s neglig! => ``
           stemmed => "drivers was neglig!" => d0 driver negligent
           stemmed => "neglig! was found" => d1 negligence found
           stemmed => negligence! /s drivers /s the => d0 driver negligent d2 Negligently driver

@@ -4,8 +4,6 @@ import static quillstone.search.highlight.FieldText.BETWEEN_VALUES;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Mapping;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.highlight.SnippetCutter.Span;
@@ -38,7 +36,7 @@ final class MatchFinder {
     this.text = text;
     this.limit = limit;
     matches = new Matches(sought, enough, account);
-    analyzer = new StretchAnalyzer(sought.field(), text, limit, this::add, account);
+    analyzer = new StretchAnalyzer(sought.field(), text, limit, matches::add, account);
     openings = sought.openings();
     found = new int[openings.size()];
     Arrays.fill(found, -1);
@@ -91,13 +89,5 @@ final class MatchFinder {
       next--;
     }
     return next;
-  }
-
-  private void add(@Nullable String term, int start, int end, int position) {
-    matches.add(
-        term == null ? text.substring(start, end).toLowerCase(Locale.ROOT) : term,
-        start,
-        end,
-        position);
   }
 }

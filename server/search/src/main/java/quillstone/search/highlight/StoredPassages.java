@@ -2,20 +2,21 @@ package quillstone.search.highlight;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.Bisection;
 import quillstone.index.segment.Segment;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.ProximityRule.Passage;
+import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.proximity.RuleFinder;
 import quillstone.store.StoredDocument;
 
 /**
  * The sentences and paragraphs of one stored document after another. No index records them, so it
- * reads a document's text, but only once it is asked about words that are near enough, and only as
- * far as those. One search owns it.
+ * reads a document's text, but only once it is asked about words that are near enough. One search
+ * owns it.
  */
 public final class StoredPassages implements RuleFinder.Passages {
   /** What is stored of a segment's documents, as a snapshot gives it. */
@@ -25,25 +26,28 @@ public final class StoredPassages implements RuleFinder.Passages {
 
   private final Mapping.Field field;
   private final FieldReader reader;
+  private final RuleFinder finder;
   private final Documents documents;
   private final SearchAccount account;
   private final FieldText text;
   private final PassageBreaks breaks;
+  private @Nullable SoughtTerms sought;
 
   private @Nullable Segment segment;
   private int doc;
 
-  /** Null until the document is read. */
-  private @Nullable StretchAnalyzer analyzer;
+  /** The rule's words in the text. Null until the document is read. */
+  private @Nullable Matches matches;
 
-  private int analyzedChars;
+  private List<Matches.Word> words = List.of();
 
-  /** Where the word at each position starts. For a stop word, that is where the next one does. */
-  private int[] starts = new int[0];
+  /** Of each of those. Skimming skips words uncounted, so they are taken from the index. */
+  private int[] positions = new int[0];
 
-  private int positions;
-
-  public StoredPassages(Mapping mapping, String name, Documents documents, SearchAccount account) {
+  /** The finder must have a document's positions whenever it asks about that. */
+  public StoredPassages(
+      Mapping mapping, String name, RuleFinder finder, Documents documents, SearchAccount account) {
+    this.finder = finder;
     this.documents = documents;
     this.account = account;
     field = requireNonNull(mapping.field(name));
@@ -56,41 +60,55 @@ public final class StoredPassages implements RuleFinder.Passages {
   public RuleFinder.Passages of(Segment itsSegment, int itsNumber) {
     segment = itsSegment;
     doc = itsNumber;
-    analyzer = null;
+    if (matches != null) {
+      matches.close();
+      matches = null;
+      words = List.of();
+    }
     return this;
   }
 
   @Override
   public boolean joins(Passage passage, int first, int last) {
-    if (analyzer == null) {
-      read();
-      analyzer = new StretchAnalyzer(field, text, text.length(), this::add, account);
+    if (matches == null) {
+      readText();
+      findWords();
     }
-    while (positions <= last && analyzedChars < text.length()) {
-      analyzedChars = analyzer.analyze(analyzedChars);
+    if (words.isEmpty()) {
+      return false;
     }
-    account.poll(last - first);
-    return last < positions && !breaks.isAnyBetween(passage, starts[first], starts[last]);
+    int from = startOf(Bisection.first(0, positions.length, i -> positions[i] >= first));
+    int to = startOf(Bisection.first(0, positions.length, i -> positions[i] > last) - 1);
+    account.poll(1 + Math.max(0, to - from));
+    return !breaks.isAnyBetween(passage, from, to);
   }
 
-  private void read() {
+  private int startOf(int word) {
+    return words.get(Math.clamp(word, 0, words.size() - 1)).start;
+  }
+
+  private void readText() {
     account.poll();
     StoredDocument stored =
         documents.documents(requireNonNull(segment), new int[] {doc}).getFirst();
     account.charge(2L * stored.bodyBytes());
     reader.read(stored.body(), text, account);
     account.refund(2L * stored.bodyBytes());
-    analyzedChars = 0;
-    positions = 0;
   }
 
-  private void add(@Nullable String unusedTerm, int start, int unusedEnd, int position) {
-    if (position >= starts.length) {
-      account.charge((long) Integer.BYTES * (2 * position + 1 - starts.length));
-      starts = Arrays.copyOf(starts, 2 * position + 1);
+  private void findWords() {
+    if (sought == null) {
+      sought =
+          new SoughtTerms(
+              field, new Query.DisMax(finder.shape().words(), 0), /* anyField= */ false, account);
     }
-    while (positions <= position) {
-      starts[positions++] = start;
-    }
+    matches =
+        MatchFinder.find(
+            sought, text, new SnippetCutter.Span(0, text.length()), Integer.MAX_VALUE, account);
+    words = matches.marked();
+    positions =
+        sought.openings().isEmpty()
+            ? words.stream().mapToInt(word -> word.position).toArray()
+            : finder.positions();
   }
 }

@@ -4,12 +4,12 @@ import static quillstone.search.highlight.FieldText.isPlain;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Locale;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
-import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
 import quillstone.search.account.SearchAccount;
@@ -19,9 +19,9 @@ final class StretchAnalyzer {
   /** For each char of a stretch, its string and the chars that this is made from. */
   private static final int STRETCH_BYTES = 4;
 
-  /** Hears of each term. It is null if it is just its text in small letters. */
+  /** Hears of each term. */
   interface Sink {
-    void add(@Nullable String term, int start, int end, int position);
+    void add(String term, int start, int end, int position);
   }
 
   private final Mapping.Field field;
@@ -79,7 +79,7 @@ final class StretchAnalyzer {
       return false;
     }
     if (start < end) {
-      sink.add(null, start, end, nextPosition++);
+      sink.add(text.substring(start, end).toLowerCase(Locale.ROOT), start, end, nextPosition++);
     }
     return true;
   }

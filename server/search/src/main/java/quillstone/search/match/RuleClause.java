@@ -38,7 +38,7 @@ final class RuleClause extends LeafClause.OnField {
     this.turnIsOver = turnIsOver;
     spans = query.spans();
     finder = RuleFinder.of(query, space.account);
-    passages = new StoredPassages(mapping, query.field(), documents, space.account);
+    passages = new StoredPassages(mapping, query.field(), finder, documents, space.account);
     expansions = finder.shape().words().stream().map(word -> expand(word, space.account)).toList();
   }
 

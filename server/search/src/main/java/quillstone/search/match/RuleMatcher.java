@@ -59,13 +59,15 @@ final class RuleMatcher extends Matcher {
 
   @Override
   void score(DocBatch batch, Precision precision) {
+    // Positions are far cheaper than the text that a passage needs, and so are read for a bound.
+    boolean readsPositions =
+        precision.isExact() || (precision == Precision.LENGTHS && finder.shape().endsInPassage());
     for (RuleWord word : words) {
-      word.locate(batch, precision.isExact());
+      word.locate(batch, readsPositions);
     }
-    boolean unscored = precision == Precision.MATCHES || maxScore == 0;
     for (int i = 0; i < batch.size; i++) {
       int doc = batch.docs[i];
-      float frequency = precision.isExact() ? frequency(i, doc, unscored) : maxFrequency(i, doc);
+      float frequency = readsPositions ? frequency(i, doc, precision) : maxFrequency(i, doc);
       batch.scores[i] = frequency == 0 ? NO_MATCH : clause.score(frequency, field, doc);
     }
   }
@@ -78,7 +80,7 @@ final class RuleMatcher extends Matcher {
     return finder.shape().maxFrequency(counts);
   }
 
-  private float frequency(int index, int doc, boolean firstOnly) {
+  private float frequency(int index, int doc, Precision precision) {
     for (int word = 0; word < words.length; word++) {
       counts[word] = words[word].isIn(index) ? 1 : 0;
     }
@@ -88,6 +90,8 @@ final class RuleMatcher extends Matcher {
     for (int word = 0; word < words.length; word++) {
       words[word].read(index, finder.word(word));
     }
-    return finder.find(clause.passages.of(segment, doc), firstOnly).frequency();
+    RuleFinder.Passages passages =
+        precision.isExact() ? clause.passages.of(segment, doc) : (_, _, _) -> true;
+    return finder.find(passages, precision == Precision.MATCHES || maxScore == 0).frequency();
   }
 }

@@ -1,6 +1,8 @@
 package quillstone.search.proximity;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import quillstone.model.search.ProximityRule.Passage;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
@@ -34,6 +36,19 @@ public abstract class RuleFinder {
 
   public final RuleShape shape() {
     return shape;
+  }
+
+  /** Those of all its words together, in order, and each once. */
+  public final int[] positions() {
+    int[] all =
+        Stream.of(words)
+            .flatMapToInt(word -> Arrays.stream(word.positions, 0, word.count))
+            .sorted()
+            .toArray();
+    return IntStream.range(0, all.length)
+        .filter(i -> i == 0 || all[i] != all[i - 1])
+        .map(i -> all[i])
+        .toArray();
   }
 
   /** Where the caller puts the positions of one of the {@link RuleShape#words}. */

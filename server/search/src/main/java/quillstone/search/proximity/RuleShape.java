@@ -49,12 +49,14 @@ public final class RuleShape {
   private final @Nullable Near flat;
 
   private final Need flatNeed;
+  private final boolean endsInPassage;
 
   RuleShape(Query.Proximity query) {
     words = ProximityRule.wordsOf(query.rule());
     words.forEach(word -> numbers.put(word, numbers.size()));
     spans = query.spans();
     need = needOf(query.rule());
+    endsInPassage = query.rule() instanceof Within within && !hasPassage(within.rule());
     flat =
         unfiltered(query.rule()) instanceof Near near
                 && near.parts().stream().allMatch(RuleShape::isOneWord)
@@ -89,6 +91,18 @@ public final class RuleShape {
     }
     // No interval holds another. So those with one position in common start with different parts.
     return (float) Math.min(moves, flatNeed.least(counts) * (ordered ? 1 : flatNeed.parts.size()));
+  }
+
+  /**
+   * Whether it has a passage, which only drops some of the matches that it would otherwise have.
+   */
+  public boolean endsInPassage() {
+    return endsInPassage;
+  }
+
+  private static boolean hasPassage(ProximityRule rule) {
+    return rule instanceof Within
+        || ProximityRule.partsOf(rule).stream().anyMatch(RuleShape::hasPassage);
   }
 
   int numberOf(Query word) {
