@@ -2,7 +2,7 @@
 
 const FILTER = "f.";
 const TEXTS = ["index", "q", "sort", "doc", "receipt", "in"];
-const FLAGS = ["receipts"];
+const FLAGS = ["connectors", "receipts"];
 
 /** The changes that lead from any view to the hits. */
 export const TO_HITS = { doc: "", receipt: "", in: "", receipts: false };

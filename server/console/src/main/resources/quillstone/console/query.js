@@ -5,7 +5,8 @@ import { collection } from "./collection.js";
 import { isDate } from "./fields.js";
 import { boundsOf, rangeOf } from "./years.js";
 
-export const wordsQuery = () => (address.q.trim() ? { search_box: { query: address.q } } : { match_all: {} });
+export const wordsQuery = () =>
+  (address.q.trim() ? { search_box: { query: address.q, ...(address.connectors && { connectors: true }) } } : { match_all: {} });
 
 /** The words within the filters, but for those on the field `except`. */
 export function filteredQuery(except) {

@@ -33,6 +33,7 @@ function show(before) {
     byId("query").value = address.q;
   }
   byId("sort").value = chosenOrder().value;
+  byId("connectors").checked = address.connectors;
   drawFilters();
   const returned = Object.keys(TO_HITS).some((name) => before?.[name]);
   if (returned && searched.link === linkTo({})) {
@@ -69,7 +70,8 @@ function prepare() {
 
 byId("search-form").onsubmit = (event) => {
   event.preventDefault();
-  go({ q: byId("query").value.trim(), page: 1 });
+  go({ q: byId("query").value.trim(), connectors: byId("connectors").checked, page: 1 });
 };
+byId("connectors").onchange = () => byId("search-form").requestSubmit();
 byId("sort").onchange = () => go({ sort: byId("sort").value, page: 1 });
 setInterval(() => byId("repeat").checked && !searchView.box.hidden && !byId("hits").inert && repeatSearch(), REPEAT_MS);

@@ -165,13 +165,24 @@ class ConsoleResearchTest extends InBrowser {
     press("writ", Keys.ENTER);
     awaitFound(OPINIONS);
 
-    press(Keys.TAB.toString().repeat(5));
+    press(Keys.TAB.toString().repeat(6));
     assertThat(focused()).isEqualTo(one("#hits a"));
 
     one("#sort").sendKeys(Keys.TAB);
     press(Keys.ENTER, Keys.TAB, Keys.ENTER);
     awaitFound(3);
     assertThat(focused()).isEqualTo(facet("J. A"));
+  }
+
+  @Test
+  void legalConnectorsAreReadOnRequest() throws IOException {
+    open("read", "?index=opinions&q=writ+/5+corp!", 0);
+    one("#connectors").click();
+    awaitFound(OPINIONS);
+
+    browser.navigate().refresh();
+    awaitFound(OPINIONS);
+    find("writ /5 granted", 0);
   }
 
   @Test
