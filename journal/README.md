@@ -92,6 +92,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Split a long search only on a quiet node](splitting-long-searches.md)
 - [Counting and sending facets](counting-facets.md)
 - [Result pages: filters, metrics, groups and score functions](result-pages.md)
+- [Proximity: intervals, spans and legal connectors](proximity.md)
 - [Choose the snippets first, and cut only those](choosing-snippets.md)
 
 ## Storage and memory

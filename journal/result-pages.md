@@ -63,7 +63,7 @@ Ratios on the large text. The middle steps come from shorter runs of those rows 
 | `cardinality` in `terms` | 1.0 | Take keywords from the bucket codes, in place of the dictionary | 1.0 |
 | | | Keep each code's hash | 1.4 |
 
-The dictionary was a wrong guess: the profile then showed the time in hashing the keys. The mean within 20,000 buckets is still slower than in OpenSearch.
+The dictionary was a wrong guess: the profile then showed the time in hashing the keys. The mean within 20,000 buckets was then still slower than in OpenSearch, [until a later change](proximity.md#beside-opensearch).
 
 ## What a plain page pays
 
