@@ -441,6 +441,18 @@ class RoutingTest {
   }
 
   @Test
+  void aStallShortensNoSearchWhileHardlyAnyRunsToItsCutoff() {
+    var stalled = cluster.start(ALL);
+    cluster.world.runFor(10 * MICROS);
+    cluster.coordinatorMachine().pauseFor(50 * MILLIS);
+    cluster.assertExact(ALL, cluster.world.await(stalled));
+    searchExactly(20);
+
+    replicas.forEach(node -> cluster.searchers.get(node).setLatency(Delay.fixed(240 * MILLIS)));
+    searchExactly(1);
+  }
+
+  @Test
   void aShortTimeoutIsKeptWhileATickWaitsForEarlierEvidence() {
     var wide = new SearchCluster(1, 120, 40);
     wide.evidence = CompletableFuture::new;

@@ -37,6 +37,10 @@ final class ShardQueue {
   private final List<Peer> peers;
   private final HedgeBudget budget;
   private final long fullNanos;
+
+  /** New gathers that want all its shards. Their attempts are made together, and lie together. */
+  private final List<Gather> whole = new ArrayList<>();
+
   private final List<Attempt> firsts = new ArrayList<>();
   private final List<Attempt> repeats = new ArrayList<>();
   private final Turns turns;
@@ -80,16 +84,24 @@ final class ShardQueue {
   }
 
   boolean isEmpty() {
-    return firsts.isEmpty() && repeats.isEmpty();
+    return whole.isEmpty() && firsts.isEmpty() && repeats.isEmpty();
   }
 
   void add(Gather gather, ShardSet wanted, Reason reason) {
     holdsPilot |= reason == Reason.FIRST && gather.isPilot();
-    (reason == Reason.FIRST ? firsts : repeats).add(new Attempt(gather, wanted, reason));
+    if (reason != Reason.FIRST) {
+      repeats.add(new Attempt(gather, wanted, reason));
+    } else if (wanted.size() == shards.size()) {
+      whole.add(gather);
+    } else {
+      makeWholeAttempts();
+      firsts.add(new Attempt(gather, wanted, reason));
+    }
   }
 
   /** New tasks come first and choose the peer, so that a hedge's constraints do not bind them. */
   List<Attempt> takeAll() {
+    makeWholeAttempts();
     var all = new ArrayList<Attempt>(firsts.size() + repeats.size());
     long shardNanos = Long.MAX_VALUE;
     for (Peer peer : peers) {
@@ -252,6 +264,11 @@ final class ShardQueue {
         peer ->
             !peer.is(State.GONE, nowNanos)
                 && attempt.gather.refusalNanos(peer, attempt.asked, nowNanos) < remainingNanos);
+  }
+
+  private void makeWholeAttempts() {
+    whole.forEach(gather -> firsts.add(new Attempt(gather, shards, Reason.FIRST)));
+    whole.clear();
   }
 
   /** The twin is never repeated, since the shards rest on the first. */

@@ -98,13 +98,16 @@ final class Admission implements Gate {
   private final IntSupplier leaves;
   private final Outcomes outcomes;
 
+  /** Of several threads some one is mostly reading what a stall has left, though none is full. */
+  @SuppressWarnings("ThreadLocalUsage") // A coordinator lives as long as its threads.
+  private final ThreadLocal<ReadQueue> unread;
+
   /** Owned by the loop. The fields below it are guarded by this object's lock. */
   private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
 
   private final QueryWindow window;
   private final Strain strain;
   private final Places admitted = new Places();
-  private final ReadQueue unread;
   private double savedPuts;
   private boolean heldUp;
   private long fullUntilNanos;
@@ -121,7 +124,7 @@ final class Admission implements Gate {
     this.leaves = leaves;
     this.outcomes = outcomes;
     window = new QueryWindow(loop.nanos());
-    unread = new ReadQueue(loop.nanos());
+    unread = ThreadLocal.withInitial(() -> new ReadQueue(loop.nanos()));
     strain = new Strain(loop.nanos());
     fullUntilNanos = loop.nanos();
   }
@@ -129,7 +132,8 @@ final class Admission implements Gate {
   @Override
   public synchronized boolean admitsSearch(long waitedNanos, long timeoutNanos) {
     long nowNanos = loop.nanos();
-    boolean behind = unread.isBehind(waitedNanos, timeoutNanos, strain.level(nowNanos), nowNanos);
+    boolean behind =
+        unread.get().isBehind(waitedNanos, timeoutNanos, strain.level(nowNanos), nowNanos);
     if (behind || isFull(timeoutNanos, nowNanos)) {
       noteRefusal(behind, nowNanos);
       return false;

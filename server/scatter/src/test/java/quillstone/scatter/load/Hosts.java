@@ -80,7 +80,7 @@ record Hosts(Cost asker, Cost leaf, long jobNanos, boolean noisy, int relays) {
     }
   }
 
-  private static void stallNowAndThen(World world, SimLoop loop, Delay stall, double gapNanos) {
+  static void stallNowAndThen(World world, SimLoop loop, Delay stall, double gapNanos) {
     world.after(
         (long) (world.random().nextExponential() * gapNanos),
         () -> {

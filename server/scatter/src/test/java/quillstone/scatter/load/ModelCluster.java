@@ -88,6 +88,12 @@ final class ModelCluster {
     return networks.stream().mapToLong(CostlyNetwork::messagesSent).sum();
   }
 
+  /** Starts a data node that was killed. */
+  ModelNode restart(NodeId id) {
+    startDataNode(id, world.machine(id).start());
+    return dataNodes.get(id);
+  }
+
   private void startDataNode(NodeId id, Boot boot) {
     var node = new ModelNode(boot.loop(), shape, hosts);
     var network = new CostlyNetwork(boot.network(), boot.loop(), hosts.leaf(), node::charge);
