@@ -18,3 +18,10 @@ Four nodes shared two cores of a busy machine, so restarts took up to 100 s.
 | `--seconds`, `--seed` | faults | changes of indices | answers after a takedown in their lineage; only in another | races | violations |
 | --- | --- | --- | --- | --- | --- |
 | 420, 41 | Kills of a node, two replicas and the leader; a paused leader; cuts; a stale replica; old disks | 130 | 2,337; 1,200 | 125 | 0 |
+| 300, 43 | A backup and restore; a drain with a kill; an isolated and a stalled leader; cuts | 127 | 2,248; 1,075 | 15 | 0 |
+
+The first offered 100 searches a second, and the second 20. Two runs of seed 42 at 100 had too little CPU to come back to green, and were stopped after a few minutes.
+Their records show no wrong answer. In one, which shared its cores with other work, 350 requests went unanswered for 30 s, which the checker counts as violations. That run has not been repeated on enough cores.
+
+In the other, erasure passes failed with a `RejectedExecutionException` and health said so. We suspect a pass that meets the store of a deleted index as it closes, and have not confirmed that.
+The check has not been run against a broken build, or with a lost node being rebuilt.

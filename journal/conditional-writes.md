@@ -143,7 +143,12 @@ On real nodes, 0 of 200 redactions that raced an update were undone. Each mutant
 | `get-ignores-rivals` | 6,744 |
 | `ballot-crosses-a-view` | None of 10,000. It has a script in `BallotRulesTest`. |
 
-A seventh let a condition's 409 rest on a version that was settled but not decided. It survived 10,000 seeds, and we found no history that tells the two apart. The rule stays, and that mutant was not kept.
+Those counts are of the first design. Nine more mutants remove the rules that were added for plain writes, restarts and returned disks, and `BallotRulesTest` catches each.
+
+With the oracle's excuses gone, 40,000 `CONDITIONS` seeds and 1,500 of `COLLECTIONS` gave no wrong answer. Four gave a 500 with one node down: a write in doubt was refused the room for a body,
+or waited out a read whose view had ended. Both are fixed. A fifth showed that the oracle forgot that plain writes can share a clock. Then 25,000 `CONDITIONS` seeds, 8,000 of `SMALL` and 2,000 of `OVERRIDE` all passed.
+
+Another mutant let a condition's 409 rest on a version that was settled but not decided. It survived 10,000 seeds, and we found no history that tells the two apart. The rule stays, and that mutant was not kept.
 
 Seconds in the third round beside OpenSearch 3.9.0, by turns, each with three nodes on two cores of a busy machine:
 
