@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.util.List;
 
 /** Linux's memory that has no file behind it. A kernel that lacks some advice only runs slower. */
 public final class AnonymousPages implements Pages {
@@ -19,10 +18,6 @@ public final class AnonymousPages implements Pages {
   private static final int COLD = 20;
   private static final int POPULATE_WRITE = 23;
   private static final int COLLAPSE = 25;
-
-  // The number of process_madvise, and the descriptor by which a process names itself.
-  private static final long ADVISE_ALL = 440;
-  private static final long SELF = -10_000;
 
   private static final MethodHandle MMAP =
       Libc.find("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
@@ -61,14 +56,6 @@ public final class AnonymousPages implements Pages {
     adviseWithin(range, DONT_NEED);
   }
 
-  /** Before Linux 6.15 the one call fails. */
-  @Override
-  public void releaseAll(List<MemorySegment> ranges) {
-    if (ranges.size() < 2 || PAGE_BYTES > Section.BLOCK_BYTES || !releaseAtOnce(ranges)) {
-      Pages.super.releaseAll(ranges);
-    }
-  }
-
   @Override
   public void preferHuge(MemorySegment range, boolean huge) {
     adviseWithin(range, huge ? HUGE : NOT_HUGE);
@@ -83,19 +70,6 @@ public final class AnonymousPages implements Pages {
   @Override
   public void split(MemorySegment range) {
     advise(range.address(), PAGE_BYTES, COLD);
-  }
-
-  private static boolean releaseAtOnce(List<MemorySegment> ranges) {
-    try (var arena = Arena.ofConfined()) {
-      MemorySegment pairs = arena.allocate(JAVA_LONG, 2L * ranges.size());
-      long bytes = 0;
-      for (int i = 0; i < ranges.size(); i++) {
-        pairs.setAtIndex(JAVA_LONG, 2L * i, ranges.get(i).address());
-        pairs.setAtIndex(JAVA_LONG, 2L * i + 1, ranges.get(i).byteSize());
-        bytes += ranges.get(i).byteSize();
-      }
-      return Libc.syscall(ADVISE_ALL, SELF, pairs.address(), ranges.size(), DONT_NEED) == bytes;
-    }
   }
 
   /** A page may be larger than a block, and the kernel would round outwards. */

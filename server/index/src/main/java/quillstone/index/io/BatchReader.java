@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.Deque;
 import java.util.List;
@@ -36,6 +37,10 @@ final class BatchReader {
         case "Linux aarch64" -> new Kernel(0, 2, 4, 0x10000);
         default -> null;
       };
+
+  private static final MethodHandle SYSCALL =
+      Libc.find(
+          "syscall", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
 
   // The layouts of the kernel's struct iocb and struct io_event.
   private static final int REQUEST_BYTES = 64;
@@ -92,7 +97,7 @@ final class BatchReader {
   private static @Nullable BatchReader create() {
     try (var arena = Arena.ofConfined()) {
       MemorySegment context = arena.allocate(JAVA_LONG);
-      return KERNEL == null || Libc.syscall(KERNEL.setUp, MAX_READS, context.address(), 0, 0) != 0
+      return KERNEL == null || call(KERNEL.setUp, MAX_READS, context.address(), 0, 0) != 0
           ? null
           : new BatchReader(KERNEL, context.get(JAVA_LONG, 0));
     }
@@ -116,7 +121,7 @@ final class BatchReader {
         into += lengthOf(read);
       }
     }
-    return Libc.syscall(kernel.submit, context, count, pointers.address(), 0);
+    return call(kernel.submit, context, count, pointers.address(), 0);
   }
 
   private void deliver(List<Read> reads, long begun) {
@@ -124,7 +129,7 @@ final class BatchReader {
     for (long ended = 0; ended < begun; ) {
       long left = begun - ended;
       long into = events.address() + ended * EVENT_BYTES;
-      ended += Math.max(0, Libc.syscall(kernel.getEvents, context, left, left, into));
+      ended += Math.max(0, call(kernel.getEvents, context, left, left, into));
     }
     for (long event = 0; event < begun; event++) {
       long index = events.get(JAVA_LONG, event * EVENT_BYTES);
@@ -140,5 +145,9 @@ final class BatchReader {
   /** In whole sectors. */
   private static long lengthOf(Read read) {
     return Math.ceilDiv(read.offset() % SECTOR_BYTES + read.bytes(), SECTOR_BYTES) * SECTOR_BYTES;
+  }
+
+  private static long call(long number, long a, long b, long c, long d) {
+    return Libc.call(() -> (long) SYSCALL.invokeExact(number, a, b, c, d, 0L));
   }
 }

@@ -35,7 +35,7 @@ public final class BlockPool {
   private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(200);
 
   /** A turn of the hand frees this much more than it must, and passes at most 256 MB. */
-  private static final long TURN_BYTES = 512 << 10;
+  private static final long TURN_BYTES = 256 << 10;
 
   private static final int TURN_WORDS = 256;
   private static final long GROWTH_BYTES = 16 << 20;
@@ -58,8 +58,6 @@ public final class BlockPool {
     @Override
     void close();
   }
-
-  final PendingReleases releases;
 
   private final Pages pages;
   private final long minRoomBytes;
@@ -89,7 +87,6 @@ public final class BlockPool {
     this.budgetBytes = budgetBytes;
     this.minRoomBytes = minRoomBytes;
     this.pages = pages;
-    releases = new PendingReleases(pages);
   }
 
   /** The pool that all of a node's stores share. Its budget follows the node's memory. */
@@ -261,7 +258,6 @@ public final class BlockPool {
         for (int word = from; word < Math.min(section.words(), from + TURN_WORDS); word++) {
           visitor.visit(word, now);
         }
-        releases.finishAll();
       } finally {
         hand.unlock();
       }
@@ -329,6 +325,5 @@ public final class BlockPool {
       }
       all.get(handSection).sweep(handWord++, !pressed, now, oldest);
     }
-    releases.finishAll();
   }
 }

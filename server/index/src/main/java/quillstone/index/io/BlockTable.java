@@ -59,9 +59,6 @@ final class BlockTable {
   /** Those that a lease has named since the hand last passed. */
   private final long[] lately;
 
-  /** For each word, the last batch of {@link PendingReleases} that it has had a part in. */
-  private final long[] freedIn;
-
   /** The bits of each of its {@link HeldBlocks}. */
   private final List<long[]> holders = new CopyOnWriteArrayList<>();
 
@@ -83,7 +80,6 @@ final class BlockTable {
     users = new int[blocks];
     inUse = new long[words];
     lately = new long[words];
-    freedIn = new long[words];
     locks = new Object[Math.min(MAX_LOCKS, words)];
     Arrays.setAll(locks, _ -> new Object());
   }
@@ -174,7 +170,6 @@ final class BlockTable {
       if (closed) {
         return;
       }
-      pool.releases.finish(freedIn[word]);
       for (long left = all & ~present[word]; left != 0; left = afterFirstRun(left)) {
         MemorySegment target = firstRun(word, left);
         long skipped = target.address() - memory.address() - (long) first * BLOCK_BYTES;
@@ -298,7 +293,6 @@ final class BlockTable {
         WORDS.setVolatile(ready, word, 0L);
       }
     }
-    pool.releases.finishAll();
     return owed;
   }
 
@@ -330,10 +324,10 @@ final class BlockTable {
     presentCount.addAndGet(-Long.bitCount(present[word] & freed));
     WORDS.setRelease(present, word, present[word] & ~freed);
     charged[word] &= ~freed;
-    // A range reaches across absent blocks, so that there are fewer.
+    // Each call interrupts every core that runs the node, so one reaches across absent blocks.
     for (long left = ~charged[word]; left != 0; left = afterFirstRun(left)) {
       if ((left & ~afterFirstRun(left) & freed) != 0) {
-        freedIn[word] = pool.releases.add(firstRun(word, left));
+        pool.pages().release(firstRun(word, left));
       }
     }
     pool.charge(-bytesOf(freed));

@@ -2,7 +2,6 @@ package quillstone.index.io;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -22,15 +21,7 @@ public final class Libc {
   private static final MethodHandle OPEN = find("open", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle CLOSE = find("close", JAVA_INT, JAVA_INT);
 
-  private static final MethodHandle SYSCALL =
-      find("syscall", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
-
   private Libc() {}
-
-  /** Calls Linux by a call's number. A fifth argument is zero. */
-  static long syscall(long number, long a, long b, long c, long d) {
-    return call(() -> (long) SYSCALL.invokeExact(number, a, b, c, d, 0L));
-  }
 
   /** Opens a file for reading, and returns its descriptor or a negative number. */
   public static int open(Path file, int flags) {

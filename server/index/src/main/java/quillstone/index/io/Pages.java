@@ -2,7 +2,6 @@ package quillstone.index.io;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.List;
 
 /** Memory that is taken from the system and given back piece by piece, at addresses that stay. */
 public interface Pages {
@@ -16,10 +15,6 @@ public interface Pages {
 
   /** Gives back the memory of a range, which may then read as anything. */
   void release(MemorySegment range);
-
-  default void releaseAll(List<MemorySegment> ranges) {
-    ranges.forEach(this::release);
-  }
 
   /** Says whether memory that is taken in a range from now on should come in huge pages. */
   default void preferHuge(MemorySegment range, boolean huge) {}

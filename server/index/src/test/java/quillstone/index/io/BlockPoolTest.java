@@ -393,20 +393,6 @@ class BlockPoolTest {
     assertThat(tight.usedBytes()).isZero();
   }
 
-  @Test
-  void rangesThatAreReleasedTogetherLoseTheirBytesAndNoOthers() {
-    try (var arena = Arena.ofConfined()) {
-      var pages = new AnonymousPages();
-      MemorySegment memory = pages.reserve(4 * MB, arena).fill((byte) 1);
-
-      pages.releaseAll(List.of(memory.asSlice(0, MB), memory.asSlice(2 * MB, MB)));
-
-      for (long at = 0; at < 4 * MB; at += 4096) {
-        assertThat(memory.get(ValueLayout.JAVA_BYTE, at)).isEqualTo((byte) (at / MB % 2));
-      }
-    }
-  }
-
   /** Knows the most that has been resident at once. */
   private static final class CountingPages implements Pages {
     private final List<MemorySegment> taken = new ArrayList<>();
