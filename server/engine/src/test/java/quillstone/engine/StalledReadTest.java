@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.index.io.AnonymousPages;
 import quillstone.index.io.BlockPool;
+import quillstone.index.io.ReadWatcher;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.search.Fetch;
@@ -32,6 +34,7 @@ class StalledReadTest {
   private final Changes changes = new Changes(1);
   private final BlockPool pool = new BlockPool(0, 0, new AnonymousPages());
   private final StallingGate reads = new StallingGate();
+  private final CompletableFuture<Void> searchReads = new CompletableFuture<>();
   private TestIndex index;
 
   @BeforeEach
@@ -43,6 +46,9 @@ class StalledReadTest {
 
           @Override
           public void passRead() {
+            if (!ReadWatcher.current().equals(ReadWatcher.NONE)) {
+              searchReads.complete(null);
+            }
             reads.pass();
           }
         };
@@ -96,6 +102,30 @@ class StalledReadTest {
       assertThat(((Finding.Ranked) await(job.finding)).hits())
           .hasSize(job.declined().equals(ShardSet.EMPTY) ? 10 : 0);
     }
+  }
+
+  /** An asker would cut its next searches up, and each replica would read the same lists. */
+  @Test
+  void aWaitForTheDiskIsNotReportedAsWork() throws InterruptedException {
+    var reported = new AtomicLong();
+    var job =
+        new TestJob(rank(ON_DISK), index.all) {
+          @Override
+          public void spent(ShardSet searched, long nanos) {
+            reported.set(nanos);
+          }
+        };
+    var _ = reads.stall();
+    long outsideNanos = -System.nanoTime();
+    index.node.searcher().search(List.of(job));
+    await(searchReads);
+    outsideNanos += System.nanoTime();
+    Thread.sleep(100);
+    outsideNanos -= System.nanoTime();
+    reads.resume();
+    await(job.finding);
+
+    assertThat(reported.get()).isBetween(1L, outsideNanos + System.nanoTime());
   }
 
   private static Task rank(Query query) {

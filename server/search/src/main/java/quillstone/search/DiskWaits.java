@@ -24,6 +24,9 @@ final class DiskWaits {
     /** Whether the thread's present turn is a costly search's. */
     boolean costly;
 
+    private boolean atDisk;
+    private long diskNanos;
+
     @Override
     public void begin(boolean likelyCached) {
       if (!places.tryAcquire() && !awaitPlace()) {
@@ -33,7 +36,9 @@ final class DiskWaits {
         filledNanos = System.nanoTime();
       }
       (costly ? costlyReading : freshReading).incrementAndGet();
-      if (!likelyCached) {
+      atDisk = !likelyCached;
+      if (atDisk) {
+        diskNanos -= System.nanoTime();
         onWait.run();
       }
     }
@@ -42,6 +47,12 @@ final class DiskWaits {
     public void end() {
       (costly ? costlyReading : freshReading).decrementAndGet();
       places.release();
+      diskNanos += atDisk ? System.nanoTime() : 0;
+    }
+
+    @Override
+    public long diskNanos() {
+      return diskNanos;
     }
   }
 

@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.index.io.BlockUnavailableException;
 import quillstone.index.io.Lease;
+import quillstone.index.io.ReadWatcher;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Finding;
@@ -54,6 +55,12 @@ final class JobExecution implements ScheduledWork {
   private boolean overran;
   private long spentNanos;
 
+  /**
+   * The part of that which is no work to share out. Each piece of a search reads its lists whole,
+   * so cutting up one that waits for the disk would only make more reads.
+   */
+  private long diskNanos;
+
   /** Closes the snapshot when it is over. */
   JobExecution(SearchContext context, Job job, ShardSet shards, Snapshot snapshot) {
     this.context = context;
@@ -90,6 +97,8 @@ final class JobExecution implements ScheduledWork {
   @Override
   public Progress runFor(long nanos) {
     Finding finding = null;
+    ReadWatcher reads = ReadWatcher.current();
+    diskNanos -= reads.diskNanos();
     spentNanos -= System.nanoTime();
 
     meter.startTurn();
@@ -131,6 +140,7 @@ final class JobExecution implements ScheduledWork {
     } finally {
 
       spentNanos += System.nanoTime();
+      diskNanos += reads.diskNanos();
       meter.endTurn();
     }
     finish(finding);
@@ -149,7 +159,10 @@ final class JobExecution implements ScheduledWork {
 
   @Override
   public List<ScheduledWork> split(int most) {
-    if (Math.min(most, shards.size()) < 2 || task == null || !task.isWorthSplitting()) {
+    if (Math.min(most, shards.size()) < 2
+        || task == null
+        || !task.isWorthSplitting()
+        || 2 * diskNanos > spentNanos) {
       return List.of();
     }
     var parts = new ArrayList<ScheduledWork>(most);
@@ -253,7 +266,7 @@ final class JobExecution implements ScheduledWork {
       if (finding == null) {
         job.decline(shards);
       } else {
-        job.spent(shards, spentNanos);
+        job.spent(shards, spentNanos - diskNanos);
         job.answer(shards, finding);
       }
     } catch (RuntimeException e) {

@@ -94,7 +94,7 @@ final class TermDictionary {
   }
 
   void prefetchEntries(HashedTerm[] terms, int count, Prefetcher prefetcher) {
-    if (section.isCrowded()) {
+    if (section.lacksBlocks()) {
       prefetchPostings(terms, count, prefetcher);
       return;
     }

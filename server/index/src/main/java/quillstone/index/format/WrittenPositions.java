@@ -70,13 +70,13 @@ final class WrittenPositions implements Positions {
 
   @Override
   public void prefetch(int[] ranks, int count) {
-    if (blocks == 1 || ranks[count - 1] - ranks[0] < count * DENSE_SPACING) {
-      return;
-    }
-    if (section.isCrowded()) {
+    if (blocks > 1 && section.lacksBlocks()) {
       long[] starts = new long[count];
       Arrays.setAll(starts, i -> startOfBlock(ranks[i] >> shift));
       section.readTogether(starts, count);
+    }
+    if (blocks == 1 || ranks[count - 1] - ranks[0] < count * DENSE_SPACING) {
+      return;
     }
     int loaded = 0;
     for (int i = 0; i < count; i++) {

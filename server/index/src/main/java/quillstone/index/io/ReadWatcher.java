@@ -26,4 +26,9 @@ public interface ReadWatcher {
   void begin(boolean likelyCached);
 
   void end();
+
+  /** How long its thread has been in reads that were likely to reach the disk, in all. */
+  default long diskNanos() {
+    return 0;
+  }
 }

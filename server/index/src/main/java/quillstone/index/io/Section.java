@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,11 @@ public final class Section {
 
   /** A word or a vector that starts in a checked range may be loaded whole. */
   static final int PADDING_BYTES = 64;
+
+  // Beside misses, a verification takes an eighth of the disk, or about 60 MB a second if that is
+  // more.
+  private static final int REST_PER_READ = 7;
+  private static final long MAX_REST_NANOS = 4_000_000;
 
   private final OwnedBlocks blocks;
   private final BlockPool pool;
@@ -101,7 +107,7 @@ public final class Section {
   /**
    * Whether it lacks any block that is wanted, so that it is worth while to {@link #readTogether}.
    */
-  public boolean isCrowded() {
+  public boolean lacksBlocks() {
     return blocks.lacksBlocks();
   }
 
@@ -150,6 +156,20 @@ public final class Section {
    */
   public boolean trim() {
     return held != null && held.trim();
+  }
+
+  /** Checks a range of blocks in another opening of its file, giving way to readers that miss. */
+  public void verify(ByteSource reopened, int from, int to, ByteSource.Route route)
+      throws IOException {
+    for (int first = from; first < to; first += SectionFile.MAX_READ_BLOCKS) {
+      long misses = pool.misses();
+      long startNanos = System.nanoTime();
+      file().verify(reopened, first, Math.min(to, first + SectionFile.MAX_READ_BLOCKS), route);
+      if (route == ByteSource.Route.DIRECT && pool.misses() > misses) {
+        LockSupport.parkNanos(
+            Math.min(MAX_REST_NANOS, REST_PER_READ * (System.nanoTime() - startNanos)));
+      }
+    }
   }
 
   /** Checks the copy in memory of a range of blocks, and reads again any that has changed there. */

@@ -101,11 +101,9 @@ public final class SectionFile {
     }
   }
 
-  /** Checks a range of blocks in another opening of its file. */
-  public void verify(ByteSource reopened, int from, int to, Route route) throws IOException {
-    for (int first = from; first < to; first += MAX_READ_BLOCKS) {
-      read(reopened, first, Math.min(to, first + MAX_READ_BLOCKS), route, _ -> {});
-    }
+  /** Checks up to {@link #MAX_READ_BLOCKS} in another opening of its file. */
+  void verify(ByteSource reopened, int from, int to, Route route) throws IOException {
+    read(reopened, from, to, route, _ -> {});
   }
 
   /** Lends the action up to {@link #MAX_READ_BLOCKS} sound blocks. */

@@ -194,7 +194,7 @@ public final class SegmentFile implements VersionSource {
         int count = section.file().blockCount();
         int first = Math.clamp(from - before, 0, count);
         int end = Math.clamp(to - before, 0, count);
-        section.file().verify(reopened, first, end, route);
+        section.verify(reopened, first, end, route);
         section.mend(first, end);
         before += count;
       }

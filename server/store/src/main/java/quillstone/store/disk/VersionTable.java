@@ -180,7 +180,7 @@ final class VersionTable {
     }
     var versions = new ArrayList<StoredVersion>(docs.length);
     try (Lease _ = section.lease()) {
-      if (section.isCrowded()) {
+      if (section.lacksBlocks()) {
         section.readTogether(starts, starts.length);
       }
       int touched = 0;
