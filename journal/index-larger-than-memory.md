@@ -60,3 +60,55 @@ Later the kernel killed one of three small nodes whose limit left 66 MB beside t
 It now keeps 8, and the margin is 96 MB in place of 64. One repeat of that script lost no node. It sets its limit from what the processes take, so the limit was not the same.
 
 Segment format 6 is larger by about 400 bytes a document, which [moves the whole curve](../docs/performance-store.md#memory).
+
+## What takes the bytes, and what the misses
+
+We recorded every `check` of one node of 400,000 documents in two large segments, over about 61,000 *unique* queries. A model then kept the most popular blocks of the first three quarters, and replayed the last.
+A read is one check that finds any block absent. The trace and the model were not kept.
+
+| part | bytes a document | reads for a query, with 420 bytes | with 900 |
+| --- | --- | --- | --- |
+| pinned | 155 | | |
+| rows, which any query needs 26 times | 117 | none | none |
+| flat lists | 357 | 8.2 | 0.4 |
+| bitmaps and tiers | 156 | 1.7 | hardly any |
+| positions | 372 | 5.9 | 2.1 |
+| pairs | 233 | hardly any | 0.3 |
+
+| reads for a query, by the unit that is kept | 420 bytes | 680 | 900 | 1,300 |
+| --- | --- | --- | --- | --- |
+| **16 KB** | 16.3 | 6.9 | 2.8 | 0.2 |
+| 4 KB | 25.3 | 7.1 | 2.9 | 0.3 |
+| 4 KB, preferring short ranges | 14.5 | 6.4 | 2.9 | 0.3 |
+| 512 bytes, likewise | 19.6 | 7.8 | 3.1 | 1.0 |
+
+**Smaller blocks were our first guess, and gain next to nothing.** A list is needed whole, a term's positions are all about as popular, and small units take longer to learn. Pairs fall out by themselves and cost few reads, so there is little to gain by doing without them.
+
+**The roofline.** This virtual disk served 21,000 to 28,000 reads a second to three nodes, and the cluster's goodput with no cap is 9,200. So 80% allows 3 to 4 reads for a query, and 30% allows 8 to 10.
+A cap of 1,000 bytes leaves the pool 850 to 880, which is on the first line with nothing left for merges. One of 500 leaves 410, which is past the second. Those two need a smaller index or a faster disk.
+In C on a busy machine, a lone read cost 43 µs of processor time and one among 32 cost 7, and 64 KB cost little more than 4.
+
+## What was changed
+
+| change | how we knew | gain by itself |
+| --- | --- | --- |
+| A term's list and tiers are one read, and those of all segments one batch. | A batch had only the first block of each list of one segment. | One index of a million documents in 420 bytes, at 1,000 searches a second: from 12.6 misses to 10.1, though a batch used to count blocks. Lone reads fell from 5.9 to 2.5. No less CPU, and no change at 900 bytes. |
+| A lease keeps unfavoured blocks by name, and only favoured ones by its generation. | Searches were declined, and that benchmark once failed for want of room. One slow search kept all that any other read, at 300 MB a second. | The same index: 105 of 30,000 searches were declined before, and none after. p99 fell from 27-121 ms to 15-29. |
+| Time at the disk is not reported as work, and does not get a search split. A verification gives way to misses, and dense positions are read together. | At 500 bytes the cluster had 68 misses for a query, where one index had 10. Its searches looked dear, so that askers would cut them up, and each piece reads its lists whole. We did not count the cuts. | Measured only together: 17 misses, and goodput from 414 to 1,439 on a slower machine. |
+| Free a turn's blocks in one `process_madvise` (`4c7aeba4`). | Interrupting other cores was a tenth of a search's profile. | 1.03, 1.01 and 0.94 of the CPU on three cores, so it was removed. |
+
+[The store's page](../docs/performance-store.md#memory) has the clusters' figures. At 1,000 bytes rates up to 6,650 passed for 3 s, and 5,600 could not be held for 8. We suspect merges, whose results start cold on all three replicas at once.
+
+## Ways past the budget
+
+These were found by reading, and none was seen to kill a node.
+
+- A merge took its whole scratch after waiting 200 ms at most, and the budget counted it as resident meanwhile. It now takes 4 MB at a time, and waits as long as each needs.
+- Several rewrites could each be promised three quarters of the room. They now take turns.
+- A closed segment gave up its room before its memory.
+
+The C library also kept 29 MB that had been freed, which is now given back every 10 s.
+
+## Huge pages
+
+Of a process's 3.74 GB of anonymous memory, 3.61 were in huge pages, with a heap of 2 GB and an index of 1.5. Without them a search of a million documents took 1.13, 1.14 and 1.13 times the CPU, side by side on busy cores. The rounds before those gave 0.99 to 1.26.
