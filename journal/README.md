@@ -118,6 +118,7 @@ and [the layout](layout.md) lists those that have changed since.
 ## Takedowns, backups and security
 
 - [A receipt is the body of its takedown, and a repeat settles the first](receipts.md)
+- [Receipts are signed when they are read](signed-receipts.md)
 - [Each node erases alone, and a receipt waits for those that held its shard](erasure.md)
 - [Erasure rewrites segments, and old edits go within a day](rewriting-for-erasure.md)
 - [Erasure renumbers a segment's lists, and still rewrites them](renumbering-for-erasure.md)

@@ -29,6 +29,7 @@ import quillstone.cli.records.ReceiptsCommand;
 import quillstone.cli.records.RestoreCommand;
 import quillstone.cli.records.TakedownCommand;
 import quillstone.cli.records.VerifyBackupCommand;
+import quillstone.cli.records.VerifyReceiptsCommand;
 import quillstone.cli.text.Terminal;
 import quillstone.client.NoAnswerException;
 
@@ -49,6 +50,7 @@ import quillstone.client.NoAnswerException;
       SearchCommand.class,
       TakedownCommand.class,
       ReceiptsCommand.class,
+      VerifyReceiptsCommand.class,
       BackupCommand.class,
       VerifyBackupCommand.class,
       RestoreCommand.class,

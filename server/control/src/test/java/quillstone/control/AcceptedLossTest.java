@@ -92,7 +92,8 @@ class AcceptedLossTest {
             List.of(member),
             0,
             List.of(),
-            Map.of());
+            Map.of(),
+            null);
     replies.send(member.id(), new Reply.Update(true, whole));
   }
 }

@@ -24,6 +24,7 @@ import quillstone.api.status.NodesApi;
 import quillstone.api.status.StatusApi;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
+import quillstone.control.SigningKeyMaker;
 import quillstone.control.shards.Group;
 import quillstone.control.state.ClusterState;
 import quillstone.http.Authenticator;
@@ -91,6 +92,7 @@ final class CoordinatorRole {
     var metrics = machine.metrics();
     var settings = ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory());
     Loop writes = machine.newLoop("writes");
+    SigningKeyMaker.start(writes, controllers);
     var coordinator = Coordinator.start(writes, network, controllers, settings, metrics);
 
     var searches =

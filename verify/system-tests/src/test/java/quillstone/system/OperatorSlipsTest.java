@@ -149,13 +149,14 @@ class OperatorSlipsTest {
   @Test
   void aListOfTakedownsMayBeLargerThanTheCommandsHeap() throws IOException {
     String receipt = "{\"_id\":\"d%d\",\"reason\":\"" + "x".repeat(500_000) + "\"}";
+    String seal = "{\"format\":1,\"as_of\":\"2027-01-05T10:00:00Z\",\"receipts\":100}";
     var answers = new ArrayList<String>();
     answers.add("200{\"archive\":{}}");
     answers.add("200{\"cluster_uuid\":\"a\",\"restored_from\":[]}");
     for (int page = 1; page <= 100; page++) {
       answers.add(
-          "200{\"receipts\":[%s],\"next\":%s}"
-              .formatted(receipt.formatted(page), page < 100 ? "\"0:\"" : "null"));
+          "200{\"receipts\":[%s],\"next\":%s,\"seal\":%s}"
+              .formatted(receipt.formatted(page), page < 100 ? "\"0:\"" : "null", seal));
     }
     answers.add("200{\"archive\":{}}"); // The cluster has no other index.
     Path list = folder.resolve("list.ndjson");

@@ -23,7 +23,8 @@ class ProxyPagesTest {
           "/archive", "{\"archive\":{}}",
           "/_mapping", "{\"archive\":{}}",
           "/archive/_takedowns/origin", "{\"cluster_uuid\":\"c\",\"restored_from\":[]}",
-          "/archive/_takedowns", "{\"receipts\":[],\"next\":null}",
+          "/archive/_takedowns",
+              "{\"receipts\":[],\"next\":null,\"seal\":{\"cluster_uuid\":\"c\"}}",
           "/archive/_mget", "{\"docs\":[{\"found\":false}]}",
           "/archive/_search", "{\"hits\":{\"hits\":[]}}",
           "/archive/_takedown?id=a", "{\"_id\":\"a\",\"found\":true}");

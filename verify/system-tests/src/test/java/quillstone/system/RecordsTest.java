@@ -128,6 +128,9 @@ class RecordsTest {
       api.post("/archive/_takedown/d1?timeout=20s", "{\"reason\": \"since\"}");
       receipt = api.get("/archive/_takedown/d1?timeout=20s").json();
       list = export(cluster, "list.ndjson");
+      assertThat(verify(api, Files.readString(list)).expectSuccess()).contains("signature is good");
+      assertThat(verify(api, receipt.toPrettyString()).expectSuccess())
+          .contains("\"d1\" was taken down");
       expectFailure(
           run(cluster, "restore", backup, "--takedowns", list, "--resume"), "--restoring");
     }
@@ -154,7 +157,16 @@ class RecordsTest {
               exported
                   .getLast()
                   .replace("\"receipts\":" + (exported.size() - 1), "\"receipts\":0"));
+      expectFailure(run(cluster, "restore", backup, "--takedowns", thinned), "has been changed");
+      // Without a signature, and with a backup that names no key, as an earlier release wrote them.
+      Files.writeString(
+          thinned, ((ObjectNode) json(Files.readString(thinned))).without("signature").toString());
+      expectFailure(run(cluster, "restore", backup, "--takedowns", thinned), "is unsigned");
+      String manifest = Files.readString(backup.resolve("backup.json"));
+      Files.writeString(
+          backup.resolve("backup.json"), manifest.replaceAll(",\\s*\"public_key\"[^}]*", ""));
       expectFailure(run(cluster, "restore", backup, "--takedowns", thinned), "lacks the takedown");
+      Files.writeString(backup.resolve("backup.json"), manifest);
       expectFailure(run(cluster, "restore", backup, "--takedowns", foreign), "is of cluster");
       expectFailure(run(cluster, "restore", backup), "--no-takedowns-since-backup");
       expectFailure(run(cluster, "restore", backup, "--takedowns", early), "before the backup");
@@ -184,7 +196,11 @@ class RecordsTest {
               IntStream.range(2, DOCUMENTS)
                   .mapToObj(i -> json(source(i)))
                   .collect(Collectors.toSet()));
-      assertThat(api.get("/archive/_takedown/d1").json()).isEqualTo(receipt);
+      JsonNode restored = api.get("/archive/_takedown/d1").json();
+      assertThat(verify(api, restored.toString()).expectSuccess()).contains("from a restore");
+      var ofTheSigner = List.of("restored", "origin", "signature");
+      assertThat(((ObjectNode) restored).remove(ofTheSigner))
+          .isEqualTo(((ObjectNode) receipt).remove(ofTheSigner));
       assertThat(api.put("d0", "again").status()).isEqualTo(410);
       assertThat(api.get("/archive/_doc/v").text()).contains("\"_version\":7", pretty);
       assertThat(api.send("PUT", versioned("gone", 8), "{}").status()).isEqualTo(409);
@@ -314,6 +330,16 @@ class RecordsTest {
   private static Program.Result run(RunningCluster cluster, Object... arguments) {
     return quillstone(
         Stream.concat(Stream.of(arguments), Stream.of("--dir", cluster.folder())).toArray());
+  }
+
+  private Program.Result verify(Http signer, String receipts) throws IOException {
+    Path key =
+        Files.writeString(folder.resolve("key.pem"), signer.get("/_cluster/public_key").text());
+    return Program.quillstone(
+        "verify-receipts",
+        "--public-key",
+        key,
+        Files.writeString(folder.resolve("signed"), receipts));
   }
 
   private static void expectFailure(Program.Result result, String message) {

@@ -104,8 +104,9 @@ class RollingUpgradeTest {
   }
 
   private static List<String> search(Client client, int round) {
-    String query = "{\"timeout\": \"1s\", \"query\": {\"match\": {\"body\": \"draft%d\"}}}";
-    Response found = client.search(query.formatted(round)).join();
+    String query =
+        "{\"timeout\": \"1s\", \"query\": {\"match\": {\"body\": \"draft%d\"}}}".formatted(round);
+    Response found = client.search(query).join();
     assertThat(found.json().at("/coverage/covered").asText()).as(found.text()).isEqualTo("0-11");
     return found.json().at("/hits/hits").findValuesAsText("_id");
   }

@@ -47,7 +47,7 @@ final class EarlierTakedowns implements AutoCloseable {
   }
 
   /** Gives the time of the list. See {@link ReceiptList#readFor}. */
-  Instant readList(Path file, boolean ofSuccessor) throws IOException {
+  Instant readList(Path file, boolean ofSuccessor, @Nullable Path keyFile) throws IOException {
     try (var out =
         new BundleStream.Writer(
             Files.newOutputStream(checked), RECEIPTS_PER_BUNDLE, BUNDLE_BYTES)) {
@@ -56,6 +56,7 @@ final class EarlierTakedowns implements AutoCloseable {
               manifest,
               file,
               ofSuccessor,
+              keyFile == null ? null : PublicKeyFile.read(keyFile),
               takedown -> {
                 out.add(takedown);
                 ids.addListed(takedown.id());
@@ -88,13 +89,18 @@ final class EarlierTakedowns implements AutoCloseable {
   /** The list's go first. Repeating one of them from the backup then changes nothing. */
   void restore(Session session, int parallel) throws IOException, InterruptedException {
     if (list != null) {
+      boolean verified = list.verified();
+      if (!verified) {
+        System.out.println(
+            "The list's receipts will show as unsigned, since neither the backup nor --public-key names a key that signed it.");
+      }
       try (var bundles = new BundleStream.Reader(Files.newInputStream(checked))) {
         Session.forEach(
             parallel,
             parallel,
             _ -> {
               for (Bundle bundle; (bundle = bundles.next()) != null; ) {
-                session.restoreTakedowns(bundle.writes());
+                session.restoreTakedowns(bundle.writes(), verified);
               }
             });
       }
@@ -104,7 +110,7 @@ final class EarlierTakedowns implements AutoCloseable {
     Session.forEach(
         shards.length,
         parallel,
-        i -> read(shards[i], (_, some) -> session.restoreTakedowns(some.writes())));
+        i -> read(shards[i], (_, some) -> session.restoreTakedowns(some.writes(), false)));
     report(unlisted, "backup");
   }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.apache.lucene.util.IOConsumer;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.cli.text.Terminal;
 import quillstone.model.document.Write;
@@ -13,15 +14,24 @@ import quillstone.model.schema.InvalidValueException;
 import quillstone.records.backup.Manifest;
 import quillstone.records.backup.Origin;
 
-/** An exported list of takedowns, which a restore trusts to have all that its backup lacks. */
-record ReceiptList(Path file, Instant asOf) {
+/**
+ * An exported list of takedowns, which a restore trusts to have all that its backup lacks.
+ *
+ * @param verified whether it is signed with a key that the backup or the operator names
+ */
+record ReceiptList(Path file, Instant asOf, boolean verified) {
   /**
-   * Fails unless the list is whole, of the backup's archive, and newer than the backup.
+   * Fails unless the list is whole, unaltered, of the backup's archive, and newer than the backup.
    *
    * @param ofSuccessor the operator's word that the list's cluster took the place of the backup's
+   * @param publicKey that of the list's cluster, if the operator gives it
    */
   static ReceiptList readFor(
-      Manifest backup, Path file, boolean ofSuccessor, IOConsumer<Write> takedowns)
+      Manifest backup,
+      Path file,
+      boolean ofSuccessor,
+      @Nullable String publicKey,
+      IOConsumer<Write> takedowns)
       throws IOException {
     TakedownList.Seal seal = TakedownList.read(file, entry -> takedowns.accept(takedown(entry)));
     if (seal == null) {
@@ -40,7 +50,24 @@ record ReceiptList(Path file, Instant asOf) {
           "%s was exported at %s, before the backup began at %s, so it has no later takedown"
               .formatted(file, seal.asOf(), began));
     }
-    return new ReceiptList(file, seal.asOf());
+    return new ReceiptList(file, seal.asOf(), verify(file, seal, backup.origin(), publicKey));
+  }
+
+  private static boolean verify(
+      Path file, TakedownList.Seal seal, @Nullable Origin ofBackup, @Nullable String givenKey)
+      throws IOException {
+    Origin ofList = seal.origin();
+    String backupsKey = ofBackup == null ? null : ofBackup.publicKey();
+    boolean ofSuccessor =
+        ofBackup != null && ofList != null && !ofList.cluster().equals(ofBackup.cluster());
+    String trusted = givenKey == null && !ofSuccessor ? backupsKey : givenKey;
+    if (trusted != null) {
+      seal.requireSignedBy(file, trusted);
+    } else if (seal.isSigned() || backupsKey != null) {
+      // The list's own key shows up an edit, though not a forger who signs anew.
+      seal.requireSignedBy(file, seal.fields().at("/origin/public_key").asText());
+    }
+    return trusted != null;
   }
 
   private static Write takedown(TakedownList.Entry entry) throws IOException {

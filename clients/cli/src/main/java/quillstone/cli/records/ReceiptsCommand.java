@@ -15,7 +15,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
@@ -106,22 +105,26 @@ public final class ReceiptsCommand implements Callable<Integer> {
 
   private long export(Session session, OutputStream list, IdDifference ids)
       throws IOException, InterruptedException {
-    Instant asOf = Instant.now();
+    String chain = null;
     long count = 0;
 
     Origin origin = session.origin("/_takedowns", incomplete);
     for (String after = Page.cursor(Listings.START); after != null; ) {
-      JsonNode page = session.page("/_takedowns", origin, incomplete, after).json();
+      JsonNode page = session.receipts(origin, incomplete, after, chain).json();
       for (JsonNode receipt : page.required("receipts")) {
         list.write((receipt + "\n").getBytes(UTF_8));
         ids.addListed(receipt.required("_id").asText());
         count++;
       }
       after = page.required("next").textValue();
-    }
-    if (!incomplete) {
-      var seal = new TakedownList.Seal(session.collection(), origin, asOf, count);
-      list.write((seal.line() + "\n").getBytes(UTF_8));
+      chain = page.path("chain").textValue();
+      if (after == null && !incomplete) {
+        if (!page.has("seal")) {
+          throw new IOException(
+              "the cluster is of an earlier release, so export with that release's command");
+        }
+        list.write((page.required("seal") + "\n").getBytes(UTF_8));
+      }
     }
     return count;
   }

@@ -57,6 +57,13 @@ public final class RestoreCommand implements Callable<Integer> {
   boolean ofSuccessor;
 
   @Option(
+      names = "--public-key",
+      paramLabel = "FILE",
+      description =
+          "The key that the list must be signed with. Without it: the one that the backup names.")
+  @Nullable Path publicKey;
+
+  @Option(
       names = "--mapping",
       paramLabel = "FILE",
       description =
@@ -99,7 +106,8 @@ public final class RestoreCommand implements Callable<Integer> {
   private void restore(Backup backup, EarlierTakedowns earlier)
       throws IOException, InterruptedException {
     Manifest manifest = backup.manifest();
-    Instant listAsOf = takedowns == null ? null : earlier.readList(takedowns, ofSuccessor);
+    Instant listAsOf =
+        takedowns == null ? null : earlier.readList(takedowns, ofSuccessor, publicKey);
     var tally = new Tally("restored");
     RestoredMapping mapping =
         otherMapping == null
@@ -216,7 +224,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void requireReady(Session session) throws IOException, InterruptedException {
     // A cluster that was not created for a restore refuses any bundle, and says why.
-    session.restoreTakedowns(List.of());
+    session.restoreTakedowns(List.of(), false);
     String any = "/_search?size=1&_source=false&timeout=20s&allow_partial_search_results=false";
     if (!resume
         && part == null

@@ -210,10 +210,14 @@ final class Session implements AutoCloseable {
     return originIn(origin);
   }
 
-  /** A page of an export, from that cluster and index and no other. */
-  Response page(String endpoint, Origin origin, boolean incomplete, String after)
+  /** A page of the list, from that cluster and index and no other. */
+  Response receipts(Origin origin, boolean incomplete, String after, @Nullable String chain)
       throws IOException, InterruptedException {
-    return get(endpoint + pageParameters(origin, after) + (incomplete ? "&incomplete=true" : ""));
+    return get(
+        "/_takedowns"
+            + pageParameters(origin, after)
+            + (incomplete ? "&incomplete=true" : "")
+            + (chain == null ? "" : "&chain=" + Request.escape(chain)));
   }
 
   Response backupPage(Origin origin, String after, KnownVersions known)
@@ -294,8 +298,9 @@ final class Session implements AutoCloseable {
     }
   }
 
-  void restoreTakedowns(List<Write> takedowns) throws IOException, InterruptedException {
-    var _ = restore("", new Bundle(takedowns, true), false);
+  void restoreTakedowns(List<Write> takedowns, boolean verified)
+      throws IOException, InterruptedException {
+    var _ = restore(verified ? "&verified=true" : "", new Bundle(takedowns, true), false);
   }
 
   /** Makes some of a bundle's writes, and says how many were refused as taken down. */

@@ -1,10 +1,10 @@
 package quillstone.cli.records;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.DateTimeException;
@@ -16,35 +16,57 @@ import quillstone.cli.text.TextLines;
 import quillstone.cli.text.TextLines.BadLineException;
 import quillstone.model.schema.Json;
 import quillstone.records.backup.Origin;
+import quillstone.records.signing.ListChain;
+import quillstone.records.signing.ReceiptDigest;
+import quillstone.records.signing.SignedJson;
 
 /** An exported list of takedowns. It has a receipt on each line, and ends with a {@link Seal}. */
 final class TakedownList {
-  private static final int FORMAT = 1;
-  private static final ObjectMapper JSON =
-      new ObjectMapper(Json.FACTORY.copy()).enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  private static final int FORMAT = ListChain.LIST_FORMAT;
+
+  /** A field given twice could show a reader one value, and the signature's check another. */
+  static final ObjectMapper JSON =
+      new ObjectMapper(Json.FACTORY.copy())
+          .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   /**
    * One line.
    *
-   * @param reason null if the line gives none
+   * @param signed false if it says so
    * @param line the line itself
    */
-  record Entry(String id, @Nullable String reason, String line, String place) {}
+  record Entry(String id, boolean signed, String line, String place) {}
 
   /**
    * Says that the list is whole.
    *
    * @param origin null in a list of the first release
    * @param asOf it has every takedown acknowledged before this time
+   * @param fields the line itself
+   * @param digest of the receipts as they were read
    */
-  record Seal(String collection, @Nullable Origin origin, Instant asOf, long receipts) {
-    String line() {
-      ObjectNode fields =
-          JSON.createObjectNode().put("format", FORMAT).put("collection", collection);
-      if (origin != null) {
-        fields.set("origin", JSON.valueToTree(origin));
+  record Seal(
+      String collection,
+      @Nullable Origin origin,
+      Instant asOf,
+      long receipts,
+      JsonNode fields,
+      String digest) {
+    boolean isSigned() {
+      return fields.has(SignedJson.SIGNATURE);
+    }
+
+    void requireSignedBy(Path file, String publicKey) throws IOException {
+      if (!isSigned()) {
+        throw new IOException(
+            file
+                + " is unsigned: an earlier release exported it, or its signature has been removed");
       }
-      return fields.put("as_of", asOf.toString()).put("receipts", receipts).toString();
+      TakedownList.requireSignedBy(file, fields, publicKey);
+      if (!digest.equals(fields.path("digest").asText())) {
+        throw altered(file);
+      }
     }
   }
 
@@ -57,9 +79,15 @@ final class TakedownList {
 
   /** Fails at the first bad line. Gives null unless the file is a whole exported list. */
   static @Nullable Seal read(Path file, Reader reader) throws IOException {
+    return read(new TextLines(file), reader);
+  }
+
+  /** The same for lines, which it closes. */
+  static @Nullable Seal read(TextLines lines, Reader reader) throws IOException {
+    var digest = new ReceiptDigest();
     long receipts = 0;
     Seal seal = null;
-    try (var lines = new TextLines(file)) {
+    try (lines) {
       try {
         for (String line = lines.next(); line != null; line = lines.next()) {
           if (line.isBlank()) {
@@ -70,9 +98,10 @@ final class TakedownList {
           }
           JsonNode fields = JSON.readTree(line);
           if (fields.has("as_of")) {
-            seal = seal(fields, receipts);
+            seal = seal(fields, receipts, digest.text());
           } else {
             reader.take(entry(fields, line, lines.place()));
+            digest.add(fields);
             receipts++;
           }
         }
@@ -84,16 +113,30 @@ final class TakedownList {
     return seal;
   }
 
+  /** For the last line of a list, or a receipt by itself. */
+  static void requireSignedBy(Path file, JsonNode signed, String publicKey) throws IOException {
+    if (!SignedJson.isSignedBy(signed, publicKey)) {
+      throw publicKey.equals(signed.at("/origin/public_key").asText())
+          ? altered(file)
+          : new IOException(file + " is signed with another key than the cluster's, " + publicKey);
+    }
+  }
+
+  private static IOException altered(Path file) {
+    return new IOException(
+        file + " does not match its signature: it has been changed since it was signed");
+  }
+
   private static Entry entry(JsonNode fields, String line, String place) throws BadLineException {
     String id = fields.path("_id").textValue();
     if (id == null || !Names.isId(id)) {
       throw new BadLineException(
           "expected an id of 1 to " + Names.ID_BYTES + " bytes, alone or as {\"_id\": \"...\"}");
     }
-    return new Entry(id, fields.path("reason").textValue(), line, place);
+    return new Entry(id, fields.path("signed").asBoolean(true), line, place);
   }
 
-  private static Seal seal(JsonNode fields, long receipts)
+  private static Seal seal(JsonNode fields, long receipts, String digest)
       throws BadLineException, JacksonException {
     if (fields.path("format").asInt() != FORMAT) {
       throw new BadLineException(
@@ -111,6 +154,8 @@ final class TakedownList {
         fields.path("collection").asText(),
         fields.has("origin") ? JSON.treeToValue(fields.get("origin"), Origin.class) : null,
         Instant.parse(fields.path("as_of").asText()),
-        receipts);
+        receipts,
+        fields,
+        digest);
   }
 }

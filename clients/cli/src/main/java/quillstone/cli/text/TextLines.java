@@ -99,6 +99,15 @@ public final class TextLines implements AutoCloseable {
     return decode(bytes);
   }
 
+  /** The next lines as one text, until they end or come to so many characters. */
+  public String upTo(int chars) throws IOException {
+    var text = new StringBuilder();
+    for (String next; text.length() < chars && (next = next()) != null; ) {
+      text.append(next).append('\n');
+    }
+    return text.toString();
+  }
+
   @Override
   public void close() throws IOException {
     in.close();

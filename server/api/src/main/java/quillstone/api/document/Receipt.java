@@ -1,9 +1,8 @@
 package quillstone.api.document;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.ByteArrayOutputStream;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.DateTimeException;
@@ -21,7 +20,17 @@ import quillstone.model.schema.Json;
  * @param by the name of the caller's API key
  * @param erased when no node had the document's text any more, or null until that is known
  */
-public record Receipt(Instant time, String reason, String by, @Nullable Instant erased) {
+public record Receipt(
+    Instant time, String reason, String by, @Nullable Instant erased, Provenance provenance) {
+  /** How the cluster knows of the time, the reason and the author. */
+  public enum Provenance {
+    WITNESSED,
+    /** From a list whose signature a restore has checked. */
+    VERIFIED,
+    /** From any other list, or from a backup. The cluster never signs such a receipt. */
+    UNSIGNED
+  }
+
   /**
    * The external version of a takedown whose receipt says erased, so that it replaces the first.
    */
@@ -39,6 +48,10 @@ public record Receipt(Instant time, String reason, String by, @Nullable Instant 
     erased = erased == null ? null : erased.truncatedTo(ChronoUnit.MILLIS);
   }
 
+  public Receipt(Instant time, String reason, String by, @Nullable Instant erased) {
+    this(time, reason, by, erased, Provenance.WITNESSED);
+  }
+
   /** Reads a JSON object with the fields of a receipt, or throws {@link InvalidValueException}. */
   public static Receipt parse(byte[] json) {
     try {
@@ -47,33 +60,55 @@ public record Receipt(Instant time, String reason, String by, @Nullable Instant 
           Instant.parse(fields.path("time").asText()),
           fields.path("reason").asText(),
           fields.path("by").asText(),
-          fields.hasNonNull("erased") ? Instant.parse(fields.get("erased").asText()) : null);
+          fields.hasNonNull("erased") ? Instant.parse(fields.get("erased").asText()) : null,
+          provenanceIn(fields));
     } catch (IOException | DateTimeException e) {
       throw new InvalidValueException("not a receipt: " + e.getMessage());
     }
   }
 
+  private static Provenance provenanceIn(JsonNode fields) {
+    if (!fields.path("signed").asBoolean(true)) {
+      return Provenance.UNSIGNED;
+    }
+    return fields.has("restored") ? Provenance.VERIFIED : Provenance.WITNESSED;
+  }
+
+  /** That another cluster erased the text says nothing of this one's disks. */
+  public Receipt asRestored(boolean fromVerifiedList) {
+    boolean vouchedFor = fromVerifiedList && provenance != Provenance.UNSIGNED;
+    return new Receipt(
+        time, reason, by, null, vouchedFor ? Provenance.VERIFIED : Provenance.UNSIGNED);
+  }
+
   public Receipt withErased(@Nullable Instant when) {
-    return new Receipt(time, reason, by, when);
+    return new Receipt(time, reason, by, when, provenance);
   }
 
   /** The write that takes the id down with this receipt. */
   public Write takedown(String id) {
-    var body = new ByteArrayOutputStream();
-    try (JsonGenerator json = JSON.createGenerator(body)) {
-      json.writeStartObject();
-      writeFields(json);
-      json.writeEndObject();
+    try {
+      return new Write(
+          Action.TAKEDOWN,
+          id,
+          erased == null ? 0 : ERASED_VERSION,
+          JSON.writeValueAsBytes(toJson()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Write(Action.TAKEDOWN, id, erased == null ? 0 : ERASED_VERSION, body.toByteArray());
   }
 
-  public void writeFields(JsonGenerator json) throws IOException {
-    json.writeStringField("time", time.toString());
-    json.writeStringField("reason", reason);
-    json.writeStringField("by", by);
-    json.writeStringField("erased", erased == null ? null : erased.toString());
+  public ObjectNode toJson() {
+    ObjectNode json =
+        JSON.createObjectNode()
+            .put("time", time.toString())
+            .put("reason", reason)
+            .put("by", by)
+            .put("erased", erased == null ? null : erased.toString());
+    return switch (provenance) {
+      case WITNESSED -> json;
+      case VERIFIED -> json.put("restored", true);
+      case UNSIGNED -> json.put("restored", true).put("signed", false);
+    };
   }
 }

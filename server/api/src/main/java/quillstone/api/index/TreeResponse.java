@@ -11,7 +11,10 @@ public final class TreeResponse {
   private TreeResponse() {}
 
   public static Response of(ObjectNode body) {
-    return Response.jsonValue(200, json -> JSON.writeValue(json, body))
-        .expecting(body.toString().length());
+    return small(200, body).expecting(body.toString().length());
+  }
+
+  public static Response small(int status, ObjectNode body) {
+    return Response.jsonValue(status, json -> JSON.writeValue(json, body));
   }
 }

@@ -37,6 +37,7 @@ public final class ClusterState {
   private final List<Member> members;
   private final Groups groups;
   private final Map<String, String> settings;
+  private final @Nullable SigningKey signingKey;
 
   /** Built at first use, and shared by the states that have the same map. */
   private final AtomicReference<ShardMap> shardMap;
@@ -59,6 +60,7 @@ public final class ClusterState {
     this.members = List.copyOf(members);
     this.groups = groups;
     this.settings = Map.of();
+    this.signingKey = null;
     this.shardMap = new AtomicReference<>();
   }
 
@@ -80,6 +82,10 @@ public final class ClusterState {
             : ShardLifecycle.without(
                 before.groups.with(delta.revision(), delta.groups()), catalog.dropped());
     this.settings = delta.settings();
+    this.signingKey =
+        delta.signingKey() == null && delta.founding() == null
+            ? before.signingKey
+            : delta.signingKey();
     this.shardMap = sameMembers && sameRevision ? before.shardMap : new AtomicReference<>();
   }
 
@@ -123,6 +129,11 @@ public final class ClusterState {
   /** Those that an operator has set. */
   public Map<String, String> settings() {
     return settings;
+  }
+
+  /** Null only until the first coordinator has started. */
+  public @Nullable SigningKey signingKey() {
+    return signingKey;
   }
 
   /** In order of name. */

@@ -49,6 +49,10 @@ public sealed interface Command {
   @Tag(40)
   record Configure(Map<String, String> values, List<String> reset) implements Command {}
 
+  /** Only the first counts. */
+  @Tag(41)
+  record AdoptSigningKey(SigningKey key) implements Command {}
+
   /** Adds a node, or changes its rack, roles or addresses. */
   @Tag(-3266)
   record Register(Member member) implements Command {}

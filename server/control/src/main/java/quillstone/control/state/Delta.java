@@ -23,6 +23,7 @@ import quillstone.model.wire.Added;
  * @param complete whether it has every changed group, as a coordinator needs
  * @param allMembers whether {@code members} replaces the list, rather than amends it
  * @param settings all of them, changed or not
+ * @param signingKey null if there is none, or it has not changed
  */
 public record Delta(
     long cluster,
@@ -39,4 +40,5 @@ public record Delta(
     List<Member> members,
     long revision,
     List<Group> groups,
-    @Added(40) Map<String, String> settings) {}
+    @Added(40) Map<String, String> settings,
+    @Added(41) @Nullable SigningKey signingKey) {}

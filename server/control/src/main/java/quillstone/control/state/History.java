@@ -46,6 +46,7 @@ public final class History {
   private long rosterChangedAt;
   private long catalogChangedAt;
   private long restoreChangedAt;
+  private long keyAdoptedAt;
   private long formerHoldersChangedAt;
 
   /** A node from before this needs the whole list of members, to see who is no longer on it. */
@@ -60,6 +61,7 @@ public final class History {
     catalogChangedAt = position.index();
     rosterCutAt = position.index();
     restoreChangedAt = position.index();
+    keyAdoptedAt = position.index();
     formerHoldersChangedAt = position.index();
   }
 
@@ -87,6 +89,9 @@ public final class History {
     if (!Objects.equals(before.shards().former(), after.shards().former())) {
       formerHoldersChangedAt = position.index();
     }
+    if (before.signingKey() == null && after.signingKey() != null) {
+      keyAdoptedAt = position.index();
+    }
     return affected;
   }
 
@@ -111,7 +116,8 @@ public final class History {
         membersSince(seen),
         ledger.groups().revision(),
         groupsSince(seen, node),
-        ledger.settings());
+        ledger.settings(),
+        keyAdoptedAt > seen ? ledger.signingKey() : null);
   }
 
   private List<Member> membersSince(long seen) {

@@ -31,6 +31,7 @@ import quillstone.model.wire.Added;
  * @param settings those that an operator has set, in order of name
  * @param changedCatalog null while it is that of the founding collection alone
  * @param laterRestores by their ids, those of the other collections that were created for one
+ * @param signingKey null until the first coordinator has started
  */
 public record Ledger(
     long cluster,
@@ -41,7 +42,8 @@ public record Ledger(
     ShardLedger shards,
     @Added(40) Map<String, String> settings,
     @Added(41) @Nullable CollectionCatalog changedCatalog,
-    @Added(42) Map<Integer, Restoration> laterRestores) {
+    @Added(42) Map<Integer, Restoration> laterRestores,
+    @Added(43) @Nullable SigningKey signingKey) {
   /** The outcome of a command that succeeds and touches no shard. */
   public static final ShardOutcome DONE = new ShardOutcome.Changed(ShardSet.EMPTY);
 
@@ -77,7 +79,8 @@ public record Ledger(
             ShardLedger.initial(found.copysets()),
             Map.of(),
             null,
-            Map.of());
+            Map.of(),
+            null);
     return empty.withRoster(
         roster -> found.members().forEach(m -> roster.put(m.id(), new Enrolment(m, false))));
   }
@@ -123,6 +126,7 @@ public record Ledger(
       case Command.SettleBundle settled -> settleBundle(settled);
       case Command.EndRestore(int collection) -> endRestore(collection);
       case Command.Configure change -> configure(change);
+      case Command.AdoptSigningKey(SigningKey key) -> adopt(key);
       case Command.Register(Member member) -> register(member);
       case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
       case Command.Forget(NodeId node) -> forget(node);
@@ -146,7 +150,16 @@ public record Ledger(
   Ledger with(
       ShardLedger changedShards, CollectionCatalog catalog, Map<Integer, Restoration> restores) {
     return new Ledger(
-        cluster, founding, restoring, restore, roster, changedShards, settings, catalog, restores);
+        cluster,
+        founding,
+        restoring,
+        restore,
+        roster,
+        changedShards,
+        settings,
+        catalog,
+        restores,
+        signingKey);
   }
 
   private Applied beginRestore(Command.BeginRestore begin) {
@@ -196,7 +209,8 @@ public record Ledger(
               shards,
               settings,
               changedCatalog,
-              laterRestores),
+              laterRestores,
+              signingKey),
           DONE);
     }
     var edited = new TreeMap<>(laterRestores);
@@ -211,7 +225,8 @@ public record Ledger(
             shards,
             settings,
             changedCatalog,
-            Collections.unmodifiableMap(edited)),
+            Collections.unmodifiableMap(edited),
+            signingKey),
         DONE);
   }
 
@@ -229,8 +244,27 @@ public record Ledger(
             shards,
             Collections.unmodifiableMap(edited),
             changedCatalog,
-            laterRestores),
+            laterRestores,
+            signingKey),
         DONE);
+  }
+
+  private Applied adopt(SigningKey key) {
+    return signingKey != null
+        ? rejected("the cluster has a signing key already")
+        : new Applied(
+            new Ledger(
+                cluster,
+                founding,
+                restoring,
+                restore,
+                roster,
+                shards,
+                settings,
+                changedCatalog,
+                laterRestores,
+                key),
+            DONE);
   }
 
   private Applied register(Member member) {
@@ -292,7 +326,8 @@ public record Ledger(
         changed,
         settings,
         changedCatalog,
-        laterRestores);
+        laterRestores,
+        signingKey);
   }
 
   private Ledger withRoster(Consumer<Map<NodeId, Enrolment>> edit) {
@@ -307,6 +342,7 @@ public record Ledger(
         shards,
         settings,
         changedCatalog,
-        laterRestores);
+        laterRestores,
+        signingKey);
   }
 }

@@ -90,7 +90,9 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
         .thenApply(
             state -> {
               export.requireWhole(state);
-              ObjectNode origin = JSON.valueToTree(Origin.of(controllers.state(), collection.id()));
+              // A backup that named no key would let a restore take an unsigned list.
+              var _ = ReceiptSigner.keyIn(controllers.state());
+              ObjectNode origin = Origin.of(controllers.state(), collection.id()).toJson();
               origin.put("index_uuid", IndexJson.uuidOf(collection));
               if (state.running()) {
                 origin.put("restoring", true);

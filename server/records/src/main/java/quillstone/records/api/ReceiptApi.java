@@ -1,29 +1,31 @@
 package quillstone.records.api;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.IOException;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.api.document.Timeouts;
 import quillstone.api.document.WriteResult;
 import quillstone.api.index.Index;
 import quillstone.api.index.Indices;
+import quillstone.api.index.TreeResponse;
 import quillstone.api.input.Names;
 import quillstone.control.ControlClient;
 import quillstone.http.Access;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
-import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.store.CollectionAccess;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
+import quillstone.records.signing.ListChain;
+import quillstone.records.signing.SignedJson;
 
 /** One takedown's receipt, and the list of all. */
 public final class ReceiptApi {
@@ -49,7 +51,8 @@ public final class ReceiptApi {
         Route.of("GET", "/{index}/_takedown", Access.TAKEDOWN, on(this::lookUp))
             .taking("id timeout"),
         Route.of("GET", "/{index}/_takedowns", Access.TAKEDOWN, on(this::list))
-            .taking(Paging.PARAMETERS + " incomplete"),
+            .taking(Paging.PARAMETERS + " incomplete chain"),
+        Route.of("GET", "/_cluster/public_key", Access.READ, _ -> publicKey()),
         Route.of(
                 "GET",
                 "/{index}/_takedowns/origin",
@@ -66,6 +69,15 @@ public final class ReceiptApi {
                 handler.apply(
                     request,
                     names.withTakedownsOf(request.parameters().text("index"), request.caller())));
+  }
+
+  private CompletableFuture<Response> publicKey() {
+    String key = ReceiptSigner.keyIn(controllers.state()).publicText();
+    return CompletableFuture.completedFuture(Response.text(SignedJson.pemOf(key)));
+  }
+
+  private ReceiptSigner signer(Index index) {
+    return new ReceiptSigner(controllers.state(), index.entry());
   }
 
   private Paging paging(Index index) {
@@ -85,6 +97,7 @@ public final class ReceiptApi {
   private CompletableFuture<Response> lookUp(Request request, Index index) {
     String name = nameOf(request, index);
     String id = Names.requireId(request.parameters().text("id"));
+    ReceiptSigner signer = signer(index);
     return index
         .documents()
         .getWithoutSources(List.of(id), Timeouts.remainingNanos(request, 1))
@@ -103,7 +116,9 @@ public final class ReceiptApi {
                         .thenCompose(
                             shown ->
                                 unreachedFor(shown)
-                                    .thenApply(absent -> receipt(name, shown.getFirst(), absent)))
+                                    .thenApplyAsync(
+                                        absent -> receipt(name, shown.getFirst(), absent, signer),
+                                        Indices.OFF_LOOP))
                     : CompletableFuture.completedFuture(
                         WriteResult.errorOf(outcomes.getFirst()).toResponse()));
   }
@@ -118,66 +133,62 @@ public final class ReceiptApi {
     return change.version().takenDown() && change.version().external() < Receipt.ERASED_VERSION;
   }
 
-  private static void writeReceipt(
-      JsonGenerator json, Change takedown, UnreachedHolders.Found absent) throws IOException {
-    Receipt.parse(takedown.body()).writeFields(json);
-    List<NodeId> nodes = isOpen(takedown) ? absent.of(takedown.key().shard()) : List.of();
-    if (!nodes.isEmpty()) {
-      json.writeFieldName("unreached");
-      json.writeArray(nodes.stream().map(NodeId::name).toArray(String[]::new), 0, nodes.size());
+  private static ObjectNode fieldsOf(Change takedown, UnreachedHolders.Found absent) {
+    ObjectNode fields = Receipt.parse(takedown.body()).toJson();
+    if (isOpen(takedown)) {
+      absent
+          .of(takedown.key().shard())
+          .forEach(node -> fields.withArrayProperty("unreached").add(node.name()));
     }
+    return fields;
   }
 
-  private static Response receipt(String index, Change change, UnreachedHolders.Found absent) {
+  private static Response receipt(
+      String index, Change change, UnreachedHolders.Found absent, ReceiptSigner signer) {
     boolean found = change.version().takenDown();
-    return Response.json(
-        found ? 200 : 404,
-        json -> {
-          json.writeStringField("_index", index);
-          json.writeStringField("_id", change.key().id());
-          json.writeBooleanField("found", found);
-          if (found) {
-            writeReceipt(json, change, absent);
-          }
-        });
+    ObjectNode body = JsonNodeFactory.instance.objectNode();
+    body.put("_index", index).put("_id", change.key().id()).put("found", found);
+    if (found) {
+      signer.signReceipt(body.setAll(fieldsOf(change, absent)));
+    }
+    return TreeResponse.small(found ? 200 : 404, body);
   }
 
   private CompletableFuture<Response> list(Request request, Index index) {
     Paging paging = paging(index);
     String name = nameOf(request, index);
+    Key after = paging.after(request);
+    ReceiptSigner signer = signer(index);
+    ListChain chain =
+        export(request).equals(Paging.Export.LIST)
+            ? signer.chainAt(after, request.parameters().text("chain"))
+            : null;
     return paging
-        .page(export(request), paging.after(request), paging.shardCount())
+        .page(export(request), after, paging.shardCount())
         .thenCompose(
             page ->
-                lineages
-                    .qualify(index.entry(), page.changes())
-                    .thenCompose(shown -> respond(name, page, shown)));
+                describe(name, index, page)
+                    .thenApply(
+                        body -> {
+                          if (chain != null) {
+                            signer.signPage(body, chain, page.next());
+                          }
+                          return TreeResponse.small(200, body).expecting(page.bytes());
+                        }));
   }
 
-  private CompletableFuture<Response> respond(String name, Page page, List<Change> shown) {
-    return unreachedFor(shown)
-        .thenApply(
-            absent ->
-                Response.json(200, json -> write(json, name, shown, page.next(), absent))
-                    .expecting(page.bytes()));
-  }
-
-  private static void write(
-      JsonGenerator json,
-      String index,
-      List<Change> shown,
-      @Nullable Key next,
-      UnreachedHolders.Found absent)
-      throws IOException {
-    json.writeStringField("_index", index);
-    json.writeArrayFieldStart("receipts");
-    for (Change change : shown) {
-      json.writeStartObject();
-      json.writeStringField("_id", change.key().id());
-      writeReceipt(json, change, absent);
-      json.writeEndObject();
-    }
-    json.writeEndArray();
-    json.writeStringField("next", next == null ? null : Page.cursor(next));
+  private CompletableFuture<ObjectNode> describe(String name, Index index, Page page) {
+    var shown = lineages.qualify(index.entry(), page.changes());
+    return shown.thenCombineAsync(
+        shown.thenCompose(this::unreachedFor),
+        (changes, absent) -> {
+          ObjectNode body = JsonNodeFactory.instance.objectNode().put("_index", name);
+          ArrayNode receipts = body.putArray("receipts");
+          for (Change change : changes) {
+            receipts.addObject().put("_id", change.key().id()).setAll(fieldsOf(change, absent));
+          }
+          return body.put("next", page.next() == null ? null : Page.cursor(page.next()));
+        },
+        Indices.OFF_LOOP);
   }
 }

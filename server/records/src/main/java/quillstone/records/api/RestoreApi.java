@@ -61,7 +61,7 @@ public final class RestoreApi {
         Route.of("GET", "/{index}/_restore", Access.ADMIN, on(this::listUnbound))
             .taking(Paging.PARAMETERS),
         Route.of("POST", "/{index}/_restore", Access.ADMIN, on(this::restore))
-            .taking("timeout backup part bundle more other_mapping")
+            .taking("timeout backup part bundle more other_mapping verified")
             .in(Lane.BULKS)
             .withBodyUpTo(BUNDLE_BYTES),
         Route.of(
@@ -156,7 +156,11 @@ public final class RestoreApi {
     }
     boolean sameMapping = !url.flag("other_mapping", false);
     PutValidator puts = index.puts().get();
-    Bundle bundle = decode(request.body(), put -> puts.checkRestored(put, sameMapping));
+    Bundle bundle =
+        decode(
+            request.body(),
+            put -> puts.checkRestored(put, sameMapping),
+            url.flag("verified", false));
     WriteTerms terms =
         WriteTerms.within(Timeouts.remainingNanos(request, bundle.writes().size()))
             .onBehalfOf(request.sender());
@@ -181,17 +185,18 @@ public final class RestoreApi {
     return (int) url.number(name, min, min, max);
   }
 
-  private static Bundle decode(byte[] body, UnaryOperator<Write> checkPut) {
+  private static Bundle decode(byte[] body, UnaryOperator<Write> checkPut, boolean verified) {
     try {
       Bundle sent = Bundle.decode(body);
       return new Bundle(
-          sent.writes().stream().map(write -> checked(write, checkPut)).toList(), sent.last());
+          sent.writes().stream().map(write -> checked(write, checkPut, verified)).toList(),
+          sent.last());
     } catch (MalformedException e) {
       throw ApiException.badRequest("the body is not a bundle of a backup: " + e.getMessage());
     }
   }
 
-  private static Write checked(Write write, UnaryOperator<Write> checkPut) {
+  private static Write checked(Write write, UnaryOperator<Write> checkPut, boolean verified) {
     String id = Names.requireId(write.id());
     if (write.externalVersion() < 0
         || (write.action() == Action.DELETE && write.body().length > 0)) {
@@ -201,9 +206,8 @@ public final class RestoreApi {
       if (write.action() == Action.PUT) {
         return checkPut.apply(write).asRestored();
       }
-      // That another cluster erased the text says nothing of this one's disks.
       return write.action() == Action.TAKEDOWN
-          ? Receipt.parse(write.body()).withErased(null).takedown(id)
+          ? Receipt.parse(write.body()).asRestored(verified).takedown(id)
           : write.asRestored();
     } catch (InvalidValueException | ApiException e) {
       throw ApiException.badRequest("[" + id + "]: " + e.getMessage());

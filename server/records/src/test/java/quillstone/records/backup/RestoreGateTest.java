@@ -164,7 +164,8 @@ class RestoreGateTest {
             List.of(),
             0,
             List.of(),
-            Map.of()));
+            Map.of(),
+            null));
   }
 
   private final class Echo implements Documents {
