@@ -1,13 +1,17 @@
 # A client's own gaps get its put a 429
 
-**Open. Found by** the tester of the HTTP fixes, a model. `curl --limit-rate 20k -T` sends a document of 300 KB as 64 KiB every 3 s, and gets 429 each time: "the write waited for so long that its client may have given up". f9b1651 stores it. Nothing is lost, and a bulk at that rate is stored.
+**Found by** the tester of the HTTP fixes, a model. `curl --limit-rate 20k -T` sends a document of 300 KB as 64 KiB every 3 s, and gets 429 each time: "the write waited for so long that its client may have given up". f9b1651 stores it. Nothing is lost, and a bulk at that rate is stored.
 
 **Cause.** Since the fix of write-whose-upload-stalled-behind-haproxy-lands-later-and-undoes-a-delete, `Holdups` adds up every gap of 2 s or more as silence.
 
-**Not fixed.** The node cannot tell a client's bursts from a link that is cut several times behind a proxy. Counting only the longest gap would let an abandoned put undo a delete over such a link, which is worse.
+**Why it stayed open.** The node cannot tell a client's bursts from a link that is cut several times behind a proxy. Counting only the longest gap would let an abandoned put undo a delete over such a link, which is worse.
 
 **Tried.** Probing such a client with five `100 Continue`s, as a bulk is probed with spaces, on a mock server. Directly and behind HAProxy 2.6 it worked: curl, Python and Node got their 201, and a client that had gone showed after two probes. Behind nginx 1.22 with `proxy_http_version 1.1` all three hung while the put was stored, and the released Java client takes a 1xx for the answer. Both are worse than a 429. TCP keepalives during a gap would show that the link to the nearest peer is up, but not that the link beyond a proxy is, so they would give up cuts that are caught today.
 
 **Built and taken out.** Commit `1951959e` sent those keepalives, and of the gaps in which they were answered counted only the longest. `curl --limit-rate` got its 201. But a tester, a model, put HAProxy 2.6 with its defaults before a node, and stalled the client's link three times for 4 s. The client gave up after 10 s and deleted the id: 8 of 8 documents came back, and none with `6880e6d3`. A 429 loses nothing, so the gaps add up again.
 
-**Test.** `HangUpTest.aPutThatItsClientSendsInBurstsIsStored`, which is expected to fail.
+**Fixed** by no longer asking whether the client is there. A late put does harm only if it replaces something later. So `SlowPuts` reads the id at the first gap, before any client has given up,
+and a put that silence would refuse is stored on condition that it follows that very version. A put with an external version can take no condition, so the id is only read again just before it.
+It still gets 429 if that first read cannot end within 9 s of silence, or it has no id, or its index does not exist yet.
+
+**Tests.** `HangUpTest.aPutThatItsClientSendsInBurstsIsStored` and `aPutWithGapsUndoesNoDeleteThatItsClientMadeAfterGivingUp`. The latter replaces a test that wanted a 429 for the gaps alone.

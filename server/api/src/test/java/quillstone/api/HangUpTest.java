@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.model.document.Action;
+import quillstone.model.document.Write;
 import quillstone.testkit.KnownBug;
 
 /** A write is not stored once its client has given up, even where a proxy hides that. */
@@ -126,30 +128,59 @@ class HangUpTest {
   }
 
   @Test
-  @KnownBug("a-clients-own-gaps-get-its-put-a-429")
   void aPutThatItsClientSendsInBurstsIsStored() throws Exception {
     try (var served = Served.ready()) {
-      assertThat(putInBursts(served)).isEqualTo(201);
+      assertThat(putInBursts(served, "", () -> {})).isEqualTo(201);
+      assertThat(putInBursts(served, "", () -> {})).isEqualTo(200);
+      assertThat(putInBursts(served, "&op_type=create", () -> {})).isEqualTo(409);
+      assertThat(putInBursts(served, "&version=7&version_type=external", () -> {})).isEqualTo(200);
     }
   }
 
-  /** Each may be a cut beyond a proxy, which looks just the same. */
+  /** Each gap may be a cut beyond a proxy, which looks just the same. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void gapsThatMayBeCutsAddUp(boolean epoll) throws IOException {
+  void aPutWithGapsUndoesNoDeleteThatItsClientMadeAfterGivingUp(boolean epoll) throws IOException {
     try (var served = Served.ready(epoll)) {
-      assertThat(putInBursts(served)).isEqualTo(429);
+      var delete = new Write(Action.DELETE, "1", 0, new byte[0]);
+      for (String options : List.of("", "&op_type=create", "&version=7&version_type=external")) {
+        assertThat(
+                putInBursts(
+                    served, options, () -> served.collection.write(List.of(delete), 1).join()))
+            .isEqualTo(429);
+      }
+      // This one comes between the last look and the put.
+      assertThat(putInBursts(served, "", () -> served.collection.afterReads.add(delete)))
+          .isEqualTo(429);
+      assertThat(served.collection.afterReads).isEmpty();
+      assertThat(served.client.call("GET /archive/_doc/1").status()).isEqualTo(404);
     }
   }
 
-  private static int putInBursts(Served served) throws IOException {
+  @Test
+  void aPutWhoseFirstGapOutlastsAClientsPatienceIsRefused() throws IOException {
+    try (var served = Served.ready()) {
+      assertThat(putInBursts(served, Duration.ofSeconds(9), "", () -> {})).isEqualTo(429);
+    }
+  }
+
+  private static int putInBursts(Served served, String options, Runnable beforeTheLast)
+      throws IOException {
+    return putInBursts(served, Duration.ofMillis(2_500), options, beforeTheLast);
+  }
+
+  private static int putInBursts(
+      Served served, Duration gap, String options, Runnable beforeTheLast) throws IOException {
     served.client.call("GET /archive");
-    served.client.write("PUT /archive/_doc/1?timeout=8s HTTP/1.1\r\nContent-Length: 4\r\n\r\n");
-    for (String burst : List.of("{", " ", " ", "}")) {
-      served.clock.advance(Duration.ofMillis(2_500));
+    served.client.write(
+        "PUT /archive/_doc/1?timeout=8s" + options + " HTTP/1.1\r\nContent-Length: 4\r\n\r\n");
+    for (String burst : List.of("{", " ", " ")) {
+      served.clock.advance(gap);
       served.client.write(burst);
     }
-
+    served.clock.advance(gap);
+    beforeTheLast.run();
+    served.client.write("}");
     return served.client.read().status();
   }
 

@@ -153,7 +153,7 @@ final class Call {
               resources.clock);
       Route route = pass.route();
       var response =
-          resources.trees.parse(route, body.length, () -> route.handler().handle(request));
+          resources.trees.parse(route, body.length, () -> exchange.handler().handle(request));
       parsed = true;
       var _ = response.exceptionally(Renderer::responseTo).thenAccept(this::respond);
     } catch (RuntimeException | StackOverflowError e) {

@@ -274,6 +274,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
           long arrivalNanos = arrivalClock.nanos();
           exchange.arrive(new Waiting(arrivalNanos, Math.min(arrivalNanos, holdups.sinceNanos())));
           watchfulWrites += exchange.mustSeeHangUp() ? 1 : 0;
+        } else if (holdups.isHeldUp()) {
+          long sinceNanos = holdups.sinceNanos();
+          exchange.noteGap(() -> Duration.ofNanos(resources.clock.nanos() - sinceNanos));
         }
       } catch (ApiException refusal) {
         exchange.answer(refused(refusal));

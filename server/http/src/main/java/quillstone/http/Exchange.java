@@ -1,12 +1,15 @@
 package quillstone.http;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +66,7 @@ final class Exchange {
   private Stage stage = new Receiving();
   private @Nullable Admitted admitted;
   private @Nullable Call call;
+  private volatile Route.@Nullable Handler afterGap;
   private boolean arrived;
 
   /** A handler or a worker may still be using the memory, even if the request is over. */
@@ -91,6 +95,19 @@ final class Exchange {
 
   Route route() {
     return admitted().pass.route();
+  }
+
+  /** Tells the handler, once, that the rest of the body may come only after a long silence. */
+  void noteGap(Supplier<Duration> silence) {
+    if (afterGap == null) {
+      HeadCheck.Pass pass = admitted().pass;
+      afterGap = route().handler().afterGap(pass.parameters(), pass.caller(), silence);
+    }
+  }
+
+  /** Any thread may call it, once the request runs. */
+  Route.Handler handler() {
+    return requireNonNullElse(afterGap, route().handler());
   }
 
   void arrive(Waiting waiting) {

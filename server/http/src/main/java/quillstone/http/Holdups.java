@@ -138,6 +138,10 @@ final class Holdups extends ChannelInboundHandlerAdapter {
     hasText = false;
   }
 
+  boolean isHeldUp() {
+    return heldNanos >= GAP_NANOS;
+  }
+
   /** When the silence began, if every holdup came after the sender's last byte. */
   long sinceNanos() {
     return readNanos - heldNanos;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,16 @@ public record Route(
   /** Runs on an event loop or a worker, and must not block. */
   public interface Handler {
     CompletableFuture<Response> handle(Request request);
+
+    /**
+     * Called once if the body comes with long gaps, before the rest has come. It gives the handler
+     * for the whole request.
+     *
+     * @param silence how long its sender may have waited by now. Any thread may ask
+     */
+    default Handler afterGap(Parameters url, Caller caller, Supplier<Duration> silence) {
+      return this;
+    }
 
     /** A handler that has its answer at once. */
     static Handler now(Function<Request, Response> answer) {

@@ -19,7 +19,7 @@ public final class Timeouts {
   private static final Duration BEFORE_A_RESEND = Duration.ofSeconds(25);
 
   /** The stock Python client gives up after 10 s. */
-  private static final Duration BEFORE_ANY_GIVES_UP = Duration.ofSeconds(9);
+  static final Duration BEFORE_ANY_GIVES_UP = Duration.ofSeconds(9);
 
   private Timeouts() {}
 

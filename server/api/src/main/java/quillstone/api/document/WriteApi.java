@@ -51,7 +51,8 @@ public final class WriteApi {
   }
 
   private Route putRoute(String methods, String path, String... opTypes) {
-    return Route.of(methods, path, Access.WRITE, creating(request -> put(request, opTypes)))
+    var handler = new SlowPuts(indices, store -> creating(request -> put(request, opTypes, store)));
+    return Route.of(methods, path, Access.WRITE, handler)
         .taking(VERSIONED + " op_type")
         .withBodyUpTo(Writes.DOCUMENT_BYTES);
   }
@@ -65,7 +66,7 @@ public final class WriteApi {
   }
 
   /** Only puts are shed. A delete or a takedown is cheap, and may be urgent. */
-  private CompletableFuture<Response> put(Request request, String[] opTypes) {
+  private CompletableFuture<Response> put(Request request, String[] opTypes, SlowPuts.Store store) {
     if (!indices.gate().admitsPut()) {
       return CompletableFuture.completedFuture(OVERLOADED);
     }
@@ -75,6 +76,7 @@ public final class WriteApi {
     return submit(
         request,
         /* takedown= */ false,
+        store,
         writes ->
             create ? writes.create(id, url, request.body()) : writes.put(id, url, request.body()));
   }
@@ -112,14 +114,18 @@ public final class WriteApi {
   private CompletableFuture<Response> delete(Request request) {
     Parameters url = checked(request);
     Options.parse("delete", request.body()).finish();
-    return submit(request, /* takedown= */ false, _ -> Writes.delete(url.text("id"), url));
+    return submit(
+        request,
+        /* takedown= */ false,
+        SlowPuts::storeIfAwaited,
+        _ -> Writes.delete(url.text("id"), url));
   }
 
   private CompletableFuture<Response> takedown(Request request) {
     Options body = Options.parse("takedown", request.body());
     Write write = Writes.takedown(checked(request).text("id"), body, request.caller());
     body.finish();
-    return submit(request, /* takedown= */ true, _ -> write);
+    return submit(request, /* takedown= */ true, SlowPuts::storeIfAwaited, _ -> write);
   }
 
   private static Parameters checked(Request request) {
@@ -129,19 +135,16 @@ public final class WriteApi {
   }
 
   private CompletableFuture<Response> submit(
-      Request request, boolean takedown, Function<Writes, Write> build) {
+      Request request, boolean takedown, SlowPuts.Store store, Function<Writes, Write> build) {
     return indices.attempt(
         names -> {
           Index index =
               names.toWrite(request.parameters().text("index"), request.caller(), takedown);
           Write write = build.apply(new Writes(index));
-          return index
-              .documents()
-              .write(List.of(write), Timeouts.termsOfOne(request, takedown))
+          return store
+              .apply(request, index, write)
               .thenApply(
-                  outcomes ->
-                      respond(
-                          index, write.id(), WriteResult.of(write.action(), outcomes.getFirst())));
+                  outcome -> respond(index, write.id(), WriteResult.of(write.action(), outcome)));
         });
   }
 
