@@ -132,8 +132,8 @@ public final class Merger implements AutoCloseable {
 
   /**
    * Rewrites the first of these segments if the index still has it, with as many of the rest as
-   * fit. It may instead only wait for a merge that has it, or for an export. It fails if there is
-   * no room.
+   * fit. It may instead only wait for a merge that has it, or be given up for an export. It fails
+   * if there is no room.
    */
   CompletableFuture<Void> rewrite(List<SegmentFile> wanted, ErasureHaste haste) {
     return anySize.run(() -> rewriteHere(wanted, haste));
@@ -143,9 +143,7 @@ public final class Merger implements AutoCloseable {
   void rewriteHere(List<SegmentFile> wanted, ErasureHaste haste)
       throws IOException, InterruptedException {
     BooleanSupplier unwanted = () -> haste.canWait() && yieldsToExports();
-    if (unwanted.getAsBoolean()) {
-      Thread.sleep(PAUSE);
-    } else if (!merge(
+    if (!merge(
         (free, room) -> firstToRewrite(wanted, free, room),
         sources -> joinLarge(sources, haste::urgency, unwanted))) {
       awaitMerges();
@@ -185,6 +183,13 @@ public final class Merger implements AutoCloseable {
     } finally {
       exportedNanos = System.nanoTime();
       exports.decrementAndGet();
+    }
+  }
+
+  /** Waits while exports come first, for as long as the caller can. */
+  void awaitExports(BooleanSupplier canWait) throws InterruptedException {
+    while (yieldsToExports() && canWait.getAsBoolean()) {
+      Thread.sleep(PAUSE);
     }
   }
 

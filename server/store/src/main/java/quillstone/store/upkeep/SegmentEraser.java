@@ -103,6 +103,7 @@ public final class SegmentEraser implements AutoCloseable {
       if (tainted.isEmpty()) {
         return left;
       }
+      merger.awaitExports(() -> haste.canWait() && !thread.isClosed());
       List<SegmentFile> wanted = nextOf(List.copyOf(tainted.keySet()));
       try {
         rewrite(wanted, haste);
