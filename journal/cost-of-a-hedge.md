@@ -1,6 +1,6 @@
 # What a hedge of a few shards costs a leaf
 
-**Problem.** With slow shards nearly every query sends each copyset a hedge of about 5 shards in 500. It should cost a few µs. **It costs a fifth of a whole search, and nothing that we tried changed that much.**
+**Problem.** With slow shards nearly every query sends each copyset a hedge of about 5 shards in 500. It should cost a few µs. **It costs a fifth of a whole search, and as much as it did in `f9b1651` (0.98, sharing a core), where we wanted 0.4.**
 
 ## Where the time goes
 
@@ -39,6 +39,15 @@ The matchers score what survives, which is nothing in three hedges of four. Ever
 | And the next, of 30,000 documents | 1.07 |
 
 We had estimated 0.55. Bounds without the highest impacts make more lists essential, and each lazy step waits for memory by itself where passes wait once for all words. It took 750 lines, and was removed.
+
+## Smaller changes
+
+| change | a hedge's time | kept |
+| --- | --- | --- |
+| Expanding a prefix of three letters or more in a small scope only once a pass has a candidate there | 0.96; 0.66 for prefixes and for the *lawyers* mix, whose whole searches take 0.95 | yes |
+| Weighing a range that is not bound yet. It had seemed free, and so drove the passes. | 0.75, which only undid a loss | yes |
+| Not loading the entries of small segments ahead; nor those of the write buffer | 1.04; 0.97 | no |
+| Other costs of passes, ranges and windows, by factors of two to four | within 3% | no |
 
 ## Not built
 

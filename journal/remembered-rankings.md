@@ -34,6 +34,8 @@ Of the look-ups that found a ranking, 61% reused it, 24% scored it again and 15%
 - **Hedges looked too, at first.** A look costs several passes over the query's objects, which came to about what the hedges saved. Now only a ranking of an eighth of the node's shards does.
 - **A floor must not shorten what is remembered.** The next repeat may come from a coordinator that has none. We found that by reading, as three nodes never ask each other.
 
+The checker passes on nodes with no young table, which then remember, and catches a build that does not mask remembered hits.
+
 ## Not built
 
 Totals, facets and sorts are not remembered. A ranking that proves insufficient could still give the next attempt a floor, for about 1% of *busy*.

@@ -15,6 +15,8 @@ The leaf now completes 25,000 a second. **It costs 0.66 of `f9b1651`, where we w
 | `f9b1651` | 61 | 45 | 9 | 7 | 7 to 42% complete |
 | `010ee4b3` | 40 | 23 | 11 | 5 | 100%, at 24 to 30 µs |
 
+Later, on a busy machine, `80963d80` took 50 and 57 µs in two runs by turns, and `f9b1651` 92 and 84, so about 0.6. Each is the median of the steps at 8,300 a second. Of 25,000 they completed 84 to 95% and 9 to 11%.
+
 A cold leaf is worse off for its first 16 s of searches: it spends 5 to 6 s more on building, and the compiler has half as much again to do.
 
 ## The ranking alone

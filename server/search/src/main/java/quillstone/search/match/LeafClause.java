@@ -32,7 +32,7 @@ abstract class LeafClause extends Clause {
 
   /**
    * Whether passes put off binding it in a few documents until they have a candidate there. It must
-   * give its ceiling to every match.
+   * give its ceiling to every match, and bind without the thread's batch.
    */
   boolean isDeferred() {
     return false;

@@ -56,6 +56,9 @@ public final class QueryPlan {
 
   private boolean hasPhrases;
 
+  /** False while a deferred clause is bound, in the middle of a pass that would lose candidates. */
+  private boolean mayStartAgain;
+
   // A query mostly names a title and a body by turns.
   private @Nullable Field lastField;
   private @Nullable Field fieldBefore;
@@ -78,7 +81,7 @@ public final class QueryPlan {
     this.statistics = statistics;
     this.documents = documents;
     this.account = account;
-    this.turnIsOver = turnIsOver;
+    this.turnIsOver = () -> mayStartAgain && turnIsOver.getAsBoolean();
     space = new Workspace(account);
     zones = new ZoneFilter(collection.mapping(), query);
     root = compile(query, 1);
@@ -109,7 +112,12 @@ public final class QueryPlan {
       space.dropMatchers();
       space.chargeMatchers((long) CLAUSE_BYTES * lookups.count() * binding.segments());
     }
-    return binding.bind(root, Matcher.needOf(bar, root.ceiling));
+    mayStartAgain = binding.segments() > 0;
+    try {
+      return binding.bind(root, Matcher.needOf(bar, root.ceiling));
+    } finally {
+      mayStartAgain = false;
+    }
   }
 
   /** Whether it may be bound to so many segments at once, which have so many documents. */

@@ -17,6 +17,7 @@ import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.HashedTerm;
 import quillstone.index.segment.ImpactScale;
+import quillstone.index.segment.PostingBatch;
 import quillstone.index.segment.Postings;
 import quillstone.index.segment.TermCursor;
 import quillstone.model.search.LuceneLeaves;
@@ -32,6 +33,19 @@ final class TermSetClause extends LeafClause.OnField {
   interface Expansion {
     void forEach(FieldIndex field, Runnable poll, Consumer<Postings> action);
   }
+
+  /** One that is likely to have few terms, so that it need not pause. */
+  private record Brief(Expansion terms) implements Expansion {
+    @Override
+    public void forEach(FieldIndex field, Runnable poll, Consumer<Postings> action) {
+      terms.forEach(field, poll, action);
+    }
+  }
+
+  private static final int BRIEF_PREFIX_CHARS = 3;
+
+  private static final ThreadLocal<PostingBatch> BATCHES =
+      ThreadLocal.withInitial(() -> new PostingBatch(new int[PostingBatch.LENGTH]));
 
   private static final int TERMS_PER_POLL = 256;
 
@@ -85,7 +99,8 @@ final class TermSetClause extends LeafClause.OnField {
     }
     var prefix = new BytesRef(literal);
     if (pattern.substring(at).equals("*")) {
-      return between(prefix, append(prefix, AFTER_ALL), _ -> true);
+      Expansion all = between(prefix, append(prefix, AFTER_ALL), _ -> true);
+      return literal.length() < BRIEF_PREFIX_CHARS ? all : new Brief(all);
     }
     account.poll();
     var automaton =
@@ -142,6 +157,11 @@ final class TermSetClause extends LeafClause.OnField {
     return union.set == null
         ? null
         : new DocSetMatcher.OfSet(union.set, union.postings, (float) ceiling);
+  }
+
+  @Override
+  boolean isDeferred() {
+    return expansion instanceof Brief;
   }
 
   static void poll(Workspace space, BooleanSupplier turnIsOver) {
@@ -206,12 +226,14 @@ final class TermSetClause extends LeafClause.OnField {
     }
 
     private void addRanges(Postings term, DocWindow found) {
-      DocBatch batch = DocBatch.ofThread();
+      PostingBatch batch = BATCHES.get();
       for (int i = 0; i < scope.ranges.length; i += 2) {
         for (int from = scope.ranges[i]; from < scope.ranges[i + 1]; ) {
           batch.size = 0;
           from = term.read(from, scope.ranges[i + 1], ImpactScale.MIN, batch);
-          batch.addTo(found);
+          for (int k = 0; k < batch.size; k++) {
+            found.add(batch.docs[k]);
+          }
         }
       }
     }

@@ -23,19 +23,21 @@ final class ByteRing {
   private ByteBuffer ring = ByteBuffer.allocate(0);
   private long[] starts = {};
 
-  /** Counts all bytes that were ever written, from a whole turn on, so a start of 0 is too old. */
-  private long end;
+  /** Counts all bytes that were ever written, from 1, so that a start of 0 is too old. */
+  private long end = 1;
+
+  /** Where the end was when it was last cleared. */
+  private long cleared = end;
 
   /** It takes about so much heap in all. */
   ByteRing(int bytes) {
     capacity = bytes / (BYTES_PER_SLOT + Long.BYTES) * BYTES_PER_SLOT;
-    end = capacity + 1L;
   }
 
   synchronized byte @Nullable [] get(long key) {
     long start = starts.length == 0 ? 0 : starts[slotOf(key)];
     int at = (int) (start % capacity);
-    if (end - start > capacity || ring.getLong(at) != key) {
+    if (start < cleared || end - start > capacity || ring.getLong(at) != key) {
       return null;
     }
     byte[] value = new byte[ring.getInt(at + Long.BYTES)];
@@ -60,9 +62,14 @@ final class ByteRing {
     end += bytes;
   }
 
+  /** It overwrites only what is new, since each of a node's collections has it cleared in turn. */
   synchronized void clear() {
-    Arrays.fill(ring.array(), (byte) 0);
-    Arrays.fill(starts, 0);
+    for (cleared = Math.max(cleared, end - capacity); cleared < end; ) {
+      int from = (int) (cleared % capacity);
+      int bytes = (int) Math.min(capacity - from, end - cleared);
+      Arrays.fill(ring.array(), from, from + bytes, (byte) 0);
+      cleared += bytes;
+    }
   }
 
   private int slotOf(long key) {

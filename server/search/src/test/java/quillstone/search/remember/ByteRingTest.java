@@ -23,6 +23,10 @@ class ByteRingTest {
       latest.put(key, value);
       assertThat(ring.get(key)).isEqualTo(value);
 
+      if (random.nextInt(500) == 0) {
+        ring.clear();
+        latest.clear();
+      }
       long other = random.nextLong(-50, 50);
       byte[] kept = ring.get(other);
       if (kept != null) {
