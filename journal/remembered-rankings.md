@@ -25,6 +25,7 @@ Every id and score was equal. The machine was busy, so only ratios compare.
 With other statistics a quarter of the repeats are ranked again in full, because their last hits tie. Equal scores do not prove equal frequencies and lengths, so a document that lost by its id may now be ahead.
 
 So two things changed. A query that seems new costs only its `hashCode` and one slot of a table, unless repeats are common. And coordinators score on the totals of the table of common words, which they share.
+After that, and with a ranker that had become faster meanwhile, *unique* took 1.00, and *busy* 0.71 with the same statistics and 0.87 with others.
 
 ## On real nodes
 
