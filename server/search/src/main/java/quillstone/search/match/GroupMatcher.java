@@ -20,7 +20,7 @@ final class GroupMatcher extends Matcher {
   private static final Matcher UNBOUND = new DocSetMatcher.All(0, 0);
 
   /** Listing it is taken to give one document in so many. */
-  private static final int UNBOUND_ONE_IN = 16;
+  private static final int UNBOUND_ONE_IN = 4;
 
   private final SegmentGroup group;
   private final LeafClause leaf;
