@@ -1,6 +1,5 @@
 package quillstone.search.match;
 
-import quillstone.index.segment.T;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -18,24 +17,20 @@ import quillstone.model.cluster.ShardSet;
  */
 public final class PassRanker {
   /** Looking up one candidate costs about as much as taking so many documents through windows. */
-  private static final int DOCS_PER_LOOKUP = T.i("dl", 250);
+  private static final int DOCS_PER_LOOKUP = 250;
 
   /** Or as summing so many postings. */
-  private static final double POSTINGS_PER_LOOKUP = T.d("pl", 7);
+  private static final double POSTINGS_PER_LOOKUP = 7;
 
   /** The same for starting on windows at all. */
-  private static final int WINDOWS_COST = T.i("wc", 1500);
+  private static final int WINDOWS_COST = 1500;
 
   /** Scoring a document that ties costs so many lookups. Windows drop ties unscored. */
-  private static final int TIE_COST = T.i("tc", 40);
+  private static final int TIE_COST = 40;
 
   private static final int MANY_TIES = 16;
 
   private static final int MAX_OVERRUN = 3;
-
- /** Before a pass takes this share of the budget, it looks ahead to the others. */
- private static final double FORECAST_ONE_IN = T.d("fo", 16);
- static final double FF=T.d("ff",1);
 
   /** A step ends after so many batches, or sooner if they have a full one's candidates. */
   private static final int BATCHES_PER_STEP = 8;
@@ -56,8 +51,6 @@ public final class PassRanker {
 
   /** The work that passes may still take before windows would have been cheaper. */
   private double budget;
-
- private boolean hasForecast;
 
   /** How many more candidates the pass may read before it is weighed again. */
   private double allowed;
@@ -144,8 +137,7 @@ public final class PassRanker {
   }
 
   private void renewBudget(SegmentGroup segments) {
-    hasForecast = false;
-long docs = 0;
+    long docs = 0;
     for (int i = 0; i < segments.scopes.length; i++) {
       docs += segments.isOpen(i) ? segments.scopes[i].docs : 0;
     }
@@ -158,17 +150,10 @@ long docs = 0;
   private boolean startPass(Matcher query) {
     SegmentGroup segments = requireNonNull(group);
     double need = query.needOf(top.barScore());
-    int ranges = segments.scopes[segments.largest()].ranges.length / 2;
- chooser.reset(ranges);
+    chooser.reset(segments.scopes[segments.largest()].ranges.length / 2);
     query.propose(chooser, need, 1);
     if (chooser.driver == null || chooser.work > budget || !top.wantsFew()) {
       return false;
-    }
-    if (!hasForecast && need > 0 && chooser.ownWork > budget / FORECAST_ONE_IN) {
-      hasForecast = true;
-      if (PassForecast.exceeds(FF * budget, query, need, ranges)) {
-        return false;
-      }
     }
     budget -= chooser.work / 2;
     pass = new Pass(query, segments, shards, chooser.driver, chooser.tier, need);
