@@ -208,8 +208,15 @@ final class DocBatch extends PostingBatch {
     return best;
   }
 
-  /** A score that so many documents reach, from a histogram. */
-  private double scoreOfBest(int count) {
+  DocBatch other() {
+ if (best == null) {
+ best = new DocBatch(new int[LENGTH]);
+}
+ return best;
+}
+
+/** A score that so many documents reach, from a histogram. */
+  double scoreOfBest(int count) {
     double low = scores[0];
     double high = low;
     for (int i = 1; i < size; i++) {

@@ -33,7 +33,8 @@ final class Pass {
   private final @Nullable DrivingMatcher[] drivers;
   private final double[] others;
 
-  // Where reading goes on.
+  @Nullable UnscoredCandidates unscored;
+// Where reading goes on.
   private int scope;
   private int range;
   private int nextDoc;
@@ -95,7 +96,7 @@ final class Pass {
 
   /** Ranks some candidates, and returns how many. With no more, it lowers the driver's bound. */
   int rankBatch(DocBatch batch, TopScores top) {
-    double need = root.needOf(top.barScore());
+    double need = root.needOf(unscored == null ? top.barScore() : unscored.bar());
     for (; scope < drivers.length; scope++, range = 0, nextDoc = 0) {
       DrivingMatcher clause = driverIn(scope, need);
       while (clause != null && range < group.scopes[scope].ranges.length) {
@@ -137,7 +138,9 @@ final class Pass {
     if (batch.size > 0) {
       Scope searched = group.scopes[scope];
 
-      new CandidateScorer(root, searched).offerBestFirst(batch, top);
+      if (unscored != null && !unscored.isClosed) { batch.removeAll(searched.view.deletions(), searched.offered);
+ if (unscored.add(scope, batch)) { return; } unscored.isClosed = true; unscored.offerAll(batch.other()); group.current = scope; }
+new CandidateScorer(root, searched).offerBestFirst(batch, top);
     }
   }
 
