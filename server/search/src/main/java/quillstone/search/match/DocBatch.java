@@ -208,15 +208,8 @@ final class DocBatch extends PostingBatch {
     return best;
   }
 
-  DocBatch other() {
- if (best == null) {
- best = new DocBatch(new int[LENGTH]);
-}
- return best;
-}
-
-/** A score that so many documents reach, from a histogram. */
-  double scoreOfBest(int count) {
+  /** A score that so many documents reach, from a histogram. */
+  private double scoreOfBest(int count) {
     double low = scores[0];
     double high = low;
     for (int i = 1; i < size; i++) {

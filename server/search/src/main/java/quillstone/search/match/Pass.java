@@ -33,8 +33,7 @@ final class Pass {
   private final @Nullable DrivingMatcher[] drivers;
   private final double[] others;
 
-  @Nullable UnscoredCandidates unscored;
-// Where reading goes on.
+  // Where reading goes on.
   private int scope;
   private int range;
   private int nextDoc;
@@ -96,7 +95,7 @@ final class Pass {
 
   /** Ranks some candidates, and returns how many. With no more, it lowers the driver's bound. */
   int rankBatch(DocBatch batch, TopScores top) {
-    double need = root.needOf(unscored == null ? top.barScore() : unscored.bar());
+    double need = root.needOf(top.barScore());
     for (; scope < drivers.length; scope++, range = 0, nextDoc = 0) {
       DrivingMatcher clause = driverIn(scope, need);
       while (clause != null && range < group.scopes[scope].ranges.length) {
@@ -138,9 +137,7 @@ final class Pass {
     if (batch.size > 0) {
       Scope searched = group.scopes[scope];
 
-      if (unscored != null && !unscored.isClosed) { batch.removeAll(searched.view.deletions(), searched.offered);
- if (unscored.add(scope, batch)) { return; } unscored.isClosed = true; unscored.offerAll(batch.other()); group.current = scope; }
-new CandidateScorer(root, searched).offerBestFirst(batch, top);
+      new CandidateScorer(root, searched).offerBestFirst(batch, top);
     }
   }
 

@@ -93,11 +93,10 @@ public final class PassRanker {
     for (int left = DocBatch.CAPACITY; left > 0 && root != null; ) {
       if (pass != null) {
         left -= Math.max(goOn(pass, batch), DocBatch.CAPACITY / BATCHES_PER_STEP);
-      } else if (root.findBound(false) < root.needOf(bar())) {
- var _ = settle(batch);
- root = null;
-      } else if (!startPass(root) && settle(batch)) {
- return false;
+      } else if (root.findBound(false) < root.needOf(top.barScore())) {
+        root = null;
+      } else if (!startPass(root)) {
+        return false;
       }
     }
     return root != null || nextScope < scopes.size();
@@ -119,11 +118,7 @@ public final class PassRanker {
     return new SegmentSearch(plan, segments.scopes[scope], rest, shards, top.barScore());
   }
 
-  private @Nullable UnscoredCandidates unscored; private int firstScope; private boolean guesses = true;
-private float bar() { return unscored == null ? top.barScore() : unscored.bar(); }
-private boolean settle(DocBatch batch) { UnscoredCandidates left = unscored; unscored = null; if (left == null) { return true; } left.offerAll(batch);
- if (left.hasGuessedTooHigh()) { guesses = false; root = null; nextScope = firstScope; return false; } return true; }
-private boolean bindNextGroup() {
+  private boolean bindNextGroup() {
     if (nextScope == scopes.size()) {
       return false;
     }
@@ -135,9 +130,7 @@ private boolean bindNextGroup() {
     }
     group = new SegmentGroup(scopes.subList(nextScope, end));
     root = plan.bind(group, top.barScore());
-    firstScope = nextScope;
- unscored = root != null && guesses && root.narrowsExactly && top.limit() > 0 && top.limit() <= 64 && top.forgetsLosers() && end - nextScope < 128 ? new UnscoredCandidates(root, group, top) : null;
-nextScope = end;
+    nextScope = end;
     renewBudget(group);
 
     return true;
@@ -156,7 +149,7 @@ nextScope = end;
 
   private boolean startPass(Matcher query) {
     SegmentGroup segments = requireNonNull(group);
-    double need = query.needOf(bar());
+    double need = query.needOf(top.barScore());
     chooser.reset(segments.scopes[segments.largest()].ranges.length / 2);
     query.propose(chooser, need, 1);
     if (chooser.driver == null || chooser.work > budget || !top.wantsFew()) {
@@ -164,8 +157,7 @@ nextScope = end;
     }
     budget -= chooser.work / 2;
     pass = new Pass(query, segments, shards, chooser.driver, chooser.tier, need);
-    pass.unscored = unscored;
-pass.prefetch(plan.prefetcher);
+    pass.prefetch(plan.prefetcher);
     allowed =
         chooser.tier == null && !chooser.driver.isCrowded
             ? MAX_OVERRUN * (chooser.ownWork + DocBatch.CAPACITY)
