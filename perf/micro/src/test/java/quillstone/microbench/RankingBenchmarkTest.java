@@ -40,6 +40,29 @@ class RankingBenchmarkTest {
     assertThat(report).contains("with every score equal", "with the floor and the pilot");
   }
 
+  @Test
+  void buildsAreComparedOnSavedSearchesAndMustAgree() {
+    for (int docs : new int[] {1000, 1100}) {
+      var _ =
+          run(
+              "--docs=" + docs,
+              "--queries=40",
+              "--long",
+              "--save=" + folder.resolve("saved-" + docs));
+    }
+    String build = System.getProperty("java.class.path") + "=" + folder.resolve("saved-");
+    var out = new ByteArrayOutputStream();
+    var printed = new PrintStream(out, true, UTF_8);
+
+    assertThat(
+            new CommandLine(new BuildComparison(printed))
+                .execute("--warm-up=0", "--rounds=1", build + 1000))
+        .isZero();
+    assertThat(new CommandLine(new BuildComparison(printed)).execute(build + 1000, build + 1100))
+        .isOne();
+    assertThat(out.toString(UTF_8)).containsSubsequence("~~all", "The builds differ");
+  }
+
   private void assertAgreement(String... corpus) {
     var arguments = new ArrayList<>(List.of(corpus));
     arguments.addAll(List.of("--queries=400", "--modes=TOP,FLOOR,COUNT,HEDGE"));

@@ -33,8 +33,7 @@ final class Addend {
     this.clause = clause;
     double density = Math.min(1, clause.estimate / (double) segmentSize);
     word = clause instanceof PostingsMatcher own && own.narrowsExactly ? own : null;
-    boolean constant = word == null && clause.isConstant();
-    this.constant = constant;
+    constant = word == null && clause.isConstant();
     cost =
         word == null
             ? CONSTANT_COST + (constant ? 0 : SCORING_COST * density)

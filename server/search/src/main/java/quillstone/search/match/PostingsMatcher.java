@@ -11,6 +11,9 @@ import quillstone.index.segment.Postings;
  * its score. The rarest part can drive a pass.
  */
 abstract class PostingsMatcher extends DrivingMatcher {
+  /** Among more documents, it pays to find the best first. */
+  private static final int MANY_TO_SCORE = 128;
+
   final Workspace space;
   final Bm25 bm25;
 
@@ -61,10 +64,9 @@ abstract class PostingsMatcher extends DrivingMatcher {
 
   @Override
   final void prune(DocWindow window, Bar bar, int segmentSize) {
-    if (parts.length > 1) {
-      narrow(window, bar.need());
-    } else {
-      pruneBySums(window, bar, segmentSize, false);
+    narrow(window, bar.need());
+    if (parts.length == 1 && bar.limit() > 0 && window.count() > MANY_TO_SCORE) {
+      pruneBySums(window, bar, segmentSize, true);
     }
   }
 

@@ -36,6 +36,9 @@ final class SumPruner {
   /** So many survivors for each hit are looked up first. */
   private static final int FIRST_PER_HIT = 4;
 
+  /** If more of a batch are left, their scores are too close for bytes to tell apart. */
+  private static final int TOO_CLOSE = 200;
+
   private final Matcher whole;
   private final SumPlan plan;
   private final Survivors survivors = new Survivors();
@@ -127,6 +130,10 @@ final class SumPruner {
 
   private void offer(DocBatch batch, Bar bar) {
     plan.refine(batch, bar.need());
+    if (batch.size > TOO_CLOSE && !bar.meetsTies()) {
+      whole.score(batch, Precision.IMPACTS);
+      batch.retainFrom(Math.max(0, bar.need()));
+    }
     bar.offer(batch);
   }
 
@@ -153,6 +160,9 @@ final class SumPruner {
       if (left > (isFirst ? MANY_AT_FIRST : MAX_SURVIVORS) && bar.limit() > 0) {
         raiseBar(sums, window, bar, left);
         var _ = sums.retainFrom(unitsOf(bar.need() - plan.assumed()), window);
+        if (plan.clauses() == 1) {
+          whole.narrow(window, bar.need());
+        }
         bar.removeTies(window);
         left = window.count();
       }

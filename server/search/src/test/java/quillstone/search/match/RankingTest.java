@@ -125,6 +125,29 @@ class RankingTest {
     }
   }
 
+  /** A short range or a prefix has fewer documents than any word, and gives the candidates. */
+  @Test
+  void filtersThatAreRarerThanTheWords() {
+    start(6, Mapping.DEFAULT);
+    addSegments(2, 3000);
+    for (int i = 0; i < 40; i++) {
+      List<Query> words =
+          Stream.generate(() -> queries.term(mapping.field("body")))
+              .<Query>map(term -> term)
+              .limit(3)
+              .toList();
+      Query filter =
+          i % 2 == 0
+              ? someDays()
+              : new Query.Wildcard(
+                  "title", ((Query.Term) queries.term(mapping.field("title"))).text() + "*");
+      check(
+          new Query.Bool(List.of(), words, List.of(filter), List.of(), i % 3 == 0 ? 0 : 1),
+          segments.views(),
+          corpus.documents());
+    }
+  }
+
   private Query someDays() {
     long first = DAYS.toMillis(random.nextInt(-21, 21) * 17L);
     return new Query.Range("published", first, first + DAYS.toMillis(random.nextInt(20) * 17L));
