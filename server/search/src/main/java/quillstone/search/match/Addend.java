@@ -1,6 +1,7 @@
 package quillstone.search.match;
 
 import org.jspecify.annotations.Nullable;
+import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.ScoreSums;
 import quillstone.index.segment.Vectors;
@@ -45,6 +46,12 @@ final class Addend {
   /** The score that must be no more than {@link ScoreSums#MAX_WEIGHT} units. */
   double weight() {
     return word == null ? 0 : word.bm25.weight;
+  }
+
+  void prefetch(Prefetcher prefetcher, DocWindow window) {
+    if (word != null) {
+      word.rarest().prefetch(prefetcher, window.from(), window.to());
+    }
   }
 
   /**

@@ -139,7 +139,7 @@ abstract class DocSetMatcher extends DrivingMatcher {
     private static final int COMMON_ONE_IN = 16;
 
     /** Finding its ends, in look-ups. */
-    private static final int SEARCH_COST = 50;
+    static final int SEARCH_COST = 50;
 
     /** Each look at the range polls, since a document may have a great many values. */
     private final SearchAccount account;

@@ -199,7 +199,8 @@ final class GroupMatcher extends Matcher {
     Scope scope = group.scopes[index];
     double matches =
         set == UNBOUND ? scope.segment().size() / (double) UNBOUND_ONE_IN : set.estimate;
-    return set.costOfListing(scope)
+    double search = set == UNBOUND ? DocSetMatcher.OfRange.SEARCH_COST : set.costOfListing(scope);
+    return search
         + (scope.isFiltered ? Math.min(scope.docs, matches) : group.shares[index] * matches);
   }
 

@@ -2,6 +2,7 @@ package quillstone.search.match;
 
 import java.util.ArrayList;
 import java.util.List;
+import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.ScoreSums;
 
@@ -22,6 +23,9 @@ final class SumPlan {
 
   /** The same while no hit has beaten the floor, which may be that of a far larger collection. */
   private static final double LEAST_LEFT_BY_FLOOR = 1 / 60000.0;
+
+  /** In a window no longer than this, waiting for the start of each list takes most of the time. */
+  private static final int SHORT_WINDOW_WORDS = 128;
 
   // The highest score, and about the highest that any document gets.
   final double bound;
@@ -135,6 +139,13 @@ final class SumPlan {
 
   ScoreSums sum(DocWindow window, double scale) {
     var sums = ScoreSums.over(window);
+    if (window.words() <= SHORT_WINDOW_WORDS) {
+      var prefetcher = new Prefetcher();
+      for (int i = 0; i < summed; i++) {
+        addends[i].prefetch(prefetcher, window);
+      }
+      prefetcher.load();
+    }
     for (int i = 0; i < summed; i++) {
       addends[i].addTo(sums, window, scale);
     }

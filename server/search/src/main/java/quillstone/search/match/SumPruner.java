@@ -77,6 +77,7 @@ final class SumPruner {
       return;
     }
     toSum = toSum < 0 ? plan.guessWorthSumming(likelyNeed(bar), bar.isFloor()) : toSum;
+    // Each change between summing and not ends the wait of the survivors, so it leans to the last.
     double probing = PROBE_COST * count * (1 + plan.clauses()) / (plan.summed() > 0 ? 1 : 2);
     ScoreSums sums = null;
     if (probing > (SUM_COST + plan.cost(toSum)) * (window.to() - window.from())) {
@@ -90,6 +91,11 @@ final class SumPruner {
     if (!tiesFirst) {
       bar.removeTies(window);
     }
+    refineOrKeep(window, sums, bar);
+  }
+
+  /** Takes the documents that the sums have left, or all if there are no sums. */
+  private void refineOrKeep(DocWindow window, @Nullable ScoreSums sums, Bar bar) {
     boolean waits = !plan.areConstant && bar.awaits(this);
     DocBatch batch = DocBatch.ofThread();
     for (batch.start(); batch.takeNext(window); ) {
@@ -182,13 +188,10 @@ final class SumPruner {
   private void chooseScale(Bar bar, boolean isFirst) {
     double most = Math.max(HEADROOM * bar.need(), isFirst || bar.need() <= 0 ? plan.likelyBest : 0);
     most = bar.need() > 0 ? Math.min(most, 2 * HEADROOM * bar.need()) : most;
-    scale =
-        Math.min(
-            plan.maxScale,
-            (ScoreSums.MAX - 1)
-                / Math.min(
-                    Math.max(most - plan.assumed(), most / 2),
-                    plan.bound - plan.assumed() + most / 1000));
+    // The sums span only what the summed clauses give, which may be nothing.
+    double span = Math.max(most - plan.assumed(), most / 2);
+    span = Math.min(span, plan.bound - plan.assumed() + most / ScoreSums.MAX_WEIGHT);
+    scale = Math.min(plan.maxScale, (ScoreSums.MAX - 1) / span);
     scale = plan.areConstant ? Math.scalb(1.0, Math.getExponent(scale)) : scale;
   }
 

@@ -29,12 +29,14 @@ final class WaitingHits {
 
   private static final int MAX_INSERTED = 12;
 
+  private static final long[] NONE = new long[0];
+
   private final List<Segment> segments = new ArrayList<>();
 
   /** Complements, so that the best sort first. */
-  private long[] keys = new long[MAX_COUNTED];
+  private long[] keys = NONE;
 
-  private final long[] spare = new long[MAX_COUNTED + LONGS.length()];
+  private long[] spare = NONE;
   private int size;
   private int sorted;
 
@@ -64,7 +66,7 @@ final class WaitingHits {
     if (number == segments.size()) {
       segments.add(segment);
     }
-    keys = ArrayUtil.grow(keys, size + batch.size);
+    keys = ArrayUtil.grow(keys, Math.max(MAX_COUNTED / 2, size + batch.size));
     for (int i = 0; i < batch.size; i++) {
       keys[size + i] = keyOf((float) batch.scores[i], number, batch.docs[i]);
     }
@@ -181,10 +183,11 @@ final class WaitingHits {
 
   /** They must all differ. */
   private void sort(long[] numbers, int count) {
-    if (count > MAX_COUNTED) {
+    if (count > MAX_COUNTED || count <= 3) {
       Arrays.sort(numbers, 0, count);
       return;
     }
+    spare = spare.length == 0 ? new long[MAX_COUNTED + LONGS.length()] : spare;
     System.arraycopy(numbers, 0, spare, 0, count);
     LongVector.broadcast(LONGS, Long.MAX_VALUE).intoArray(spare, count);
     for (int i = 0; i < count; i++) {

@@ -19,7 +19,7 @@ final class WindowRanker {
   /** A slice is this many times as long as all that was searched before it. */
   private static final int SLICE_GROWTH = 3;
 
-  /** So many pruners may keep documents back, which takes each some 50 KB. */
+  /** So many pruners may keep documents back, which takes each up to 90 KB. */
   private static final int MAX_AWAITED = 4;
 
   private static final int FIRST_BATCH = 48;
