@@ -27,6 +27,7 @@ import quillstone.model.document.Version;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
+import quillstone.model.search.ProximityRule;
 import quillstone.model.search.Query;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Search;
@@ -233,6 +234,18 @@ class RememberingScanTest {
     assertThat(expected(task(averaging(1001)), now(), ALL)).map(Hit::id).doesNotContain("long");
     assertThat(rank(averaging(30_000), ALL)).isEqualTo(Outcome.INSUFFICIENT);
     assertThat(expected(task(averaging(30_000)), now(), ALL)).map(Hit::id).contains("long");
+  }
+
+  @Test
+  void spansFollowTheAverageLengthThoughTheyScoreNoTerm() {
+    write("long", "court ".repeat(9) + "filler ".repeat(300));
+    writeGraded(40);
+    var spans = new Query.Proximity("body", new ProximityRule.Word(COURT), /* spans= */ true, 2);
+    var search = Search.top(new Query.Boost(spans, 3), 5, Fetch.NOTHING);
+
+    assertThat(List.of(1000, 1000, 1000, 1001, 30_000))
+        .map(each -> check(new Task.Rank(search, averaging(each), ScoreFloor.NONE), now(), ALL))
+        .endsWith(Outcome.REUSED, Outcome.RESCORED, Outcome.INSUFFICIENT);
   }
 
   @Test

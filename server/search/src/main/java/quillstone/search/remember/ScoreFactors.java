@@ -1,5 +1,6 @@
 package quillstone.search.remember;
 
+import java.util.ArrayList;
 import java.util.Set;
 import quillstone.model.search.Query;
 import quillstone.model.search.ScoredTerms;
@@ -9,14 +10,19 @@ import quillstone.model.search.Task;
 final class ScoreFactors {
   private ScoreFactors() {}
 
-  /** The bits of both numbers, for each term in turn. */
+  /** The bits of both numbers, for each term and then each span query. */
   static int[] of(Task.Rank task) {
-    Set<Query.Term> terms = ScoredTerms.of(task.search());
-    int[] factors = new int[2 * terms.size()];
+    var spanFields = new ArrayList<String>(0);
+    Set<Query.Term> terms = ScoredTerms.of(task.search(), spanFields::add);
+    int[] factors = new int[2 * (terms.size() + spanFields.size())];
     int count = 0;
     for (Query.Term term : terms) {
       factors[count++] = Float.floatToRawIntBits(task.statistics().idf(term));
       factors[count++] = Float.floatToRawIntBits(task.statistics().averageLength(term.field()));
+    }
+    for (String field : spanFields) {
+      factors[count++] = Float.floatToRawIntBits(1); // Its idf is a part of the query.
+      factors[count++] = Float.floatToRawIntBits(task.statistics().averageLength(field));
     }
     return factors;
   }
