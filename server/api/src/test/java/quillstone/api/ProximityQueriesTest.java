@@ -53,6 +53,7 @@ class ProximityQueriesTest {
           {'span_first':{'match':NEGLIG,'end':2}} => a
           {'span_not':{'include':NEGLIG,'exclude':GROSS,'pre':1}} => b c
           {'regexp':{'title':'negligen(t|cy)'}} => b
+          {'regexp':{'title':'(a&b){2}'}} => ``
           {'regexp':{'kind':{'value':'fil.*','case_insensitive':true}}} => a
           {'query_string':{'query':'/Wan.on/ OR *gent','default_field':'title'}} => b c
           """)

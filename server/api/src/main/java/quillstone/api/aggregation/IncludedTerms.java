@@ -6,12 +6,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashSet;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.automaton.CharacterRunAutomaton;
+import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.api.query.DateMath;
-import quillstone.api.query.RegularExpressions;
 import quillstone.http.ApiException;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
@@ -42,11 +42,12 @@ final class IncludedTerms {
       return null;
     }
     if (node.isTextual() && field.type().isTextual()) {
-      var pattern =
-          new CharacterRunAutomaton(
-              RegularExpressions.automaton(
-                  options.describe(key), options.required(key), RegExp.ALL, 0));
-      return term -> pattern.run(term.utf8ToString());
+      Automaton pattern =
+          scope
+              .queries()
+              .regexps()
+              .automaton(options.describe(key), options.required(key), RegExp.ALL, 0);
+      return term -> Operations.run(pattern, term.utf8ToString());
     }
     if (!node.isArray()) {
       throw ApiException.badRequest(

@@ -1,8 +1,6 @@
 package quillstone.api.query;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
@@ -21,11 +19,8 @@ public final class FieldExpansion {
 
   private static final int MAX_RULES = 2048;
 
-  /** Each is made into an automaton on an event loop. */
-  private static final int MAX_REGEXPS = 32;
-
   private final Mapping mapping;
-  private final Set<String> regexps = new HashSet<>();
+  private final RegularExpressions regexps = new RegularExpressions();
   private int rules;
   private int clauses;
   private long chars;
@@ -71,12 +66,7 @@ public final class FieldExpansion {
     }
   }
 
-  /** Counts a regular expression with its flags. False if it has been counted before. */
-  boolean countRegexp(String key) {
-    if (regexps.size() == MAX_REGEXPS && !regexps.contains(key)) {
-      throw ApiException.badRequest(
-          "a query may have at most " + MAX_REGEXPS + " regular expressions");
-    }
-    return regexps.add(key);
+  RegularExpressions regexps() {
+    return regexps;
   }
 }

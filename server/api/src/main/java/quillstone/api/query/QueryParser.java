@@ -54,6 +54,11 @@ public final class QueryParser {
     return QueryLimits.normalized(() -> clause("query", query));
   }
 
+  /** Those of the whole request, which share their limits. */
+  public RegularExpressions regexps() {
+    return context.expansion().regexps();
+  }
+
   /** Reads {@code ?q=}. */
   public Query parse(Parameters url) {
     return QueryLimits.normalized(() -> QueryString.fromUrl(context, url));

@@ -307,8 +307,10 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
         fieldsOf(name),
         text.length(),
         each ->
-            RegularExpressions.query(
-                context, each, TextQueries.normalize(each, text), Options.empty("query_string")));
+            context
+                .expansion()
+                .regexps()
+                .query(each, TextQueries.normalize(each, text), Options.empty("query_string")));
   }
 
   @Override

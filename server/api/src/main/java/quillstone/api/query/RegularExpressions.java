@@ -1,6 +1,8 @@
 package quillstone.api.query;
 
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
@@ -10,26 +12,48 @@ import quillstone.http.ApiException;
 import quillstone.http.Values;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.search.LuceneLeaves;
 import quillstone.model.search.Query;
 
-/** Reads Lucene's regular expressions, and bounds them. */
+/** Reads one request's regular expressions, which are Lucene's, and bounds what they cost. */
 public final class RegularExpressions {
   private static final int MAX_PATTERN_CHARS = 1000;
 
   /** About the states of a pattern's automaton, which is built on an event loop. */
   private static final int MAX_PATTERN_SIZE = 1000;
 
-  private RegularExpressions() {}
+  /** Lucene's parser takes about ten frames of the stack for each. */
+  private static final int MAX_GROUPS = 200;
 
-  static Query query(Context context, Field field, String pattern, Values options) {
+  private static final int MAX_IN_QUERIES = 32;
+
+  /** The transitions that a request may have built. Each takes about a microsecond. */
+  private static final int MAX_WORK = 100_000;
+
+  /** Every shard turns a query's automaton into one over bytes, which costs so much more. */
+  private static final int SHARD_WORK = 4;
+
+  private final Set<String> inQueries = new HashSet<>();
+  private double work;
+
+  RegularExpressions() {}
+
+  Query query(Field field, String pattern, Values options) {
     if (!field.type().isTextual() || field.equals(Fields.ID)) {
       throw new InvalidValueException("regular expressions need a text or keyword field");
     }
     int syntax = options.count("flags_value", syntaxOf(options), Integer.MAX_VALUE) & RegExp.ALL;
     int match = options.flag("case_insensitive", false) ? RegExp.CASE_INSENSITIVE : 0;
 
-    if (context.expansion().countRegexp(syntax + " " + match + " " + pattern)) {
-      var _ = automaton("the pattern for field [" + field.name() + "]", pattern, syntax, match);
+    if (inQueries.add(syntax + " " + match + " " + pattern)) {
+      if (inQueries.size() > MAX_IN_QUERIES) {
+        throw ApiException.badRequest(
+            "a query may have at most " + MAX_IN_QUERIES + " regular expressions");
+      }
+      String place = "the pattern for field [" + field.name() + "]";
+      spend(
+          place,
+          (double) SHARD_WORK * automaton(place, pattern, syntax, match).getNumTransitions());
     }
     return new Query.Regexp(field.name(), pattern, syntax, match);
   }
@@ -53,13 +77,16 @@ public final class RegularExpressions {
     return flags;
   }
 
-  public static Automaton automaton(String place, String text, int syntaxFlags, int matchFlags) {
+  public Automaton automaton(String place, String text, int syntaxFlags, int matchFlags) {
     try {
-      if (text.length() <= MAX_PATTERN_CHARS) {
+      if (text.length() <= MAX_PATTERN_CHARS
+          && text.chars().filter(c -> c == '(').count() <= MAX_GROUPS) {
         var pattern = new RegExp(text, syntaxFlags, matchFlags);
         if (sizeOf(pattern) <= MAX_PATTERN_SIZE) {
-          return Operations.determinize(
-              pattern.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+          var _ = AutomatonSize.of(pattern, transitions -> spend(place, transitions));
+          Automaton automaton = deterministic(pattern.toAutomaton());
+          spend(place, automaton.getNumTransitions());
+          return automaton;
         }
       }
     } catch (IllegalArgumentException e) {
@@ -67,7 +94,30 @@ public final class RegularExpressions {
     } catch (TooComplexToDeterminizeException _) {
       // Refused below.
     }
-    throw ApiException.badRequest(place + " is too long or too complex a regular expression");
+    throw tooComplex(place);
+  }
+
+  /** Lucene's limit counts the states that it visits, however many transitions each has. */
+  private static Automaton deterministic(Automaton built) {
+    int widest = 1;
+    for (int state = 0; state < built.getNumStates(); state++) {
+      widest = Math.max(widest, built.getNumTransitions(state));
+    }
+    return LuceneLeaves.deterministic(
+        built, Math.min(Operations.DEFAULT_DETERMINIZE_WORK_LIMIT, MAX_WORK / widest));
+  }
+
+  private void spend(String place, double transitions) {
+    work += transitions;
+    if (work > MAX_WORK) {
+      throw tooComplex(place);
+    }
+  }
+
+  private static ApiException tooComplex(String place) {
+    return ApiException.badRequest(
+        place
+            + " is too long or too complex a regular expression, alone or beside the request's others");
   }
 
   /** Counted repeats are spelled out, and an intersection pairs all the states of its sides. */

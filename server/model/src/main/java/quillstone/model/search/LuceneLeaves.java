@@ -5,6 +5,7 @@ import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.Automata;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
@@ -33,8 +34,15 @@ public final class LuceneLeaves {
 
   /** Deterministic, over code points. Lucene throws if the pattern is bad or too complex. */
   public static Automaton automaton(Query.Regexp regexp) {
-    return Operations.determinize(
+    return deterministic(
         new RegExp(regexp.pattern(), regexp.syntaxFlags(), regexp.matchFlags()).toAutomaton(),
         Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+  }
+
+  /** It has no dead states, and can be run. */
+  public static Automaton deterministic(Automaton built, int workLimit) {
+    Automaton live = Operations.removeDeadStates(Operations.determinize(built, workLimit));
+    // Some of Lucene's empty automata have no room for the start that a run looks at.
+    return live.getNumStates() == 0 ? Automata.makeEmpty() : live;
   }
 }

@@ -5,7 +5,6 @@ import java.util.function.Predicate;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.util.automaton.Automaton;
-import org.apache.lucene.util.automaton.CharacterRunAutomaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.search.HitOrder;
@@ -27,7 +26,7 @@ record TermPattern(String start, boolean whole, Predicate<String> fits) {
       case Query.Wildcard like -> ofWildcard(like.pattern(), account);
       case Query.Regexp regexp -> {
         account.poll();
-        Automaton pattern = Operations.removeDeadStates(LuceneLeaves.automaton(regexp));
+        Automaton pattern = LuceneLeaves.automaton(regexp);
         yield ofAutomaton(pattern, Operations.getCommonPrefix(pattern), account);
       }
       case Query.TermRange range ->
@@ -58,9 +57,8 @@ record TermPattern(String start, boolean whole, Predicate<String> fits) {
   }
 
   private static TermPattern ofAutomaton(Automaton pattern, String start, SearchAccount account) {
-    var automaton = new CharacterRunAutomaton(pattern);
-    account.charge(automaton.ramBytesUsed());
-    return new TermPattern(start, false, automaton::run);
+    account.charge(pattern.ramBytesUsed());
+    return new TermPattern(start, false, term -> Operations.run(pattern, term));
   }
 
   private static boolean isOrdered(@Nullable String low, @Nullable String high, boolean orEqual) {

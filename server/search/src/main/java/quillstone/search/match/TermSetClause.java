@@ -120,7 +120,7 @@ final class TermSetClause extends LeafClause.OnField {
 
   static Expansion expand(Query.Regexp query, SearchAccount account) {
     account.poll();
-    Automaton pattern = Operations.removeDeadStates(LuceneLeaves.automaton(query));
+    Automaton pattern = LuceneLeaves.automaton(query);
     var automaton = new ByteRunAutomaton(pattern);
     account.charge(automaton.ramBytesUsed());
     var prefix = new BytesRef(Operations.getCommonPrefix(pattern));
