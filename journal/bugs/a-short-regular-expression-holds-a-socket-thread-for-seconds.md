@@ -9,9 +9,10 @@ patterns found that.
 
 **Cause.** The limit counted states, but the cost follows transitions. Optional parts in a row have the square of their
 number, and a class or a range of numbers counted as one. Lucene's own limit ignores transitions too. Each of a request's
-32 patterns, and 256 more in aggregations, had the whole limit.
+32 patterns, and 256 more in aggregations, had the whole limit, and had it again for each of 200 indices and 256 searches.
 
 **Fix.** `AutomatonSize` bounds the transitions before any is built, and all of a request's patterns share 100,000.
+Each is built once.
 Lucene's limit is divided by the widest state's transitions. A pattern may have 200 groups. Aggregations and snippets
 run the automaton as it is, without a table of states by characters. An empty automaton is replaced by one that Lucene can run.
 

@@ -92,6 +92,19 @@ class ProximityQueriesTest {
   }
 
   @Test
+  void theSearchesOfOneRequestShareTheLimitOnPatterns() throws IOException {
+    var lines = new StringBuilder();
+    for (String letter : "a b c d e f g h a".split(" ", -1)) {
+      lines.append("{}\n{'query':{'regexp':{'title':'.*" + letter + ".{10}'}}}\n");
+    }
+
+    Reply reply = served.client.call("POST /archive/_msearch?timeout=1m", lines.toString());
+
+    assertThat(reply.at("/responses/7/error/reason").asText()).contains("too complex");
+    assertThat(reply.at("/responses/8/status").asInt()).as("a repeat").isEqualTo(200);
+  }
+
+  @Test
   void validationSaysWhetherAQueryWouldBeRefused() throws IOException {
     assertThat(
             served.client.call("POST /archive/_validate/query", "{'query':" + GROSS + "}").body())

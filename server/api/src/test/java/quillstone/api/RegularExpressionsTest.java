@@ -10,16 +10,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
-import org.apache.lucene.util.automaton.RegExp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import quillstone.api.query.QueryParser;
-import quillstone.model.schema.Mapping;
+import quillstone.api.query.RegularExpressions;
 
 class RegularExpressionsTest {
-  private final QueryParser request = new QueryParser(Mapping.DEFAULT, 0);
+  private final RegularExpressions request = new RegularExpressions();
 
   static List<String> costly() {
     String signs =
@@ -50,7 +48,8 @@ class RegularExpressionsTest {
 
   @Test
   void thePatternsOfARequestShareOneLimit() {
-    assertThat(Operations.run(read(".*a.{10}"), "a0123456789")).isTrue();
+    assertThat(IntStream.range(0, 200))
+        .allMatch(_ -> Operations.run(read(".*a.{10}"), "a0123456789"));
 
     assertThatThrownBy(() -> IntStream.range(0, 30).forEach(i -> read(".*a.{10}" + i)))
         .hasMessageContaining("too complex");
@@ -88,6 +87,6 @@ class RegularExpressionsTest {
   }
 
   private Automaton read(String pattern) {
-    return request.regexps().automaton("it", pattern, RegExp.ALL, 0);
+    return request.automaton("it", pattern);
   }
 }

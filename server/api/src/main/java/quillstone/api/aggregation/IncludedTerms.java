@@ -8,7 +8,6 @@ import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
-import org.apache.lucene.util.automaton.RegExp;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.api.query.DateMath;
@@ -43,10 +42,7 @@ final class IncludedTerms {
     }
     if (node.isTextual() && field.type().isTextual()) {
       Automaton pattern =
-          scope
-              .queries()
-              .regexps()
-              .automaton(options.describe(key), options.required(key), RegExp.ALL, 0);
+          scope.queries().regexps().automaton(options.describe(key), options.required(key));
       return term -> Operations.run(pattern, term.utf8ToString());
     }
     if (!node.isArray()) {

@@ -10,7 +10,12 @@ import quillstone.model.schema.DateFormat;
 import quillstone.model.schema.Mapping;
 
 /** What all clauses of one request share. */
-record Context(Mapping mapping, FieldExpansion expansion, TextQueries text, DateMath dates) {
+record Context(
+    Mapping mapping,
+    FieldExpansion expansion,
+    TextQueries text,
+    DateMath dates,
+    RegularExpressions regexps) {
   static final int MAX_SLOP = 1_000_000;
 
   /** Some clients send these with any clause of words, where they may change nothing. */
@@ -22,12 +27,13 @@ record Context(Mapping mapping, FieldExpansion expansion, TextQueries text, Date
           "max_expansions",
           "prefix_length");
 
-  Context(Mapping mapping, long nowMillis) {
+  Context(Mapping mapping, long nowMillis, RegularExpressions regexps) {
     this(
         mapping,
         new FieldExpansion(mapping),
         new TextQueries(),
-        new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, nowMillis, /* periods= */ false));
+        new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, nowMillis, /* periods= */ false),
+        regexps);
   }
 
   /** The fields that a clause names, or all. With all of them it is lenient by default. */
@@ -51,7 +57,7 @@ record Context(Mapping mapping, FieldExpansion expansion, TextQueries text, Date
 
   /** The same, where a name that the mapping lacks is a field that no document has. */
   Context allowingUnmapped() {
-    return new Context(mapping.allowingUnmapped(), expansion, text, dates);
+    return new Context(mapping.allowingUnmapped(), expansion, text, dates, regexps);
   }
 
   static String quoteSuffix(Values options) {

@@ -1,6 +1,8 @@
 package quillstone.api.query;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
@@ -19,8 +21,10 @@ public final class FieldExpansion {
 
   private static final int MAX_RULES = 2048;
 
+  private static final int MAX_REGEXPS = 32;
+
   private final Mapping mapping;
-  private final RegularExpressions regexps = new RegularExpressions();
+  private final Set<String> regexps = new HashSet<>();
   private int rules;
   private int clauses;
   private long chars;
@@ -66,7 +70,11 @@ public final class FieldExpansion {
     }
   }
 
-  RegularExpressions regexps() {
-    return regexps;
+  /** Counts a regular expression with its flags, unless it has been counted before. */
+  void countRegexp(String key) {
+    if (regexps.add(key) && regexps.size() > MAX_REGEXPS) {
+      throw ApiException.badRequest(
+          "a query may have at most " + MAX_REGEXPS + " regular expressions");
+    }
   }
 }

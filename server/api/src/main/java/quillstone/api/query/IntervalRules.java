@@ -58,7 +58,7 @@ record IntervalRules(Context context, Field field) {
           ValueQueries.prefix(field, TextQueries.normalize(field, body.required("prefix")));
       case "wildcard" ->
           ValueQueries.wildcard(field, TextQueries.normalize(field, body.required("pattern")));
-      case "regexp" -> context.expansion().regexps().query(field, body.required("pattern"), body);
+      case "regexp" -> RegularExpressions.query(context, field, body.required("pattern"), body);
       case "fuzzy" ->
           TextQueries.fuzzy(
               field,

@@ -45,7 +45,12 @@ public final class QueryParser {
 
   /** Starts on a request for which {@code now} is this time. */
   public QueryParser(Mapping mapping, long nowMillis) {
-    this.context = new Context(mapping, nowMillis);
+    this(mapping, nowMillis, new RegularExpressions());
+  }
+
+  /** Starts on one of a request's several searches or indices. */
+  public QueryParser(Mapping mapping, long nowMillis, RegularExpressions regexps) {
+    this.context = new Context(mapping, nowMillis, regexps);
     this.matches = new MatchClauses(context);
     this.values = new ValueClauses(context);
   }
@@ -56,7 +61,7 @@ public final class QueryParser {
 
   /** Those of the whole request, which share their limits. */
   public RegularExpressions regexps() {
-    return context.expansion().regexps();
+    return context.regexps();
   }
 
   /** Reads {@code ?q=}. */

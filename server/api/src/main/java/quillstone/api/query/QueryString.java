@@ -307,10 +307,8 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
         fieldsOf(name),
         text.length(),
         each ->
-            context
-                .expansion()
-                .regexps()
-                .query(each, TextQueries.normalize(each, text), Options.empty("query_string")));
+            RegularExpressions.query(
+                context, each, TextQueries.normalize(each, text), Options.empty("query_string")));
   }
 
   @Override

@@ -1,7 +1,9 @@
 package quillstone.api.query;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
@@ -15,7 +17,10 @@ import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.LuceneLeaves;
 import quillstone.model.search.Query;
 
-/** Reads one request's regular expressions, which are Lucene's, and bounds what they cost. */
+/**
+ * Reads one request's regular expressions, which are Lucene's, and bounds what they cost, however
+ * many searches and indices it has. Thread-safe.
+ */
 public final class RegularExpressions {
   private static final int MAX_PATTERN_CHARS = 1000;
 
@@ -25,37 +30,38 @@ public final class RegularExpressions {
   /** Lucene's parser takes about ten frames of the stack for each. */
   private static final int MAX_GROUPS = 200;
 
-  private static final int MAX_IN_QUERIES = 32;
-
   /** The transitions that a request may have built. Each takes about a microsecond. */
   private static final int MAX_WORK = 100_000;
 
   /** Every shard turns a query's automaton into one over bytes, which costs so much more. */
   private static final int SHARD_WORK = 4;
 
-  private final Set<String> inQueries = new HashSet<>();
+  private record Spelling(String text, int syntaxFlags, int matchFlags) {}
+
+  private final Map<Spelling, Automaton> known = new HashMap<>();
+  private final Set<Spelling> inQueries = new HashSet<>();
   private double work;
 
-  RegularExpressions() {}
-
-  Query query(Field field, String pattern, Values options) {
+  static Query query(Context context, Field field, String pattern, Values options) {
     if (!field.type().isTextual() || field.equals(Fields.ID)) {
       throw new InvalidValueException("regular expressions need a text or keyword field");
     }
     int syntax = options.count("flags_value", syntaxOf(options), Integer.MAX_VALUE) & RegExp.ALL;
     int match = options.flag("case_insensitive", false) ? RegExp.CASE_INSENSITIVE : 0;
 
-    if (inQueries.add(syntax + " " + match + " " + pattern)) {
-      if (inQueries.size() > MAX_IN_QUERIES) {
-        throw ApiException.badRequest(
-            "a query may have at most " + MAX_IN_QUERIES + " regular expressions");
-      }
-      String place = "the pattern for field [" + field.name() + "]";
-      spend(
-          place,
-          (double) SHARD_WORK * automaton(place, pattern, syntax, match).getNumTransitions());
-    }
+    context.expansion().countRegexp(syntax + " " + match + " " + pattern);
+    context
+        .regexps()
+        .checkForShards(
+            "the pattern for field [" + field.name() + "]", new Spelling(pattern, syntax, match));
     return new Query.Regexp(field.name(), pattern, syntax, match);
+  }
+
+  private synchronized void checkForShards(String place, Spelling pattern) {
+    if (!inQueries.contains(pattern)) {
+      spend(place, (double) SHARD_WORK * automaton(place, pattern).getNumTransitions());
+      inQueries.add(pattern);
+    }
   }
 
   private static int syntaxOf(Values options) {
@@ -77,7 +83,17 @@ public final class RegularExpressions {
     return flags;
   }
 
-  public Automaton automaton(String place, String text, int syntaxFlags, int matchFlags) {
+  /** That of a pattern with every operator, which this node will run itself. */
+  public Automaton automaton(String place, String text) {
+    return automaton(place, new Spelling(text, RegExp.ALL, 0));
+  }
+
+  private synchronized Automaton automaton(String place, Spelling pattern) {
+    return known.computeIfAbsent(
+        pattern, _ -> build(place, pattern.text, pattern.syntaxFlags, pattern.matchFlags));
+  }
+
+  private Automaton build(String place, String text, int syntaxFlags, int matchFlags) {
     try {
       if (text.length() <= MAX_PATTERN_CHARS
           && text.chars().filter(c -> c == '(').count() <= MAX_GROUPS) {
@@ -92,7 +108,7 @@ public final class RegularExpressions {
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest(place + " is no regular expression: " + e.getMessage());
     } catch (TooComplexToDeterminizeException _) {
-      // Refused below.
+      work = MAX_WORK;
     }
     throw tooComplex(place);
   }

@@ -29,7 +29,7 @@ record ValueClauses(Context context) {
     String value = options.required("value");
     List.of("flags", "flags_value", "case_insensitive", "max_determinized_states")
         .forEach(options::node);
-    return field(name).each(field -> context.expansion().regexps().query(field, value, options));
+    return field(name).each(field -> RegularExpressions.query(context, field, value, options));
   }
 
   Query fuzzy(String name, Options options) {

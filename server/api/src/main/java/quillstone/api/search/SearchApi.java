@@ -17,6 +17,7 @@ import quillstone.api.index.Indices;
 import quillstone.api.input.Lines;
 import quillstone.api.input.Options;
 import quillstone.api.query.QueryParser;
+import quillstone.api.query.RegularExpressions;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Lane;
@@ -191,6 +192,7 @@ public final class SearchApi {
   private CompletableFuture<Response> searchMany(Request request) {
     SearchPolicy shared = defaults.get().forSearch().overriddenBy(request.parameters());
     var lines = new Lines(request.body());
+    var regexps = new RegularExpressions();
     var heldBytes = new AtomicLong();
     var ended = new CompletableFuture<Void>();
     // No search starts until every line has proved to be JSON.
@@ -201,7 +203,7 @@ public final class SearchApi {
       }
       Options header = lines.nextOptions();
       Options body = lines.nextFilledOptions();
-      starters.add(() -> searchOneOfMany(request, shared, header, body, heldBytes, ended));
+      starters.add(() -> searchOneOfMany(request, shared, header, body, regexps, heldBytes, ended));
     } while (lines.hasMoreThanBlanks());
     List<CompletableFuture<Result>> pending = starters.stream().map(Supplier::get).toList();
     return CompletableFuture.allOf(pending.toArray(CompletableFuture<?>[]::new))
@@ -225,6 +227,7 @@ public final class SearchApi {
       SearchPolicy shared,
       Options header,
       Options body,
+      RegularExpressions regexps,
       AtomicLong heldBytes,
       CompletableFuture<Void> ended) {
     try {
@@ -239,7 +242,8 @@ public final class SearchApi {
               request,
               selection,
               pitOf(body),
-              (parser, _) -> parser.search(request.parameters(), body, policy, null),
+              (parser, _) ->
+                  parser.sharing(regexps).search(request.parameters(), body, policy, null),
               ended,
               finding -> hold(finding, heldBytes))
           .exceptionally(failure -> Result.failed(ApiException.of(failure)));

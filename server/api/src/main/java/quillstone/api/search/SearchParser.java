@@ -8,6 +8,7 @@ import quillstone.api.input.Options;
 import quillstone.api.input.SourceChoice;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.api.query.QueryParser;
+import quillstone.api.query.RegularExpressions;
 import quillstone.api.search.SearchPolicy.Partials;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
@@ -25,7 +26,7 @@ import quillstone.model.search.Slice;
  *
  * @param filter the JSON of a query that every hit must match too, or empty
  */
-record SearchParser(Mapping declared, String filter) {
+record SearchParser(Mapping declared, String filter, RegularExpressions regexps) {
   /** What {@link SearchPolicy} reads, and options that cannot change an answer. */
   static final String POLICY_PARAMETERS =
       "timeout search_type allow_partial_search_results preference routing request_cache"
@@ -54,6 +55,11 @@ record SearchParser(Mapping declared, String filter) {
   private static final int MAX_SLICES = 1024;
   private static final String STORED = "stored_fields";
 
+  /** The same for one of a request's several searches. */
+  SearchParser sharing(RegularExpressions ofRequest) {
+    return new SearchParser(declared, filter, ofRequest);
+  }
+
   /** Reads a search, or one page of the scroll whose search it is. */
   SearchRequest search(
       Parameters url, Options body, SearchPolicy given, @Nullable ScrollId scroll) {
@@ -71,7 +77,7 @@ record SearchParser(Mapping declared, String filter) {
     PitId pit = PitId.of(body);
     long nowMillis = pit == null ? System.currentTimeMillis() : pit.nowMillis();
     nowMillis = scroll == null ? nowMillis : scroll.nowMillis();
-    var parser = new QueryParser(mapping, nowMillis);
+    var parser = new QueryParser(mapping, nowMillis, regexps);
     var aggregations =
         SearchAggregations.parse(mapping, parser, nowMillis, url.flag("typed_keys", false), body);
     long countUpTo = countUpTo(url, countUpTo(body, scroll == null ? DEFAULT_COUNT : COUNT_ALL));
@@ -189,7 +195,7 @@ record SearchParser(Mapping declared, String filter) {
 
   /** A search that counts every match and returns none. */
   SearchRequest count(Parameters url, Options body, SearchPolicy policy) {
-    var parser = new QueryParser(mappingFor(url, body), System.currentTimeMillis());
+    var parser = new QueryParser(mappingFor(url, body), System.currentTimeMillis(), regexps);
     Query query = limited(query(parser, url, body));
     body.finish();
     var search = new Search(query, 0, List.of(), null, COUNT_ALL, List.of(), Fetch.NOTHING);
@@ -209,7 +215,7 @@ record SearchParser(Mapping declared, String filter) {
 
   /** The filter goes by this node's clock, since a walk's comes from the client. */
   private Query limited(Query query) {
-    return new QueryParser(declared, System.currentTimeMillis()).limited(query, filter);
+    return new QueryParser(declared, System.currentTimeMillis(), regexps).limited(query, filter);
   }
 
   private Mapping mappingFor(Parameters url, Options body) {

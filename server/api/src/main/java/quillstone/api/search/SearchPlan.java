@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
 import quillstone.api.index.Index;
+import quillstone.api.query.RegularExpressions;
 import quillstone.http.ApiException;
 import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.Mapping;
@@ -31,11 +32,12 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
 
   static SearchPlan of(
       List<Index> indices, Gate gate, Function<SearchParser, SearchRequest> parse) {
+    var regexps = new RegularExpressions();
     if (indices.size() == 1) {
       Index only = indices.getFirst();
       return new SearchPlan(
           indices,
-          parse.apply(new SearchParser(only.spec().mapping(), only.filter())),
+          parse.apply(new SearchParser(only.spec().mapping(), only.filter(), regexps)),
           only.searches());
     }
     if (indices.size() > MAX_INDICES) {
@@ -44,7 +46,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
     }
     // A field must be known to one of them, and matches nothing in the others.
     Mapping all = unionOf(indices);
-    SearchRequest whole = parse.apply(new SearchParser(all, ""));
+    SearchRequest whole = parse.apply(new SearchParser(all, "", regexps));
     if (whole.search().after() != null
         && whole.search().sort().stream().anyMatch(key -> key.field().equals(SortKey.SCORE))) {
       throw ApiException.badRequest(
@@ -54,7 +56,8 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
     long bytes = 0;
     for (Index index : indices) {
       SearchRequest own =
-          parse.apply(new SearchParser(index.spec().mapping().allowingUnmapped(), index.filter()));
+          parse.apply(
+              new SearchParser(index.spec().mapping().allowingUnmapped(), index.filter(), regexps));
       requireComparable(whole, all, own, index);
       parts.add(new JoinedSearches.Part(index, own.search().shownFrom(0)));
       bytes += SearchWeight.of(own.search());

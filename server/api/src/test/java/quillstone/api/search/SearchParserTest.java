@@ -9,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quillstone.api.input.Options;
+import quillstone.api.query.RegularExpressions;
 import quillstone.http.Parameters;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
@@ -41,7 +42,7 @@ class SearchParserTest {
   }
 
   private static Query underEmbargo(String body, @Nullable ScrollId scroll) {
-    return new SearchParser(MAPPING, RELEASED)
+    return new SearchParser(MAPPING, RELEASED, new RegularExpressions())
         .search(
             new Parameters(Map.of()),
             Options.parse("search", body.getBytes(UTF_8)),
