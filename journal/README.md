@@ -102,6 +102,8 @@ and [the layout](layout.md) lists those that have changed since.
 - [Lists and positions in the code of Elias and Fano](compact-postings.md)
 - [One kind of segment file, one mask and one commit](segments-and-commits.md)
 - [How large the derived segments are](segment-sizes.md)
+- [Large segments on a roomy disk, split as it fills](splitting-segments.md)
+- [Rewrites move positions in bulk, and keep a dictionary with its sample](rewriting-in-bulk.md)
 - [Folds, merges and the files that they write](folds-and-files.md)
 - [Recent changes instead of a refresh](recent-changes.md)
 - [Saving the derived index's rows](saved-rows.md)

@@ -35,5 +35,20 @@ One run each of `perf/scripts/upkeep`, on a quiet machine, soon after the load.
 
 Segments grew by a tenth in between, so the times compare better than the rates. The parts were not timed one by one.
 
-We expected the larger run to be the faster, since the node's start counts for less. Each sender took 98 µs a document there, five times what an erasure takes. **The cause is not established.**
-The likely one is that each cut queues for the heap behind one of the large merges that follow a load. Borrowing it once for a whole stream would end that, but could hold up erasure meanwhile, and was not tried.
+We expected the larger run to be the faster, since the node's start counts for less. Each sender took 98 µs a document there, five times what an erasure takes.
+
+## Why a cut waited
+
+On separate machines of four cores a rebuild ran at 30 MB a second, with the senders' threads for cuts and for merges each at a fifth of a core. Three causes were found:
+
+| cause | change |
+| --- | --- |
+| A cut queued for the heap behind a large merge, again for each segment. | A merge that only tidies is given up when an export waits for its heap, and none begins until 5 s after the last export. |
+| With that mended, one sender still waited for 18 of 30 s. Both senders had begun an erasure when the node was lost, since a pass vouches only for the view in which it ran. | An erasure waits too, for as long as it could still end within its spare time. |
+| A cut rested like a merge, for 60% of its time on four cores. | It rests a quarter as much. Its thread has the lowest priority anyway. |
+
+A second heap for cuts would have been simpler, but the shares of the heap already add up to all of it. The first form of the waiting erasure made a checkpoint at each turn, and so a tiny segment four times a second.
+A second sender is also no longer left after 1.5 s of silence if it has been sending for long, since all of its stream would be lost.
+
+The changes were not timed one by one. A node of 2.6 million documents was then rebuilt at 75 MB a second from its start, and at 125 for the best 12 s. All three nodes shared four cores with a run of tests, and each sender got 0.4 of a core.
+**So the aim is not shown to be met.** On a saturated node a cut still starves: with a quarter of the queries refused, it fell to 15 MB a second.

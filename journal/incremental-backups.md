@@ -27,3 +27,13 @@ A shard is the unit of resuming and of sharing among machines. It takes about a 
 `receipts` and `restore` each ask which ids of one list another lacks, and held both in the heap: 2 million needed 768 MB. Two lists of one cluster are in the same order, but a restored
 cluster may have another shard count, and people edit lists. So both go through Lucene's `OfflineSorter`, in 16 MB. A restore also keeps a compressed copy of the list that it checked,
 since a scheduled export may replace the file before it is written.
+
+## A restore in pieces
+
+A restore ran at 86% of a load's speed. It sent one bundle of each shard at a time, and the controllers committed each. With six shards that kept 6 MB on its way, where a load keeps 50.
+Since a shard is the unit of resuming anyway, it now goes as pieces of one bundle, 32 at once over all shards, and the controllers hear only of its end.
+
+## A damaged list of ids
+
+It used to stop a restore, though a full backup is never read by it. An increment is now merged with its bases by id if its list is unsound. That gives the listed ids and any that an override lost,
+so it is exact if it has no more than the manifest counts. Otherwise the restore is still refused.

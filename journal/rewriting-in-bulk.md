@@ -18,6 +18,9 @@ A merge also finds its pairs again, for 180 cache misses, so its floor is about 
 | merging 393,000 with four of 32,768 | 36 | 24 |
 | erasing one in 230 of 393,000 | 14 to 18 | 9.5 to 15 |
 
+A whole process that erased from 600,000 documents took 16 µs for each, in six passes. Side by side with `f12fc68a` it was 17.0 against 20.9, a smaller gain than the thread's.
+Passes that make a new dictionary are the dear ones. **So erasure costs about half of the 30 to 41 µs of `78e2706b`, and the aim of a third is still missed.** A node of 240 million documents needs 64 minutes of threads, or three at once, which was not run.
+
 Each change by itself, from the profiles:
 
 | change | saves, µs a document |
