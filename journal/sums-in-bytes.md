@@ -74,6 +74,19 @@ Survivors also waited under a floor that they could not raise, which only put of
 
 Bytes cannot tell apart the scores of "the" in whole opinions, or those of "of" beside a constant. A lone word is now narrowed by its impacts first. It takes 1.6 times Lucene's time there, where it took 1.3.
 
+## The dearest queries
+
+[The hunt](query-hunt.md) on 200,000 passages gave Lucene's answers. Its worst kinds were timed again for longer, once, beside the build before these changes. They move by a quarter from run to run.
+
+| times Lucene's CPU | before | after |
+| --- | --- | --- |
+| A deep page of titles that tie | 3.0 | 3.5 |
+| The same for a keyword | 2.8 | 2.8 |
+| Nine of twelve words | 1.9 | 2.5 |
+| A filter with two optional rare words | 3.0 | 2.0 |
+
+**The goal of 2 is missed.** With only 60 ms of warm-up for each kind, on two cores, some took 5 to 11 times.
+
 ## What is left
 
 Fewer small segments and a floor from the other node are the largest gains in sight. The young table still has its own scorer. Stored prefixes and exact maxima are still untried.
