@@ -34,6 +34,11 @@ final class QueryWindow {
    */
   private static final double MOST_USED_NANOS = MILLISECONDS.toNanos(95);
 
+  // Where times vary widely, that mean leaves many queries partial. It halves as this share of them
+  // comes to take this long behind a queue, which all coordinators see alike.
+  private static final double OVERDUE_SHARE = 0.03;
+  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(150);
+
   /** It grows to hold the queries of this long, so that a short stall holds none back. */
   private static final double SLACK_NANOS = MILLISECONDS.toNanos(125);
 
@@ -53,6 +58,7 @@ final class QueryWindow {
 
   // Queries that ended, each fading with age, and when the last did.
   private double recentlyEnded;
+  private double recentlyOverdue;
   private long endedNanos;
 
   // The places that it may add without an answer, as of when it last tried.
@@ -139,11 +145,14 @@ final class QueryWindow {
     recentlyEnded = recentlyEnded * (1 - gapNanos / MEMORY_NANOS) + 1;
     endedNanos = nowNanos;
 
-    double slowness = tookNanos / Math.clamp(USED * timeoutNanos, 1, MOST_USED_NANOS);
     usualNanos += (Math.min((double) tookNanos, Places.USUAL_NANOS) - usualNanos) / (2 * size);
     // Relays tell of their queues only when they answer, which a jammed one seldom does. And a
     // queue may hide from the askers altogether, but not from the deadline.
     double recentQueueNanos = (double) recentQueues.with(queueNanos, nowNanos);
+    boolean overdue = tookNanos > OVERDUE_NANOS && recentQueueNanos >= QUEUE_NANOS;
+    recentlyOverdue = recentlyOverdue * (1 - gapNanos / MEMORY_NANOS) + (overdue ? 1 : 0);
+    double caution = 1 + Math.min(1, recentlyOverdue / recentlyEnded / OVERDUE_SHARE);
+    double slowness = caution * tookNanos / Math.clamp(USED * timeoutNanos, 1, MOST_USED_NANOS);
     double queued = Math.max((double) queueNanos, strain * recentQueueNanos) / QUEUE_NANOS;
     boolean lost = lostInQueue && size > AT_REST / 2;
     double pressure = lost ? slowness : Math.min(slowness, queued);

@@ -185,6 +185,30 @@ class AdmissionTest {
   }
 
   @Test
+  void whereTimesVaryWidelyTheQueueIsKeptShortEnoughForNearlyAll() {
+    long timeoutNanos = 175 * MILLIS;
+    long[] freeNanos = {0};
+    var times = new ArrayList<Long>();
+    takes =
+        now -> {
+          freeNanos[0] = Math.max(freeNanos[0], now) + MILLIS / 2;
+          times.add((long) ((double) (freeNanos[0] - now) * StrictMath.exp(world.random().nextGaussian() / 2)));
+          return times.getLast();
+        };
+    for (int millis = 0; millis < 6_000; millis++) {
+      queueNanos = freeNanos[0] - world.nanos();
+      offer(6, timeoutNanos);
+      world.runFor(MILLIS);
+      if (millis == 2_000) {
+        times.clear();
+      }
+    }
+
+    assertThat(times.size()).as("of the 8,000 that it can serve").isGreaterThan(7_800);
+    assertThat(times.stream().filter(nanos -> nanos >= timeoutNanos).count()).isLessThan(120);
+  }
+
+  @Test
   void anOverloadOfQueriesWithMuchTimeWaitsHereAndNotAtTheLeaves() {
     long[] freeNanos = {0};
     takes = now -> (freeNanos[0] = Math.max(freeNanos[0], now) + MILLIS / 2) - now;

@@ -12,12 +12,12 @@ import quillstone.scatter.ScatterSettings;
 import quillstone.scatter.load.Clients.Call;
 import quillstone.testkit.world.Delay;
 
-/** Six nodes that can serve about 5,000 queries a second, in simulated time. */
+/** Six nodes that can serve about 5,700 queries a second, in simulated time. */
 class UnsteadyNodesTest {
   private static final Shape SIX = new Shape(6, 3, 6, 2, 2_000, 1, false, ScatterSettings.DEFAULT);
 
   private final ModelCluster cluster = new ModelCluster(SIX, 1);
-  private final Clients clients = new Clients(cluster, 2_500);
+  private final Clients clients = new Clients(cluster, 2_850);
 
   UnsteadyNodesTest() {
     clients.surveyOneIn(25);
