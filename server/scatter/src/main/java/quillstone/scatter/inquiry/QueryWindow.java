@@ -35,9 +35,14 @@ final class QueryWindow {
   private static final double MOST_USED_NANOS = MILLISECONDS.toNanos(95);
 
   // Where times vary widely, that mean leaves many queries partial. It halves as this share of them
-  // comes to take this long behind a queue, which all coordinators see alike.
+  // comes to take this long behind a lasting queue, which all coordinators see alike.
   private static final double OVERDUE_SHARE = 0.03;
   private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(150);
+
+  /** While few are refused, so brief a queue holds nobody back. A burst of writes leaves one at a few copysets, and refusals would cost more than it does. */
+  private static final double HICCUP_NANOS = MILLISECONDS.toNanos(700);
+
+  private static final double LASTING_NANOS = SECONDS.toNanos(1);
 
   /** It grows to hold the queries of this long, so that a short stall holds none back. */
   private static final double SLACK_NANOS = MILLISECONDS.toNanos(125);
@@ -60,6 +65,9 @@ final class QueryWindow {
   private double recentlyEnded;
   private double recentlyOverdue;
   private long endedNanos;
+
+  /** Rises with the clock while a queue stands, and falls otherwise. */
+  private double queuedForNanos;
 
   // The places that it may add without an answer, as of when it last tried.
   private double savedPlaces;
@@ -149,7 +157,10 @@ final class QueryWindow {
     // Relays tell of their queues only when they answer, which a jammed one seldom does. And a
     // queue may hide from the askers altogether, but not from the deadline.
     double recentQueueNanos = (double) recentQueues.with(queueNanos, nowNanos);
-    boolean overdue = tookNanos > OVERDUE_NANOS && recentQueueNanos >= QUEUE_NANOS;
+    queuedForNanos += recentQueueNanos >= QUEUE_NANOS ? gapNanos : -gapNanos / 2;
+    queuedForNanos = Math.clamp(queuedForNanos, 0, LASTING_NANOS + HICCUP_NANOS);
+    boolean hiccup = queuedForNanos > 0 && queuedForNanos < HICCUP_NANOS && strain == 0;
+    boolean overdue = tookNanos > OVERDUE_NANOS && recentQueueNanos >= QUEUE_NANOS && queuedForNanos >= LASTING_NANOS;
     recentlyOverdue = recentlyOverdue * (1 - gapNanos / MEMORY_NANOS) + (overdue ? 1 : 0);
     double caution = 1 + Math.min(1, recentlyOverdue / recentlyEnded / OVERDUE_SHARE);
     double slowness = caution * tookNanos / Math.clamp(USED * timeoutNanos, 1, MOST_USED_NANOS);
@@ -160,7 +171,7 @@ final class QueryWindow {
     // With no queue it grows by whole steps, as in TCP's slow start. Going on until answers are
     // slow would let in more than can finish, since those come too late.
     boolean opening = recentQueueNanos < QUEUE_NANOS && strain * slowness < 1 && !lost;
-    size += STEP * Places.sizeOf(timeoutNanos) * (opening ? 1 : Math.max(-1, 1 - pressure));
+    size += STEP * Places.sizeOf(timeoutNanos) * (opening || hiccup ? 1 : Math.max(-1, 1 - pressure));
     size = Math.clamp(size, LEAST, Math.max(atRest / 2, useful));
   }
 }

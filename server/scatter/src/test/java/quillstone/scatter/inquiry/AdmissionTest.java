@@ -192,7 +192,10 @@ class AdmissionTest {
     takes =
         now -> {
           freeNanos[0] = Math.max(freeNanos[0], now) + MILLIS / 2;
-          times.add((long) ((double) (freeNanos[0] - now) * StrictMath.exp(world.random().nextGaussian() / 2)));
+          times.add(
+              (long)
+                  ((double) (freeNanos[0] - now)
+                      * StrictMath.exp(world.random().nextGaussian() / 2)));
           return times.getLast();
         };
     for (int millis = 0; millis < 6_000; millis++) {

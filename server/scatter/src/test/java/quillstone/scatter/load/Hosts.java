@@ -69,11 +69,16 @@ record Hosts(Cost asker, Cost leaf, long jobNanos, boolean noisy, int relays) {
     }
   }
 
-  /** Writes take a tenth of a leaf, and compiling or merging half of one second in fifty. */
+  /**
+   * Writes take a tenth of a leaf, and four times that in a burst of 200 ms every 2 s. Compiling or
+   * merging takes half of one second in fifty.
+   */
   void occupy(World world, ModelNode leaf) {
     if (noisy) {
-      long takenNanos = world.random().nextInt(50) == 0 ? 12 * MILLIS : 2 * MILLIS;
+      long upkeepNanos = world.random().nextInt(50) == 0 ? 10 * MILLIS : 0;
       for (long at = 0; at < SECONDS; at += 20 * MILLIS) {
+        boolean burst = (world.nanos() + at + SECONDS) % (2 * SECONDS) < 200 * MILLIS;
+        long takenNanos = upkeepNanos + (burst ? 8 * MILLIS : 4 * MILLIS / 3);
         world.after(at + world.random().nextLong(20 * MILLIS), () -> leaf.charge(takenNanos));
       }
       world.after(SECONDS, () -> occupy(world, leaf));
