@@ -24,23 +24,23 @@ final class QueryWindow {
   /** A queue of this length keeps the leaves busy. A longer one only makes queries slower. */
   private static final double QUEUE_NANOS = MILLISECONDS.toNanos(25);
 
-  /** The share of its time that the average query may spend in the window. */
-  private static final double USED = 0.55;
+  // The time that the average query may spend in the window: what it takes without a queue and so
+  // much more, within bounds. That is the same under any strain, since a coordinator that aimed
+  // lower than the others would give up its whole window to them.
+  private static final double QUEUED_NANOS = MILLISECONDS.toNanos(55);
+  private static final double LEAST_AIM_NANOS = MILLISECONDS.toNanos(95);
+  private static final double MOST_AIM_NANOS = MILLISECONDS.toNanos(120);
 
   /**
-   * A query with more time spends it before the window, and not in a queue that usual ones must
-   * stand in too. This is the same under any strain: a coordinator that aimed lower than the others
-   * would give up its whole window to them.
+   * A query with less time has a lower aim. One with more spends it before the window, and not in a
+   * queue that usual ones must stand in too.
    */
-  private static final double MOST_USED_NANOS = MILLISECONDS.toNanos(95);
+  private static final double FULL_TIME_NANOS = MILLISECONDS.toNanos(172);
 
   // Where times vary widely, that mean leaves many queries partial. It halves as this share of them
   // comes to take this long behind a lasting queue, which all coordinators see alike.
   private static final double OVERDUE_SHARE = 0.03;
-  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(150);
-
-  /** While few are refused, so brief a queue holds nobody back. A burst of writes leaves one at a few copysets, and refusals would cost more than it does. */
-  private static final double HICCUP_NANOS = MILLISECONDS.toNanos(700);
+  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(170);
 
   private static final double LASTING_NANOS = SECONDS.toNanos(1);
 
@@ -58,6 +58,7 @@ final class QueryWindow {
   private double atRest = AT_REST;
   private double size = AT_REST;
   private double usualNanos;
+  private double unqueuedNanos;
 
   private final RecentPeak recentQueues;
 
@@ -158,12 +159,18 @@ final class QueryWindow {
     // queue may hide from the askers altogether, but not from the deadline.
     double recentQueueNanos = (double) recentQueues.with(queueNanos, nowNanos);
     queuedForNanos += recentQueueNanos >= QUEUE_NANOS ? gapNanos : -gapNanos / 2;
-    queuedForNanos = Math.clamp(queuedForNanos, 0, LASTING_NANOS + HICCUP_NANOS);
-    boolean hiccup = queuedForNanos > 0 && queuedForNanos < HICCUP_NANOS && strain == 0;
-    boolean overdue = tookNanos > OVERDUE_NANOS && recentQueueNanos >= QUEUE_NANOS && queuedForNanos >= LASTING_NANOS;
+    queuedForNanos = Math.clamp(queuedForNanos, 0, 1.5 * LASTING_NANOS);
+    boolean overdue =
+        tookNanos > OVERDUE_NANOS
+            && recentQueueNanos >= QUEUE_NANOS
+            && queuedForNanos >= LASTING_NANOS;
     recentlyOverdue = recentlyOverdue * (1 - gapNanos / MEMORY_NANOS) + (overdue ? 1 : 0);
     double caution = 1 + Math.min(1, recentlyOverdue / recentlyEnded / OVERDUE_SHARE);
-    double slowness = caution * tookNanos / Math.clamp(USED * timeoutNanos, 1, MOST_USED_NANOS);
+    if (queuedForNanos == 0) {
+      unqueuedNanos +=
+          (Math.min((double) tookNanos, MOST_AIM_NANOS) - unqueuedNanos) / recentlyEnded;
+    }
+    double slowness = caution * tookNanos / aimNanos(timeoutNanos);
     double queued = Math.max((double) queueNanos, strain * recentQueueNanos) / QUEUE_NANOS;
     boolean lost = lostInQueue && size > AT_REST / 2;
     double pressure = lost ? slowness : Math.min(slowness, queued);
@@ -171,7 +178,16 @@ final class QueryWindow {
     // With no queue it grows by whole steps, as in TCP's slow start. Going on until answers are
     // slow would let in more than can finish, since those come too late.
     boolean opening = recentQueueNanos < QUEUE_NANOS && strain * slowness < 1 && !lost;
-    size += STEP * Places.sizeOf(timeoutNanos) * (opening || hiccup ? 1 : Math.max(-1, 1 - pressure));
+    // One that is narrower than at rest doubles, or refusals would outlast their cause.
+    int openingSteps = size < atRest && slowness < 1 ? 2 : 1;
+    size +=
+        STEP * Places.sizeOf(timeoutNanos) * (opening ? openingSteps : Math.max(-1, 1 - pressure));
     size = Math.clamp(size, LEAST, Math.max(atRest / 2, useful));
+  }
+
+  private double aimNanos(long timeoutNanos) {
+    return Math.clamp(unqueuedNanos + QUEUED_NANOS, LEAST_AIM_NANOS, MOST_AIM_NANOS)
+        * Math.clamp((double) timeoutNanos, 1, FULL_TIME_NANOS)
+        / FULL_TIME_NANOS;
   }
 }
