@@ -49,6 +49,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Pace batches by the cost of messages](batches-and-relays.md)
 - [Hedge a shard against its own query, and keep rerouting apart](hedging.md)
 - [Route by one estimate of the wait, and spare a leaf that is behind](routing.md)
+- [Take turns off a query's path](fewer-turns.md)
 - [What slow shards cost one machine](slow-shards.md)
 - [Hedging in the client](client-hedging.md)
 - [Guess a floor from a twentieth of the shards](pilot.md)
@@ -64,6 +65,7 @@ and [the layout](layout.md) lists those that have changed since.
 ## Overload
 
 - [Admit by a window, with a place to wait](admission-window.md)
+- [Admit by a queue that stands, with one aim under any strain](admission-aim.md)
 - [Shed by Little's law, once a queue stands](shedding.md)
 - [Refuse a flood of costly searches at the leaves](costly-searches.md)
 - [An overloaded leaf runs its stale searches last](the-survivor.md)
