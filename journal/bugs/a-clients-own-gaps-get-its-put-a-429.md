@@ -11,7 +11,16 @@
 **Built and taken out.** Commit `1951959e` sent those keepalives, and of the gaps in which they were answered counted only the longest. `curl --limit-rate` got its 201. But a tester, a model, put HAProxy 2.6 with its defaults before a node, and stalled the client's link three times for 4 s. The client gave up after 10 s and deleted the id: 8 of 8 documents came back, and none with `6880e6d3`. A 429 loses nothing, so the gaps add up again.
 
 **Fixed** by no longer asking whether the client is there. A late put does harm only if it replaces something later. So `SlowPuts` reads the id at the first gap, before any client has given up,
-and a put that silence would refuse is stored on condition that it follows that very version. A put with an external version can take no condition, so the id is only read again just before it.
-It still gets 429 if that first read cannot end within 9 s of silence, or it has no id, or its index does not exist yet.
+and a put that silence would refuse is stored on condition that it follows that very version.
+It still gets 429 if that first read cannot end within 9 s of the request's start, or it has no id or has an external version, or its index does not exist yet.
 
-**Tests.** `HangUpTest.aPutThatItsClientSendsInBurstsIsStored` and `aPutWithGapsUndoesNoDeleteThatItsClientMadeAfterGivingUp`. The latter replaces a test that wanted a 429 for the gaps alone.
+**Two ways in which that fix, `c7ff1e83`, undid deletes.** A tester, a model, found both on three processes.
+
+| input | came back | cause | now |
+| --- | --- | --- | --- |
+| Bytes trickle for 8 s, and then come at 12 s and 30 s. The delete is at 10 s. | 40 of 40 | The first read had to end within 9 s of *silence*, which leaves out time in which bytes come. So it read the delete, and the put followed that. | The 9 s count from the request's start. |
+| A put with an external version, and a plain delete within 9 ms of its last byte | 18 of 40 | It can take no condition, so the id was only read again before it. Its number then beat the delete. | 429, as in `6880e6d3`. |
+
+The same race with a plain put brought back none of 40.
+
+**Tests.** `HangUpTest.aPutThatItsClientSendsInBurstsIsStored` and `aPutWithGapsUndoesNoDeleteThatItsClientMadeAfterGivingUp`. The latter replaces a test that wanted a 429 for the gaps alone. `aPutThatTricklesBeforeItsGapsUndoesNoLaterWrite` has the trickle.

@@ -133,7 +133,6 @@ class HangUpTest {
       assertThat(putInBursts(served, "", () -> {})).isEqualTo(201);
       assertThat(putInBursts(served, "", () -> {})).isEqualTo(200);
       assertThat(putInBursts(served, "&op_type=create", () -> {})).isEqualTo(409);
-      assertThat(putInBursts(served, "&version=7&version_type=external", () -> {})).isEqualTo(200);
     }
   }
 
@@ -148,12 +147,34 @@ class HangUpTest {
                 putInBursts(
                     served, options, () -> served.collection.write(List.of(delete), 1).join()))
             .isEqualTo(429);
+        // This one comes between the last look and the put.
+        assertThat(putInBursts(served, options, () -> served.collection.afterReads.add(delete)))
+            .isEqualTo(429);
+        assertThat(served.client.call("GET /archive/_doc/1").status()).isEqualTo(404);
+        assertThat(served.collection.afterReads).isEmpty();
       }
-      // This one comes between the last look and the put.
-      assertThat(putInBursts(served, "", () -> served.collection.afterReads.add(delete)))
-          .isEqualTo(429);
-      assertThat(served.collection.afterReads).isEmpty();
-      assertThat(served.client.call("GET /archive/_doc/1").status()).isEqualTo(404);
+    }
+  }
+
+  /** A client's patience runs out while its bytes keep coming too. */
+  @ParameterizedTest
+  @CsvSource({"DELETE, ''", "PUT, '{\"title\":\"newer\"}'"})
+  void aPutThatTricklesBeforeItsGapsUndoesNoLaterWrite(Action action, String body)
+      throws IOException {
+    try (var served = Served.ready()) {
+      served.client.call("GET /archive");
+      served.client.write("PUT /archive/_doc/1 HTTP/1.1\r\nContent-Length: 10\r\n\r\n");
+      for (int second = 0; second < 8; second++) {
+        served.clock.advance(Duration.ofSeconds(1));
+        served.client.write(" ");
+      }
+      served.clock.advance(Duration.ofSeconds(3));
+      served.collection.write(List.of(new Write(action, "1", 0, body.getBytes(UTF_8))), 1).join();
+      served.client.write("{");
+      served.clock.advance(Duration.ofSeconds(7));
+      served.client.write("}");
+
+      assertThat(served.client.read().status()).isEqualTo(429);
     }
   }
 

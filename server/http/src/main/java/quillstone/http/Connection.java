@@ -275,8 +275,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
           exchange.arrive(new Waiting(arrivalNanos, Math.min(arrivalNanos, holdups.sinceNanos())));
           watchfulWrites += exchange.mustSeeHangUp() ? 1 : 0;
         } else if (holdups.isHeldUp()) {
-          long sinceNanos = holdups.sinceNanos();
-          exchange.noteGap(() -> Duration.ofNanos(resources.clock.nanos() - sinceNanos));
+          long sentNanos = holdups.earliestSentNanos();
+          exchange.noteGap(() -> Duration.ofNanos(resources.clock.nanos() - sentNanos));
         }
       } catch (ApiException refusal) {
         exchange.answer(refused(refusal));

@@ -98,10 +98,10 @@ final class Exchange {
   }
 
   /** Tells the handler, once, that the rest of the body may come only after a long silence. */
-  void noteGap(Supplier<Duration> silence) {
+  void noteGap(Supplier<Duration> age) {
     if (afterGap == null) {
       HeadCheck.Pass pass = admitted().pass;
-      afterGap = route().handler().afterGap(pass.parameters(), pass.caller(), silence);
+      afterGap = route().handler().afterGap(pass.parameters(), pass.caller(), age);
     }
   }
 

@@ -147,6 +147,11 @@ final class Holdups extends ChannelInboundHandlerAdapter {
     return readNanos - heldNanos;
   }
 
+  /** When its sender may have begun to wait, if it counts the time in which bytes came too. */
+  long earliestSentNanos() {
+    return Math.min(beganNanos, sinceNanos());
+  }
+
   /** The longer the handshake was held up, the more others a proxy has to get through first. */
   private boolean wasIdleSinceHandshake(long pausedNanos) {
     return arrivalClock.getAsLong() - readNanos - pausedNanos >= Math.max(GAP_NANOS, heldNanos);

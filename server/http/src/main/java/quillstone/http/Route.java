@@ -45,9 +45,9 @@ public record Route(
      * Called once if the body comes with long gaps, before the rest has come. It gives the handler
      * for the whole request.
      *
-     * @param silence how long its sender may have waited by now. Any thread may ask
+     * @param age how long ago its sender may have begun it. Any thread may ask
      */
-    default Handler afterGap(Parameters url, Caller caller, Supplier<Duration> silence) {
+    default Handler afterGap(Parameters url, Caller caller, Supplier<Duration> age) {
       return this;
     }
 

@@ -32,6 +32,7 @@ import quillstone.model.document.WriteTerms;
  *
  * <p>Invariant: it undoes nothing that its client wrote after giving up. The id is read at the
  * first gap, before any client gives up, and the put then replaces only the version that was read.
+ * A put with an external version can take no such condition, so it stays refused.
  */
 record SlowPuts(Indices indices, Function<Store, Route.Handler> handlers) implements Route.Handler {
   /** Makes the write that a request stands for. */
@@ -51,9 +52,9 @@ record SlowPuts(Indices indices, Function<Store, Route.Handler> handlers) implem
   }
 
   @Override
-  public Route.Handler afterGap(Parameters url, Caller caller, Supplier<Duration> silence) {
+  public Route.Handler afterGap(Parameters url, Caller caller, Supplier<Duration> age) {
     String id = url.text("id");
-    if (id == null || mayHaveGivenUp(silence.get()) || !indices.gate().admitsPut()) {
+    if (id == null || mayHaveGivenUp(age.get()) || !indices.gate().admitsPut()) {
       return this;
     }
     var early = new AtomicReference<Sighting>();
@@ -67,7 +68,7 @@ record SlowPuts(Indices indices, Function<Store, Route.Handler> handlers) implem
                           Names.requireId(id),
                           Timeouts.BEFORE_ANY_GIVES_UP.toNanos()))
               .thenAccept(
-                  seen -> seen.filter(_ -> !mayHaveGivenUp(silence.get())).ifPresent(early::set));
+                  seen -> seen.filter(_ -> !mayHaveGivenUp(age.get())).ifPresent(early::set));
     } catch (ApiException _) {
       return this; // It says so once the request is whole.
     }
@@ -77,14 +78,14 @@ record SlowPuts(Indices indices, Function<Store, Route.Handler> handlers) implem
                 .thenCompose(
                     outcome -> {
                       Sighting seen = early.get();
-                      return seen != null && isForSilence(outcome, request)
+                      return seen != null && write.isUnversioned() && isForSilence(outcome, request)
                           ? storeIfUnchanged(request, index, write, seen, outcome)
                           : completedFuture(outcome);
                     }));
   }
 
-  private static boolean mayHaveGivenUp(Duration silence) {
-    return silence.compareTo(Timeouts.BEFORE_ANY_GIVES_UP) >= 0;
+  private static boolean mayHaveGivenUp(Duration waited) {
+    return waited.compareTo(Timeouts.BEFORE_ANY_GIVES_UP) >= 0;
   }
 
   private static boolean isForSilence(Outcome outcome, Request request) {
@@ -104,11 +105,8 @@ record SlowPuts(Indices indices, Function<Store, Route.Handler> handlers) implem
               if (conflict != null && !early.head.version().takenDown()) {
                 return completedFuture(conflict);
               }
-              // One with an external version takes no condition. Its number orders it from here on.
               Write guarded =
-                  write.isUnversioned()
-                      ? write.onCondition(new Condition.Follows(early.head.version().writeId()))
-                      : write;
+                  write.onCondition(new Condition.Follows(early.head.version().writeId()));
               WriteTerms terms = WriteTerms.within(Timeouts.remainingNanos(request, 1));
               return store(index, guarded, terms.onBehalfOf(request.sender()))
                   .thenApply(
