@@ -1,7 +1,10 @@
 package quillstone.cli.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -96,7 +99,7 @@ final class TakedownList {
           if (seal != null) {
             throw new BadLineException("the exported list has already ended");
           }
-          JsonNode fields = JSON.readTree(line);
+          JsonNode fields = fieldsOf(line);
           if (fields.has("as_of")) {
             seal = seal(fields, receipts, digest.text());
           } else {
@@ -115,11 +118,34 @@ final class TakedownList {
 
   /** For the last line of a list, or a receipt by itself. */
   static void requireSignedBy(Path file, JsonNode signed, String publicKey) throws IOException {
-    if (!SignedJson.isSignedBy(signed, publicKey)) {
+    if (!isUnicode(signed) || !SignedJson.isSignedBy(signed, publicKey)) {
       throw publicKey.equals(signed.at("/origin/public_key").asText())
           ? altered(file)
           : new IOException(file + " is signed with another key than the cluster's, " + publicKey);
     }
+  }
+
+  private static JsonNode fieldsOf(String line) throws BadLineException, JacksonException {
+    String layout = "a list has each receipt on one line of its own";
+    JsonNode fields;
+    try {
+      fields = JSON.readTree(line);
+    } catch (JsonEOFException _) {
+      throw new BadLineException(
+          "the file is cut short here, or has been laid out anew: " + layout);
+    }
+    if (fields.isArray()) {
+      throw new BadLineException("this is a JSON array, and " + layout);
+    }
+    if (line.contains("\\u") && !isUnicode(fields)) {
+      throw new BadLineException("it is not valid Unicode, so it has been changed");
+    }
+    return fields;
+  }
+
+  /** Half of a surrogate pair would pass for the question mark that UTF-8 makes of it. */
+  private static boolean isUnicode(JsonNode fields) {
+    return UTF_8.newEncoder().canEncode(fields.toString());
   }
 
   private static IOException altered(Path file) {

@@ -28,7 +28,7 @@ class SignedListTest {
   private static final SigningKey OTHER_KEY = SigningKey.generate();
   private static final Origin CLUSTER = new Origin("aa", List.of(), KEY.publicText());
   private static final Origin BEFORE_UPGRADE = new Origin("aa", List.of(), null);
-  private static final Receipt RECEIPT = new Receipt(BACKED_UP, "sealed\n\"§\" 𝄞", "clerk", null);
+  private static final Receipt RECEIPT = new Receipt(BACKED_UP, "sealed?\n\"§\" 𝄞", "clerk", null);
 
   @TempDir Path folder;
   private final String list = listOf(CLUSTER, KEY);
@@ -49,6 +49,7 @@ class SignedListTest {
       textBlock =
           """
           clerk    | judge
+          ?        | \\ud800
           09:00:00 | 08:00:00
           10:00:00 | 11:00:00
           filing-2 | filing-3
@@ -65,10 +66,28 @@ class SignedListTest {
   }
 
   @Test
+  void soIsAListThatIsReorderedOrHasALineTwice() {
+    List<String> lines = list.lines().toList();
+    for (int second = 0; second < 2; second++) {
+      String forged = String.join("\n", lines.get(1), lines.get(second), lines.getLast());
+      assertThatThrownBy(() -> restore(CLUSTER, forged, null)).hasMessageContaining("changed");
+      assertThatThrownBy(() -> verify(forged)).hasMessageContaining("changed");
+    }
+  }
+
+  @Test
   void soIsAListThatItsForgerHasSignedAnew() {
     String forged = listOf(new Origin("aa", List.of(), OTHER_KEY.publicText()), OTHER_KEY);
     assertThatThrownBy(() -> restore(CLUSTER, forged, null)).hasMessageContaining("another key");
     assertThatThrownBy(() -> verify(forged)).hasMessageContaining("another key");
+  }
+
+  @Test
+  void aListThatIsLaidOutAnewIsToldWhatItNeeds() {
+    for (String saved :
+        List.of(list.replace("{", "{\n  "), "[" + list.strip().replace('\n', ',') + "]")) {
+      assertThatThrownBy(() -> verify(saved)).hasMessageContaining("each receipt on one line");
+    }
   }
 
   @Test
@@ -101,6 +120,8 @@ class SignedListTest {
             .toPrettyString();
     assertThat(verify("\uFEFF" + receipt)).contains("is good", "by clerk");
     assertThatThrownBy(() -> verify(receipt.replace("clerk", "judge")))
+        .hasMessageContaining("has been changed");
+    assertThatThrownBy(() -> verify(receipt.replace("?", "\\ud800")))
         .hasMessageContaining("has been changed");
   }
 
