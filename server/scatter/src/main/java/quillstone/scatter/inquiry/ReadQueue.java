@@ -8,9 +8,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * queue that a stall leaves shrinks faster, and is served. Not thread-safe.
  */
 final class ReadQueue {
-  // A wait of this length is a queue: while few are refused, and once many are.
+  // A wait of this length is a queue: while few are refused, and once many are. Both must
+  // be longer than a round of a busy socket thread, which rests between them.
   private static final double QUEUE_NANOS = MILLISECONDS.toNanos(50);
-  private static final double QUEUE_IN_OVERLOAD_NANOS = MILLISECONDS.toNanos(10);
+  private static final double QUEUE_IN_OVERLOAD_NANOS = MILLISECONDS.toNanos(14);
 
   // How fast the allowance falls and rises, against the clock.
   private static final double FALL = 0.75;
