@@ -23,5 +23,5 @@ Four nodes shared two cores of a busy machine, so restarts took up to 100 s.
 The first offered 100 searches a second, and the second 20. Two runs of seed 42 at 100 had too little CPU to come back to green, and were stopped after a few minutes.
 Their records show no wrong answer. In one, which shared its cores with other work, 350 requests went unanswered for 30 s, which the checker counts as violations. That run has not been repeated on enough cores.
 
-In the other, erasure passes failed with a `RejectedExecutionException` and health said so. We suspect a pass that meets the store of a deleted index as it closes, and have not confirmed that.
+In the other, erasure passes failed with a `RejectedExecutionException` and health said so. A test gave the same error when [two erasures met on a deleted index](bugs/an-erasure-fails-when-another-removes-a-deleted-index.md), and that is fixed.
 The check has not been run against a broken build, or with a lost node being rebuilt.

@@ -15,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -54,6 +55,9 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
   private final long bufferBytes;
   private final CachedUnion whole = new CachedUnion(SegmentStore::shards);
   private final CachedUnion incomplete = new CachedUnion(SegmentStore::incomplete);
+
+  /** For each index that has erasures under way, what completes once all of those have ended. */
+  private final Map<CollectionIndex, CompletableFuture<Void>> erasing = new ConcurrentHashMap<>();
 
   /** Replication asks for these with every write, and they seldom change. */
   private final class CachedUnion {
@@ -322,20 +326,30 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
     open.close();
   }
 
-  private CompletableFuture<ShardSet> erase(
+  /** A pass and a purge may overlap, so one that is to close the store waits for the others. */
+  private synchronized CompletableFuture<ShardSet> erase(
       CollectionIndex index, ShardSet shards, long spareNanos) {
+    CompletableFuture<Void> others = erasing.getOrDefault(index, completedFuture(null));
+    CompletableFuture<ShardSet> own =
+        open.isSpent(index)
+            ? others.thenCompose(_ -> eraseAndRemove(index, spareNanos))
+            : index.store().erase(index.inward(shards), spareNanos);
+    CompletableFuture<Void> all = CompletableFuture.allOf(others, own).exceptionally(_ -> null);
+    erasing.put(index, all);
+    var _ = all.thenRun(() -> erasing.remove(index, all));
+    return own.thenApply(left -> index.outward(left).intersect(shards));
+  }
+
+  private CompletableFuture<ShardSet> eraseAndRemove(CollectionIndex index, long spareNanos) {
     if (!open.all().contains(index)) {
       return completedFuture(ShardSet.EMPTY);
     }
-    boolean spent = open.isSpent(index);
     return index
         .store()
-        .erase(index.inward(spent ? ShardSet.ALL : shards), spareNanos)
+        .erase(index.inward(ShardSet.ALL), spareNanos)
         .thenCompose(
             left ->
-                spent && left.isEmpty()
-                    ? open.remove(index).thenApply(_ -> left)
-                    : completedFuture(index.outward(left).intersect(shards)));
+                left.isEmpty() ? open.remove(index).thenApply(_ -> left) : completedFuture(left));
   }
 
   private CompletableFuture<Void> apply(

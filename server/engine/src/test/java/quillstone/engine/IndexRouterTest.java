@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -191,6 +192,25 @@ class IndexRouterTest {
     catalog = catalogOf(catalog.shards().union(FIRST.shards()), List.of());
     assertThat(start().shards()).as("deleted while the node was away").isEmpty();
     assertThat(folder.toFile().list()).isEmpty();
+  }
+
+  @Test
+  void erasuresThatOverlapAllSucceedThoughOneRemovesTheStore() throws IOException {
+    IndexRouter index = start();
+    index.apply(List.of(put(FIRST, "1", "habeas"))).join();
+    index.checkpoint().join();
+    catalog = catalogOf(FIRST.shards(), List.of(LATE));
+    index.drop(FIRST.shards()).join();
+
+    var erasures = new ArrayList<CompletableFuture<ShardSet>>();
+    do {
+      erasures.add(index.erase(FIRST.shards(), MINUTES.toNanos(1)));
+      LockSupport.parkNanos(200_000);
+    } while (!erasures.getFirst().isDone() && erasures.size() < 1000);
+
+    assertThat(erasures)
+        .allSatisfy(left -> assertThat(left).succeedsWithin(1, MINUTES).isEqualTo(ShardSet.EMPTY));
+    assertThat(folder.toFile().list()).containsExactly("collection-" + LATE.firstShard());
   }
 
   @Test
