@@ -108,6 +108,7 @@ final class History {
     }
     raiseFloor(change.version(), began);
     succession.shown(change.head(), began);
+    checkNotUndoing(change, began);
     List<Attempt> authors = authorsOf(change);
     if (change.action() == Action.DELETE
         && authors.size() == 1
@@ -116,6 +117,26 @@ final class History {
     }
     checkAuthors();
     checkSuccession();
+  }
+
+  /** The floor cannot tell, since an old write gets a higher version when it is stored again. */
+  private void checkNotUndoing(Change found, long began) {
+    for (Attempt other : attempts) {
+      if (other.outcome instanceof Outcome.Written written
+          && other.ended() < began
+          && isEarlierYetAbove(found, other, written.head().version())) {
+        throw LINEARIZABLE_GET.broken("GET gave " + Describe.change(found) + " after " + other);
+      }
+    }
+  }
+
+  private boolean isEarlierYetAbove(Change change, Attempt other, Version ofOther) {
+    if (ofOther.takenDown() || !change.version().isAbove(ofOther)) {
+      return false;
+    }
+    List<Attempt> authors = authorsOf(change);
+    return !authors.isEmpty()
+        && authors.stream().allMatch(a -> a.mustStayBelow(change.version(), other, ofOther));
   }
 
   void saw(Change change) {
@@ -190,6 +211,7 @@ final class History {
         other -> tied || !other.write.isExclusive() || Succession.mayFollow(other.write, own);
     return versions.tailMap(own.version(), false).values().stream()
         .filter(later -> !isSameWrite(own.version(), later.version()))
+        .filter(later -> !isEarlierYetAbove(later, attempt, own.version()))
         .filter(later -> authorsOf(later).stream().anyMatch(mayFollow))
         .map(Change::version)
         .findFirst()
