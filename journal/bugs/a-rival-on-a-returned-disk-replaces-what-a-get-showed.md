@@ -16,6 +16,9 @@ Then the first disk is put back, and its write replaces that. So both have taken
 A disk is *superseded* if its log ends in an earlier boot than the node last reported. The log keeps that until the copies are dropped, so a restart does not forget it.
 Peers that ask are shown an empty copy and are not refused, since a last sound replica must copy from both others. An override takes the disk as it is.
 
+The first fix had two holes, which a second reader found. It left the rival in the log, so a restart within a minute replayed it into the fresh copy: the log is now trimmed after the drop.
+And it could [discard what an override had left out](a-returned-disk-is-discarded-with-what-an-override-left-out.md).
+
 **Limit.** A disk whose log is also damaged or unreadable is not discarded, as it only seems to be that old.
 
 **Test.** `BallotRulesTest.aRivalOnADiskThatComesBackCannotReplaceWhatAGetShowed`.

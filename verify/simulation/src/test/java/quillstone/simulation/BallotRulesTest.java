@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Condition;
@@ -253,6 +254,35 @@ class BallotRulesTest {
     assertThat(script.get().body()).isNotEqualTo(first.body());
   }
 
+  @ParameterizedTest(name = "conditional: {0}, promises forgotten: {1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aPutThatWasStoredAgainAndShownDoesNotUndoADelete(boolean conditional, boolean forgotten) {
+    script.acknowledge(script.put());
+    Write slow = script.put();
+    Fabric.Rule lost = fabric.drop(carrying(slow));
+    var answer = script.client(X).write(List.of(slow), 60 * SECONDS);
+    script.await(() -> lost.count() > 0);
+    update();
+    Fabric.Rule secondRound = fabric.hold(any(Request.ReadVersions.class).and(sentBy(X)));
+    lost.lift();
+    script.await(() -> secondRound.count() > 0);
+    Fabric.Rule unheard = fabric.drop(any(Reply.Stored.class).and(to(X)));
+    secondRound.lift();
+    script.world.runFor(SECONDS);
+    assertThat(script.get().body()).isEqualTo(slow.body());
+
+    Condition condition = conditional ? Condition.Unchanged.since(script.get().version()) : null;
+    assertThat(script.world.await(script.begin(Y, script.delete().onCondition(condition))))
+        .isInstanceOf(Outcome.Written.class);
+    if (forgotten) {
+      List.of(A, B, C).forEach(script::restart);
+    }
+    unheard.lift();
+
+    assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Written.class);
+    assertThat(script.get().body()).isEmpty();
+  }
+
   @Test
   void noStreamOfUpdatesKeepsAPutOut() {
     script.acknowledge(script.put());
@@ -342,6 +372,9 @@ class BallotRulesTest {
     script.healAndRecover();
 
     assertThat(script.get().body()).isEqualTo(shown.body());
+    script.restart(C);
+    script.healAndRecover();
+    assertThat(script.get().body()).as("once its log has been replayed").isEqualTo(shown.body());
   }
 
   @Test

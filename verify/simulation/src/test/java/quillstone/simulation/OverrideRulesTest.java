@@ -53,7 +53,25 @@ class OverrideRulesTest {
   }
 
   @Test
-  void suchADiskIsHandedOverEvenIfItsNodeHasLostItsSeat() {
+  void aDiskThatWasTakenOutBeforeItWasHandedOverIsNotDiscarded() {
+    script.acknowledge(script.put());
+    Runnable returnOfC = overrideWithout(script.takedown());
+    script.fabric.drop(any(Request.Scan.class).and(to(C)));
+    returnOfC.run();
+    script.world.runFor(5 * SECONDS);
+    Drive.Snapshot real = script.drive(C).snapshot();
+    script.restartEmpty(C);
+    bringBack(script.fabric::heal);
+    assertThat(script.get().action()).isEqualTo(Action.PUT);
+
+    script.restart(C, () -> script.drive(C).restore(real));
+    script.healAndRecover();
+
+    assertThat(script.get().action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void aDiskFromBeforeTheOverrideIsHandedOverEvenIfItsNodeHasLostItsSeat() {
     script.acknowledge(script.put());
     Drive.Snapshot real = overrideWithoutTheDiskOfC(script.takedown());
     script.cluster.destroy(Script.E);

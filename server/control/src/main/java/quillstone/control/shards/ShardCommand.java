@@ -2,6 +2,7 @@ package quillstone.control.shards;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
@@ -21,14 +22,26 @@ public sealed interface ShardCommand {
    * @param logEnd where the log on its disk ends
    * @param intact the shards whose files it found
    * @param clockMillis its time of day, for {@link ViewFloors}. Releases without epochs logged 0
+   * @param damaged the shards of which it found only a part, or null if there are none
+   * @param leftOut the shards that, by its log, this disk has yet to hand over, or null if none
    */
   @Tag(4238)
   record Boot(
-      NodeId node, long after, LogPosition logEnd, ShardSet intact, @Added(1) long clockMillis)
+      NodeId node,
+      long after,
+      LogPosition logEnd,
+      ShardSet intact,
+      @Added(1) long clockMillis,
+      @Added(2) @Nullable ShardSet damaged,
+      @Added(3) @Nullable ShardSet leftOut)
       implements ShardCommand {
+    public Boot {
+      damaged = damaged == null || damaged.isEmpty() ? null : damaged;
+    }
+
     /** As a release without epochs gave it. */
     public Boot(NodeId node, long after, LogPosition logEnd, ShardSet intact) {
-      this(node, after, logEnd, intact, 0);
+      this(node, after, logEnd, intact, 0, null, null);
     }
   }
 

@@ -1,6 +1,7 @@
 package quillstone.control.shards;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -100,7 +101,7 @@ final class Transition {
         g -> g.inView(nextView).withSeat(node, s -> s.booted(nextView, false)));
     ledger = ledger.with(node, new NodeLog(nextView, log.reported(), log.purged(), log.declared()));
     if (diskIsOld) {
-      leaveOutIfOfEarlierEpoch(boot);
+      leaveOutAgain(boot);
     }
     // The disk may be from before a purge, and its log need not show that.
     suspect(node, boot.intact());
@@ -146,14 +147,17 @@ final class Transition {
   }
 
   /** The node may have run on another disk since an override, and have handed over only that. */
-  private void leaveOutIfOfEarlierEpoch(Boot boot) {
+  private void leaveOutAgain(Boot boot) {
+    ShardSet owed = requireNonNullElse(boot.leftOut(), ShardSet.EMPTY);
     if (!boot.logEnd().equals(LogPosition.START)) {
       List<Group> since =
           ledger.groups().list().stream().filter(g -> g.epoch() > boot.logEnd().boot()).toList();
-      ShardSet shards = boot.intact().intersect(ShardSet.unionOf(since, Group::shards));
-      if (!shards.isEmpty()) {
-        ledger = ledger.with(ledger.groups().leavingOut(boot.node(), shards));
-      }
+      owed = owed.union(ShardSet.unionOf(since, Group::shards));
+    }
+    ShardSet shards =
+        boot.intact().union(requireNonNullElse(boot.damaged(), ShardSet.EMPTY)).intersect(owed);
+    if (!shards.isEmpty()) {
+      ledger = ledger.with(ledger.groups().leavingOut(boot.node(), shards));
     }
   }
 

@@ -231,6 +231,20 @@ class ShardLedgerTest {
   }
 
   @Test
+  void aDiskFromBeforeAnOverrideIsLeftOutAgainWithItsDamagedShards() {
+    List.of(A, B, C).forEach(node -> bootAt(1, node, at(node, 1)));
+    LogPosition takenOut = at(C, 1);
+    apply(new Trust(ALL, A, 0, true));
+    boot(C, LogPosition.START, ShardSet.EMPTY);
+    apply(new Report(C, at(C, 1)));
+    apply(new ShardCommand.Pooled(C, view(0), ALL));
+
+    apply(new Boot(C, Long.MAX_VALUE, takenOut, ShardSet.of(0), 1, ShardSet.of(1), null));
+
+    assertThat(ledger.groups().leftOutAt(C)).isEqualTo(ShardSet.range(0, 2));
+  }
+
+  @Test
   void groupsThatGrowTogetherKeepTheLaterEpoch() {
     List.of(A, B, C).forEach(node -> bootAt(1, node, at(node, 1)));
     apply(new Trust(ShardSet.of(3), A, 0, true));
@@ -267,7 +281,7 @@ class ShardLedgerTest {
   }
 
   private ShardOutcome bootAt(long clockMillis, NodeId node, LogPosition logEnd) {
-    return apply(new Boot(node, ledger.groups().revision(), logEnd, ALL, clockMillis));
+    return apply(new Boot(node, ledger.groups().revision(), logEnd, ALL, clockMillis, null, null));
   }
 
   private ShardOutcome apply(ShardCommand command) {

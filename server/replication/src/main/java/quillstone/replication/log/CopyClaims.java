@@ -17,15 +17,18 @@ import quillstone.model.wire.Added;
  * @param lost null if there are no such copies
  * @param superseded the shards whose files are from before the node last ran on another disk, or
  *     null if there are none
+ * @param leftOut the shards that an override has left out and that are not handed over yet, or null
+ *     if there are none. The controllers forget them if the node hands over another disk
  */
 public record CopyClaims(
     Cursors cursors,
     ShardSet recovered,
     @Added(1) @Nullable Cursors doubted,
     @Added(2) @Nullable Lost lost,
-    @Added(3) @Nullable ShardSet superseded) {
+    @Added(3) @Nullable ShardSet superseded,
+    @Added(4) @Nullable ShardSet leftOut) {
   public static final CopyClaims NONE =
-      new CopyClaims(Cursors.NONE, ShardSet.EMPTY, null, null, null);
+      new CopyClaims(Cursors.NONE, ShardSet.EMPTY, null, null, null, null);
 
   /**
    * The copies that damage took from seats which relied on them, and that do not serve again yet.
@@ -51,6 +54,7 @@ public record CopyClaims(
     doubted = Cursors.NONE.equals(doubted) ? null : doubted;
     lost = Lost.NONE.equals(lost) ? null : lost;
     superseded = superseded == null || superseded.isEmpty() ? null : superseded;
+    leftOut = leftOut == null || leftOut.isEmpty() ? null : leftOut;
   }
 
   /**
@@ -64,19 +68,23 @@ public record CopyClaims(
   }
 
   public CopyClaims with(Cursors newCursors) {
-    return new CopyClaims(newCursors, recovered, doubted, lost, superseded);
+    return new CopyClaims(newCursors, recovered, doubted, lost, superseded, leftOut);
   }
 
   public CopyClaims with(Lost newLost) {
-    return new CopyClaims(cursors, recovered, doubted, newLost, superseded);
+    return new CopyClaims(cursors, recovered, doubted, newLost, superseded, leftOut);
   }
 
   public CopyClaims withSuperseded(ShardSet shards) {
-    return new CopyClaims(cursors, recovered, doubted, lost, shards);
+    return new CopyClaims(cursors, recovered, doubted, lost, shards, leftOut);
   }
 
   public ShardSet supersededShards() {
     return superseded == null ? ShardSet.EMPTY : superseded;
+  }
+
+  public CopyClaims withLeftOut(ShardSet shards) {
+    return new CopyClaims(cursors, recovered, doubted, lost, superseded, shards);
   }
 
   public Lost losses() {
@@ -88,7 +96,7 @@ public record CopyClaims(
   }
 
   public CopyClaims doubting(Cursors more) {
-    return new CopyClaims(cursors, recovered, inDoubt().merged(more), lost, superseded);
+    return new CopyClaims(cursors, recovered, inDoubt().merged(more), lost, superseded, leftOut);
   }
 
   /** A recovery has made up for whatever was lost, so it ends the doubt. */
@@ -98,7 +106,8 @@ public record CopyClaims(
         recovered.union(shards),
         inDoubt().without(shards, _ -> true),
         lost,
-        superseded);
+        superseded,
+        leftOut);
   }
 
   public CopyClaims without(ShardSet shards) {
@@ -107,6 +116,7 @@ public record CopyClaims(
         recovered.minus(shards),
         inDoubt().without(shards, _ -> true),
         lost,
-        superseded);
+        superseded,
+        leftOut);
   }
 }

@@ -171,6 +171,7 @@ final class Duties {
     ShardSet overridden = local.overridden();
     local.store.noteOverridden(overridden);
     local.supersededCopies.forget(overridden);
+    local.holdings.setLeftOut(overridden);
     local.keptLogs.noteOverridden(overridden);
     local.store.noteRecovered(local.repaired());
     handOver.review();

@@ -204,7 +204,9 @@ public final class Replica implements Prover {
                           state.groups().revision(),
                           end,
                           intact,
-                          Math.max(1, outside.clock().millis())),
+                          Math.max(1, outside.clock().millis()),
+                          outside.store().incomplete(),
+                          log.knowledge().leftOut()),
                       ATTEMPT_NANOS);
                 }),
         receipt -> {
@@ -226,6 +228,7 @@ public final class Replica implements Prover {
   private void begin(Opened opened, ShardOutcome.Booted booted) {
     var local = new ReplicaContext(outside, opened, booted.boot(), holdings, history);
     local.supersededCopies.recall(opened, booted);
+    holdings.setLeftOut(local.overridden());
     // An old disk may have been copied file by file, so that its log and its index are of different
     // moments. Its data is of use, but not what its log claims.
     if (!booted.diskIsOld()) {

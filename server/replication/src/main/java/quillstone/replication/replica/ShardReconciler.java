@@ -90,7 +90,11 @@ final class ShardReconciler {
   }
 
   private CompletableFuture<Boolean> drop(ShardSet shards) {
-    return local.store.drop(shards.intersect(stored())).thenApply(_ -> true);
+    return local
+        .store
+        .drop(shards.intersect(stored()))
+        .thenComposeAsync(_ -> local.supersededCopies.clearLogOf(shards), local.loop)
+        .thenApply(_ -> true);
   }
 
   /** It gives way to a drop, since a repair may fail until that has made room or has ended it. */

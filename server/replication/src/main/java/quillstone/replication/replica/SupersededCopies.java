@@ -1,6 +1,7 @@
 package quillstone.replication.replica;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.model.cluster.ShardSet;
@@ -62,6 +63,16 @@ final class SupersededCopies {
 
   ShardSet discarded() {
     return discarded;
+  }
+
+  /** Completes once no start can replay their changes into the copies that take their place. */
+  CompletableFuture<Void> clearLogOf(ShardSet dropped) {
+    if (!shards().intersects(dropped)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var trimmed = new CompletableFuture<Void>();
+    local.trimmer.trimNow(() -> trimmed.complete(null));
+    return trimmed;
   }
 
   /** The copies have been dropped, or an override has taken them. */

@@ -97,6 +97,10 @@ public final class Holdings {
     knowledge = knowledge.withSuperseded(shards);
   }
 
+  public void setLeftOut(ShardSet shards) {
+    knowledge = knowledge.withLeftOut(shards);
+  }
+
   /** Drops the cursors on nodes that no longer matter to the shards. */
   public void prune(ShardSet shards, Predicate<NodeId> gone) {
     knowledge = knowledge.with(knowledge.cursors().without(shards, gone));
@@ -146,6 +150,7 @@ public final class Holdings {
           new CopyClaims(
               ofLost.cursors().merged(knowledge.cursors().about(lost)),
               ofLost.recovered().union(knowledge.recovered().intersect(lost)),
+              null,
               null,
               null,
               null);

@@ -67,7 +67,7 @@ public final class Trimmer {
   }
 
   /** The same for the log alone, which need not wait for any shard to recover. */
-  void trimNow(Runnable then) {
+  public void trimNow(Runnable then) {
     intake.after(
         intake.ticketOfAllTaken(),
         () -> {
