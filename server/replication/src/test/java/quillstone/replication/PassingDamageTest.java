@@ -390,14 +390,7 @@ class PassingDamageTest {
     assertNoneServes();
     for (NodeId node : NODES) {
       trio.machine(node).crash();
-      Drive drive = trio.drive(node);
-      drive.appendZeros(
-          drive.files().stream()
-              .map(Disk.FileInfo::name)
-              .filter(name -> name.endsWith(".log"))
-              .toList()
-              .getLast(),
-          100);
+      trio.drive(node).appendZeros(lastLogOf(node).name(), 100);
     }
     NODES.forEach(this::start);
     assertNoneServes();
@@ -405,6 +398,38 @@ class PassingDamageTest {
     damage.values().forEach(Damage::pass);
 
     assertAllRecover();
+  }
+
+  @Test
+  void butNotIfTheDamagedEndHadATakedownThatTheThirdMissed() {
+    trio.mustWrite(Trio.puts("d", DOCUMENTS));
+    var cut = trio.world.fabric().isolate(C);
+    Disk.FileInfo log = lastLogOf(A);
+    trio.mustWrite(Trio.takedown("d2"));
+    trio.drive(A).loseAllSinceCheckpoint();
+    trio.machine(A).crash();
+    trio.drive(A).flipBit(log.name(), (log.bytes() + 30) * Byte.SIZE);
+    damage.get(A).onLoss = _ -> {};
+    damage.get(A).strike();
+    wipe(B);
+    start(A);
+    cut.lift();
+    trio.world.runFor(5 * SECONDS);
+
+    damage.get(A).pass();
+
+    trio.world.runFor(20 * SECONDS);
+    assertThat(trio.heldBy(A, "d2").action()).as("what is left").isEqualTo(Action.PUT);
+    assertThat(trio.write(Trio.put("d2", "back"))).isNotInstanceOf(Outcome.Written.class);
+    int shard = trio.heldBy(A, "d2").key().shard();
+    assertThat(NODES).noneMatch(node -> trio.fresh(node).contains(shard));
+  }
+
+  private Disk.FileInfo lastLogOf(NodeId node) {
+    return trio.drive(node).files().stream()
+        .filter(file -> file.name().endsWith(".log"))
+        .toList()
+        .getLast();
   }
 
   @Test
