@@ -61,3 +61,9 @@ The second row's changes were not tried apart, and its leaves had been compiling
 
 **Next,** in this order: take the pilot and the marks off the query's path, or run them side by side; send a hedge without waiting for a long tick; admit by a signal that a hundred copysets' noise does not trip; and only then the leaf's fixed cost.
 Leaves of two cores were not tried.
+
+## Three hundred again
+
+**The question.** A query now takes fewer turns, admission goes by a queue that stands, and a leaf's search is cheaper. A simulation with the noise of those machines reproduces their old figures,
+and expects 99.9% at 10,000 to 12,000 a second, with a cliff at 15,000 where a slow machine's fellow is paused. Its noise is fitted to one run, and only a hundred real copysets can tell whether it is right.
+If the leaves are then the limit, leaves of two cores should carry 25,000, and would show whether the rest of the path can.

@@ -6,7 +6,7 @@ and [found its code and data gone from the caches](cost-of-a-request.md). At 10,
 
 ## The options
 
-`68ad1ba7` read four paces from a file, so that one run could try each three times for 2 s, in an order that turned back on itself. 1M documents, 1,000 shards, 6 nodes, 12,000 *busy* queries a second with their writes.
+`6f36ce91` read four paces from a file, so that one run could try each three times for 2 s, in an order that turned back on itself. 1M documents, 1,000 shards, 6 nodes, 12,000 *busy* queries a second with their writes.
 Cells are µs of CPU a query, without merges and compilers, in the run of three whose total with no pace was the middle one. The last column has all three.
 
 | change | search | clients | replica | coordinator's loop | control | the rest | all, in each run |
@@ -21,7 +21,7 @@ Cells are µs of CPU a query, without merges and compilers, in the run of three 
 | and the other loops | 678 | 215 | 90 | 64 | 22 | 150 | 1,219, 1,032, 1,105 |
 | and pinned | 624 | 192 | 81 | 59 | 20 | 133 | 1,109, 955, 1,036 |
 | Twice those paces, not pinned | 634 | 181 | 66 | 49 | 12 | 116 | 1,059, 965, 973 |
-| Two client threads (`4fba7b57`) | 575 | 211 | 121 | 88 | 55 | 150 | 1,339, 1,198, 1,180 |
+| Two client threads (`b28b5ed7`) | 575 | 211 | 121 | 88 | 55 | 150 | 1,339, 1,198, 1,180 |
 | with ticks, rounds and writes | 586 | 155 | 98 | 54 | 23 | 143 | 1,118, 1,058, 976 |
 
 ## The choice
