@@ -22,3 +22,7 @@ Three copysets are the fewest in which a pilot's floor comes from other machines
 | A node that returned with an empty disk, at 6,000 a second | 30 MB a second, with 99.95% good. The receiver was 80% idle, and the senders were merging. |
 
 So three shards fit a machine, and 12,000 a second needs the better floor of a hundred shards.
+
+## A hundred machines
+
+**The question.** Nine shards cannot give the floor of a hundred, nor their share of pauses that meet. Does that floor carry 102 such machines past 12,000 a second, and does the load take as long as on nine?
