@@ -67,3 +67,23 @@ Leaves of two cores were not tried.
 **The question.** A query now takes fewer turns, admission goes by a queue that stands, and a leaf's search is cheaper. A simulation with the noise of those machines reproduces their old figures,
 and expects 99.9% at 10,000 to 12,000 a second, with a cliff at 15,000 where a slow machine's fellow is paused. Its noise is fitted to one run, and only a hundred real copysets can tell whether it is right.
 If the leaves are then the limit, leaves of two cores should carry 25,000, and would show whether the rest of the path can.
+
+`22be09b2`, with 24 relays in six cells. These machines were of the newer generation, and their hosts took only 3% of a leaf's time, so **the gain over the first run is not the code's alone**.
+[The manual](../docs/performance-faults.md#300-machines-of-one-core) has the rates: 17,000 was met and 14,000 missed, each once. A leaf's search took about 34 µs, and its loop 14.
+
+**25,000 fails with the leaves 43% idle.** Each row is one step of 22 or 25 s at that rate.
+
+| trial | good | what it says |
+| --- | --- | --- |
+| Slow shards, pauses and writes | 85.3%, 76.6% | Two misses in three are refusals. |
+| Twice the relays, on the same machines. They stayed for the rows below. | 83.3% | Their loops had been 37 to 64% busy, and one on a starved machine often lost its whole cell. But they are not the limit. |
+| No writes | 97.7% | |
+| No faults | 93.4% | The misses come in every other second, with the bursts of writes. |
+| All writes and an eighth of the queries through seven coordinators, and the other queries through five | 98.4% at the seven, 71% at the five | Nor is a coordinator's network. |
+
+In a burst of 200 ms at 21,000 a second, 14 to 18 of the 300 leaves were full: a third or more of such a core went to the network, the log and indexing. For up to a second afterwards
+the leaves searched a third less than before, and were more than half idle. So the window closes on a queue that would have passed, and opens slowly. It aimed at 95 ms, where a query already took 65 to 85.
+
+**Wrong guesses.** The relays, and then the coordinators' network, as above. Spreading a burst out would need most of a write's 250 ms, so we did not build it. Since the leaves were not the limit, we did not try two cores.
+
+Every leaf gets every query, so all meet a rare branch together: once, 273 of them were compiling in the same 200 ms. At the compiler's low priority the searches kept their share.
