@@ -26,3 +26,17 @@ So three shards fit a machine, and 12,000 a second needs the better floor of a h
 ## A hundred machines
 
 **The question.** Nine shards cannot give the floor of a hundred, nor their share of pauses that meet. Does that floor carry 102 such machines past 12,000 a second, and does the load take as long as on nine?
+
+**It held 4,000, a third of the target.** [The manual](../docs/performance-faults.md#a-tenth-of-the-archive) has the figures. These machines were a generation older than the nine.
+Their hosts took 9% of a data node's time on average, and about half from the worst five.
+
+- **The weakest copyset sets the rate.** At 12,000 offered the cluster completed 8,500, with its data nodes 63% busy. Two copysets of the 34 were in most of the logged partial answers that lacked only one.
+  With one copyset for each machine, nobody else can take their work. Three copysets of one shard each could pass it on, but a search would pay its fixed cost three times. That was not tried.
+- **A shard's search took 240 µs,** hedges and pilots included, against 260 on the newer nine with their poor floor. We cannot separate the floor's gain from the processors' loss. Nodes kept 8 to 15 segments.
+- **The load took 18 minutes, not 6.5,** with most machines under half busy. Every bulk has documents for every copyset, so all wait for the slowest.
+  One machine had only 40% of its cores, and we replaced it after five minutes. Soon afterwards the whole load nearly stopped for half a minute, while two replicas of another copyset each fetched what it had missed.
+  One of those ended with 88 segments where others had about 40, and every put looks its id up in all of them. We did not find why both fell behind.
+- **The newer admission changed nothing here:** 97.7% at 6,000 before the coordinators got `817decd1`, and 97.6% after.
+- **A rebuild is three times as fast** as in the rehearsal, now that merges and erasure yield to copies.
+
+**Wrong guess.** That a rehearsal on nine machines predicts a hundred. It predicted the disk and the memory to within 1%. But among a hundred some are always starved, and both the load and the searches go at their pace.
