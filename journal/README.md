@@ -59,6 +59,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Titles and snippets](fetching-text.md)
 - [Text only for the hits that win](text-for-winners.md)
 - [What a query costs its coordinator](cost-of-a-request.md)
+- [Longer rounds on a full machine](pace-of-a-full-machine.md)
 - [Where a whole query's time goes](end-to-end-speed.md)
 - [Why more machines gave less goodput](wide-clusters.md)
 
@@ -176,3 +177,4 @@ and [the layout](layout.md) lists those that have changed since.
 - [Long runs and backups with the first index](figures-of-the-first-index.md)
 - [The new index and ticks on real machines](real-machines.md)
 - [The peak on one-core machines](one-core-machines.md)
+- [A tenth of the archive](a-tenth-of-the-archive.md)

@@ -31,7 +31,7 @@ So three shards fit a machine, and 12,000 a second needs the better floor of a h
 Their hosts took 9% of a data node's time on average, and about half from the worst five.
 
 - **The weakest copyset sets the rate.** At 12,000 offered the cluster completed 8,500, with its data nodes 63% busy. Two copysets of the 34 were in most of the logged partial answers that lacked only one.
-  With one copyset for each machine, nobody else can take their work. Three copysets of one shard each could pass it on, but a search would pay its fixed cost three times. That was not tried.
+  Three of their six machines lost a quarter of their time or more. With one copyset for each machine, nobody else can take their work. Three copysets of one shard each could pass it on, but a search would pay its fixed cost three times. That was not tried.
 - **A shard's search took 240 µs,** hedges and pilots included, against 260 on the newer nine with their poor floor. We cannot separate the floor's gain from the processors' loss. Nodes kept 8 to 15 segments.
 - **The load took 18 minutes, not 6.5,** with most machines under half busy. Every bulk has documents for every copyset, so all wait for the slowest.
   One machine had only 40% of its cores, and we replaced it after five minutes. Soon afterwards the whole load nearly stopped for half a minute, while two replicas of another copyset each fetched what it had missed.
