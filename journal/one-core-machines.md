@@ -87,3 +87,9 @@ the leaves searched a third less than before, and were more than half idle. So t
 **Wrong guesses.** The relays, and then the coordinators' network, as above. Spreading a burst out would need most of a write's 250 ms, so we did not build it. Since the leaves were not the limit, we did not try two cores.
 
 Every leaf gets every query, so all meet a rare branch together: once, 273 of them were compiling in the same 200 ms. At the compiler's low priority the searches kept their share.
+
+## Three hundred, with the mended window
+
+**The question.** The window now aims at a query's time without a queue and 55 ms more, so a burst of writes should no longer close it. That was tuned in a model whose bursts we made up, and one machine has neither a hundred copysets nor their dear messages.
+Are the leaves still idle while queries are refused? Which rate holds for the whole three minutes? And do the four rows without pauses hold at 25,000, where no leaf is left alone with the whole rate until the last?
+We do not expect 25,000 with pauses: a lone survivor would need 1.2 cores.
