@@ -12,7 +12,7 @@ Whichever replica was last got a mark, and could answer no search until it had i
 
 The load waits where waiting is free: in the sender's socket, and then in the coordinator, where a write can still be refused for certain.
 A put holds its place in a small window until it is searchable. So nothing above the index has to estimate what a document costs: a costly one holds its place for longer.
-The limits are in [overload.md](../docs/overload.md#bulk-loads).
+The limits are in [overload.md](../docs/operations/overload.md#bulk-loads).
 
 A removal still met the puts ahead of it whenever the index waited for a fold, which takes seconds. Three ways past that were weighed, and only the last was built.
 

@@ -1,7 +1,7 @@
 # Collections, lineages and aliases
 
 A cluster served one collection, so no archive's own code could start: it begins with `PUT /index`.
-This entry is the whole design, and [the manual](../docs/indices.md) has what users see. The last section says [what is not built](#what-is-not-built).
+This entry is the whole design, and [the manual](../docs/guides/indices.md) has what users see. The last section says [what is not built](#what-is-not-built).
 
 Two promises come with it:
 

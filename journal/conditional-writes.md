@@ -13,7 +13,7 @@ A fix had to leave plain puts, deletes and takedowns their two round trips, and 
 | Promises, the stamp that was read, and the `GET` unchanged | A `GET` shows a loser, and its rival replaces it later: 747 of 60,000. |
 | **CASPaxos for these writes alone, ranked just above what they read, and a `GET` that decides what it shows** | Chosen: 0 of 500,000. Their rank [changed later](#a-write-that-got-500-came-back). |
 
-[The manual](../docs/replication.md#exclusive-writes) has the protocol. The model left five things open.
+[The manual](../docs/internals/replication.md#exclusive-writes) has the protocol. The model left five things open.
 
 ## A write that got 500 came back
 

@@ -120,7 +120,7 @@ Six nodes with 1,000 shards were ready in 13 s, and a node had 80 threads and 10
 | 200 s at 10,960 queries a second, 80% of that run's goodput | `e4efca9` | No miss in 2.2 million queries. p99 was 49 ms, and 78 ms for writes. A [30-minute run](../docs/performance-store.md) was at 6,000 a second. |
 | TLS and API keys (`cluster up --secure`), steps of 8 s | `e4efca9` | Goodput 13,270 against 13,700 without, which is within the noise. CPU per query 1.62 ms against 1.40. |
 | a node's memory after the load and two minutes at goodput | `a610841` | 5.8 GB, the heap included, and 1.2 GB of mapped files. |
-| the driver against `bench canned`, for 6 s | `3567d9a` | 25,000 queries and 6,000 writes a second on 2.5 cores, and at most 10 ms late for 99.9% of them. It needs the [heap options](../docs/bench.md#goodput) that `benchmarks/goodput` gives it. |
+| the driver against `bench canned`, for 6 s | `3567d9a` | 25,000 queries and 6,000 writes a second on 2.5 cores, and at most 10 ms late for 99.9% of them. It needs the [heap options](../docs/internals/bench.md#goodput) that `benchmarks/goodput` gives it. |
 
 At `184f2fc`'s goodput the driver took about 2 of the 32 cores, and was at most 7 ms late for 99.9% of the requests, so it was not the limit.
 

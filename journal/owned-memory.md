@@ -73,7 +73,7 @@ A search that needs more blocks than the whole pool has is declined by every rep
 
 **The driver [gave these searches ten seconds](bugs/the-driver-gave-every-search-ten-seconds.md),** so the clusters shed almost nothing.
 
-`f9b1651` searched mapped files, and trusted a block once it had passed. `63d50fd7` searches only [memory that it has filled and verified](../docs/storage.md#memory).
+`f9b1651` searched mapped files, and trusted a block once it had passed. `63d50fd7` searches only [memory that it has filled and verified](../docs/internals/storage.md#memory).
 They ran by turns, three times each, on one quiet 32-core machine, with 6 nodes, 1,000 shards, 300,000 standard documents and the *unique* mix. The table has medians and ranges.
 
 | | `f9b1651` | `63d50fd7` |

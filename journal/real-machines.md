@@ -162,7 +162,7 @@ With no relays, 8,000 a second was met for 12 s only with ticks of 20 ms, which 
 
 ### 30 machines of one core
 
-Commit `b912da3`, run by [`perf/scripts/many-hosts`](../docs/bench.md#many-hosts) with `--copysets 1` and 500,000 documents, in 10 racks. Beside the data nodes are 4 coordinators of 4 cores, 3 controllers of 2, and 2 drivers of 5.
+Commit `b912da3`, run by [`perf/scripts/many-hosts`](../docs/internals/bench.md#many-hosts) with `--copysets 1` and 500,000 documents, in 10 racks. Beside the data nodes are 4 coordinators of 4 cores, 3 controllers of 2, and 2 drivers of 5.
 A data node has the documents that it has among 300, but ten times the shards, so slow shards cost it far more. Each row is one run, and its figures are the first driver's.
 
 | fault | queries a second | writes per 100 | seconds | complete in time | must | p50 and p99, ms | slowest, ms |

@@ -2,7 +2,7 @@
 
 **Problem.** Four queries in ten of the *busy* mix are repeats, and each was ranked in full. Only the coordinator that had answered it before gave it a floor, which saves a quarter.
 
-**Decision.** A node remembers a few more hits than were asked for, with the segments and shards that it searched and a bound on all their other documents ([the manual](../docs/searching.md#repeated-queries)).
+**Decision.** A node remembers a few more hits than were asked for, with the segments and shards that it searched and a bound on all their other documents ([the manual](../docs/internals/searching.md#repeated-queries)).
 
 ## Why not a cache of answers
 

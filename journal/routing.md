@@ -6,7 +6,7 @@ Every simulated figure here is from one seed.
 
 ## What was kept of a peer
 
-[The manual](../docs/query-path.md#who-is-asked) has the result: liveness, a wait that fades, and an account. The wait replaced the flags for having declined, with its back-off, for sitting on work, and for having missed a hedge.
+[The manual](../docs/internals/query-path.md#who-is-asked) has the result: liveness, a wait that fades, and an account. The wait replaced the flags for having declined, with its back-off, for sitting on work, and for having missed a hedge.
 The code is no shorter. Trials stay, since nothing else tells a slow rack from a query that is slow everywhere. So does a leaf's report of its queue, which admission needs.
 
 | the wait fades at this share of the clock | median, while one node of six stalls for 30 ms in every 50 |

@@ -14,7 +14,7 @@ Training is deterministic, though: a dictionary is believed only if the sources 
 `LoneDictionaryTest` has a segment that `f9b1651` wrote, and so fails if a new Zstandard trains otherwise.
 
 **What no fix can reach.** If the only dictionary's own bytes are destroyed on all three replicas before the rewrite, the text that refers to them exists nowhere. We also give up if a source of the training sample is damaged as well as the directory.
-Neither breaks a promise: all three replicas have lost the same data, it is noticed, no answer is wrong, and the shard waits for an override. The manual states the limit under [Repair](../../docs/storage.md#repair).
+Neither breaks a promise: all three replicas have lost the same data, it is noticed, no answer is wrong, and the shard waits for an override. The manual states the limit under [Repair](../../docs/internals/storage.md#repair).
 
 **Cost.** After the upgrade each large segment of short documents is written once more. A salvage without a spare scans the versions twice. Neither was timed. No format changes.
 

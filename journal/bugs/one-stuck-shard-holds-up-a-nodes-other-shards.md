@@ -10,7 +10,7 @@
 
 **What is left.** A move copies all but the stuck shard, and takes its seat only once it has that one too, from either source.
 That breaks no promise. With one sound source the move ends, as `StuckShardTest.aMoveTakesItFromTheOtherSource` shows. Otherwise two copies of the shard are failing, or the target's disk is, and recovery is promised only once faults end.
-[The manual](../../docs/membership.md#adding-losing-and-draining-nodes) states the wait.
+[The manual](../../docs/operations/membership.md#adding-losing-and-draining-nodes) states the wait.
 
 **Cost.** After a failed read, each shard of that pull takes one pull of its own. While one stays stuck it is tried ten times a second, and a proof by that peer can wait 100 ms for it.
 

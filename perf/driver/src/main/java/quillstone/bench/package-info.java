@@ -1,2 +1,4 @@
-/** The {@code bench} command: its options, and how they become a run. See docs/bench.md. */
+/**
+ * The {@code bench} command: its options, and how they become a run. See docs/internals/bench.md.
+ */
 package quillstone.bench;

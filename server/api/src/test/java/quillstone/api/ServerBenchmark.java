@@ -24,8 +24,8 @@ import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 
 /**
- * What the API itself costs, on one event loop with a backend that answers at once. docs/bench.md
- * gives the command.
+ * What the API itself costs, on one event loop with a backend that answers at once.
+ * docs/internals/bench.md gives the command.
  */
 class ServerBenchmark {
   private static final int REQUESTS = 100_000;

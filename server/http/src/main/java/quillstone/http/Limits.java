@@ -2,7 +2,7 @@ package quillstone.http;
 
 import java.time.Duration;
 
-/** What the server takes from clients. docs/api.md lists these. */
+/** What the server takes from clients. docs/guides/api.md lists these. */
 public final class Limits {
   /** A body that becomes a JSON tree, which can take 30 times its size in memory. */
   public static final int BODY_BYTES = 2 << 20;

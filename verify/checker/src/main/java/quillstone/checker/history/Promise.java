@@ -1,6 +1,6 @@
 package quillstone.checker.history;
 
-/** What a history can break. docs/checker.md gives the wording and source of each. */
+/** What a history can break. docs/internals/checker.md gives the wording and source of each. */
 public enum Promise {
   FRESH_SEARCH,
   FINDS_NEW_VERSION,

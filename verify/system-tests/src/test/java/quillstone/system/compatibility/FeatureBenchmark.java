@@ -24,7 +24,7 @@ import quillstone.system.harness.RealText;
 
 /**
  * Times each search feature on both engines, one request at a time and by turns, and prints a
- * table. docs/bench.md gives the command.
+ * table. docs/internals/bench.md gives the command.
  */
 class FeatureBenchmark {
   private static final int SHARDS = Integer.getInteger("shards", 6);
