@@ -27,7 +27,7 @@ So three shards fit a machine, and 12,000 a second needs the better floor of a h
 
 **The question.** Nine shards cannot give the floor of a hundred, nor their share of pauses that meet. Does that floor carry 102 such machines past 12,000 a second, and does the load take as long as on nine?
 
-**It held 4,000, a third of the target.** [The manual](../docs/performance-faults.md#a-tenth-of-the-archive) has the figures. These machines were a generation older than the nine.
+**It held 4,000, a third of the target.** [The record](runs/separate-machines.md#a-tenth-of-the-archive) has the figures. These machines were a generation older than the nine.
 Their hosts took 9% of a data node's time on average, and about half from the worst five.
 
 - **The weakest copyset sets the rate.** At 12,000 offered the cluster completed 8,500, with its data nodes 63% busy. Two copysets of the 34 were in most of the logged partial answers that lacked only one.

@@ -33,7 +33,7 @@ Refusing cannot be made to cost a few microseconds: four system calls are two th
 So our client sends two searches for each that is served. We built that on tokens that successes earn, and not on a remembered share of refusals, because it then stops within a round trip of the overload's end.
 
 Late answers were left, of 250 to 300 ms, where a collection's remark of 50 to 90 ms met a query at its cutoff. No server can answer while it is stopped, so the client now gives such a search a 429 itself.
-That serves nobody more, and only keeps the deadline. ZGC also cut the slowest answers, to 150 to 270 ms in one run, but costs 7 to 9% more processor time. [The figures](../docs/operations/overload.md#measured) are with G1, for both kinds of client.
+That serves nobody more, and only keeps the deadline. ZGC also cut the slowest answers, to 150 to 270 ms in one run, but costs 7 to 9% more processor time. [The figures](runs/overload.md#measured) are with G1, for both kinds of client.
 
 ## Relays that are the bottleneck
 

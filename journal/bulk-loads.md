@@ -132,7 +132,7 @@ At 8,000 a second the misses then came in the first two seconds of a load.
 One trial of `bulks` with ZGC had a 99.9th percentile of 53 ms, and G1 with a fixed young generation then had 46, so G1 stayed.
 
 That left two failures late in a load of numbers: a stall of 300 ms in one run of three, and the death of all three nodes in another. [The heap had holes in its limits](heap-in-a-load.md).
-With those closed no node died in [three more runs](../docs/performance-loads.md), but searches again missed for two seconds in one of them.
+With those closed no node died in [three more runs](runs/beside-a-load.md), but searches again missed for two seconds in one of them.
 In those seconds all three nodes paused to finish marking, for 51 to 125 ms: they take the same writes, so their collections fall together. The machine was three times oversubscribed, and we have not told the two causes apart.
 
 ## The miss beside numbers is not the busy machine's

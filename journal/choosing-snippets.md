@@ -11,7 +11,7 @@ and the JDK's sentence iterator was most of that.
 | Keep Lucene's highlighter, and stop at some number of matches | Not built. A rare word late in a filing would lose to a common one early in it. |
 | Take the matches from the stored positions | Not built. A position is not an offset, so every word before it would have to be counted. That reads as much text as skimming does, and a prefix would have to be expanded again. |
 | Store offsets | Not built. Every write and every segment would pay, for 20 documents in a million. |
-| Score groups of matches by their offsets alone, and cut only the winners | Kept, in c5d8e37. See [the figures](../docs/performance-searcher.md). |
+| Score groups of matches by their offsets alone, and cut only the winners | Kept, in c5d8e37. See [the figures](runs/result-pages.md). |
 
 Each clause is followed only until it has matched enough to fill every snippet, while the others are still sought to the end. A chosen snippet is then searched again by itself,
 so that all of its matches are marked. What remains is mostly unpacking the source and parsing its JSON.

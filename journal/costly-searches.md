@@ -25,7 +25,7 @@ Parsing, surveys and message size were suspected, and were not among the causes 
 | Project a search's cost from its first step, and refuse if it cannot finish | Not built. Cold code is a hundred times slower, so a cold node would refuse what it needs to warm up. |
 | Have the coordinator refuse kinds that have timed out | Not built. A dead shard looks the same from there. |
 | Leaves learn which kinds are costly, and let in as many as finish | Kept. 99.46 to 100% on two cores, with nearly all misses in the first second. Over 90% of the huge ones get 429, mostly before any client hedges. |
-| And start a kind that is not plain in the backlog | Kept. See [the figures](../docs/performance-faults.md). |
+| And start a kind that is not plain in the backlog | Kept. See [the figures](runs/separate-machines.md). |
 | Forbid the compiler to speculate (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) | 55 deoptimizations in a run against 398, but no fewer misses, and it served 84% of goodput in overload against 101%. |
 
 Since a node's warm-up runs every kind of search, none loads classes any more, and only a kind with over 63 terms starts in the backlog.

@@ -117,7 +117,7 @@ Six nodes with 1,000 shards were ready in 13 s, and a node had 80 threads and 10
 
 | what | commit | result, from one run |
 | --- | --- | --- |
-| 200 s at 10,960 queries a second, 80% of that run's goodput | `e4efca9` | No miss in 2.2 million queries. p99 was 49 ms, and 78 ms for writes. A [30-minute run](../docs/performance-store.md) was at 6,000 a second. |
+| 200 s at 10,960 queries a second, 80% of that run's goodput | `e4efca9` | No miss in 2.2 million queries. p99 was 49 ms, and 78 ms for writes. A [30-minute run](runs/store.md) was at 6,000 a second. |
 | TLS and API keys (`cluster up --secure`), steps of 8 s | `e4efca9` | Goodput 13,270 against 13,700 without, which is within the noise. CPU per query 1.62 ms against 1.40. |
 | a node's memory after the load and two minutes at goodput | `a610841` | 5.8 GB, the heap included, and 1.2 GB of mapped files. |
 | the driver against `bench canned`, for 6 s | `3567d9a` | 25,000 queries and 6,000 writes a second on 2.5 cores, and at most 10 ms late for 99.9% of them. It needs the [heap options](../docs/internals/bench.md#goodput) that `benchmarks/goodput` gives it. |
@@ -154,7 +154,7 @@ OpenSearch with 1, 6 and 12 shards held 684, 1,057 and 905 *busy*, and 645, 1,25
 
 ## Measuring 1cf032d on a busy host
 
-[Six alternating runs](../docs/performance.md#on-a-busy-host) were meant to show what the cheaper queries gain in goodput. They cannot, since the host took 1.6 to 32% of the cores' time, and a different share in each run.
+[Six alternating runs](runs/one-machine.md#on-a-busy-host) were meant to show what the cheaper queries gain in goodput. They cannot, since the host took 1.6 to 32% of the cores' time, and a different share in each run.
 Ten minutes earlier, another such machine had lost 0.2%.
 
 - **Read the steal time before the long runs begin.** We read it only at their end, when no time was left.

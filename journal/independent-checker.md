@@ -4,7 +4,7 @@
 
 The simulation runs the real cores, but not Netty, Lucene, Ratis, the HTTP layer or a disk, and its
 oracle was written with the protocol in mind. The checker was designed from the manual alone, before
-its author read any of the source. Its current figures are in [docs/internals/checker.md](../docs/internals/checker.md).
+its author read any of the source. Its later runs are in [the record](runs/promise-checker.md).
 
 ## Judging ten million answers
 

@@ -59,7 +59,7 @@ Up to 18 writes of a run were late, and one failed. Batches of direct reads were
 Later the kernel killed one of three small nodes whose limit left 66 MB beside the JVM's planned share, while 79 MB were pinned. The pool kept 32 MB of blocks beyond that whatever its budget.
 It now keeps 8, and the margin is 96 MB in place of 64. One repeat of that script lost no node. It sets its limit from what the processes take, so the limit was not the same.
 
-Segment format 6 is larger by about 400 bytes a document, which [moves the whole curve](../docs/performance-store.md#memory).
+Segment format 6 is larger by about 400 bytes a document, which [moves the whole curve](runs/store.md#memory).
 
 ## What takes the bytes, and what the misses
 
@@ -97,7 +97,7 @@ In C on a busy machine, a lone read cost 43 µs of processor time and one among 
 | Time at the disk is not reported as work, and does not get a search split. A verification gives way to misses, and dense positions are read together. | At 500 bytes the cluster had 68 misses for a query, where one index had 10. Its searches looked dear, so that askers would cut them up, and each piece reads its lists whole. We did not count the cuts. | Measured only together: 17 misses, and goodput from 414 to 1,439 on a slower machine. |
 | Free a turn's blocks in one `process_madvise` (`4c7aeba4`). | Interrupting other cores was a tenth of a search's profile. | 1.03, 1.01 and 0.94 of the CPU on three cores, so it was removed. |
 
-[The store's page](../docs/performance-store.md#memory) has the clusters' figures. At 1,000 bytes rates up to 6,650 passed for 3 s, and 5,600 could not be held for 8. We suspect merges, whose results start cold on all three replicas at once.
+[The store's record](runs/store.md#memory) has the clusters' figures. At 1,000 bytes rates up to 6,650 passed for 3 s, and 5,600 could not be held for 8. We suspect merges, whose results start cold on all three replicas at once.
 
 ## Ways past the budget
 

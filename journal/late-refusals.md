@@ -29,7 +29,7 @@ Refusing puts whenever they queue was not built. They must wait out a change of 
 
 ## With ticks and the new index
 
-Measured on three nodes of two cores ([the table](../docs/operations/overload.md#measured)), the aim is missed. At three times
+Measured on three nodes of two cores ([the table](runs/overload.md#measured)), the aim is missed. At three times
 capacity more than the goodput is served, but 3 to 5% of the queries are partial. At ten times, almost nothing is served, and the nodes'
 own histograms show 31 to 62% of the 429s late.
 

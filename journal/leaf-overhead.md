@@ -19,7 +19,7 @@ A leaf of that cluster also takes 60 writes a second, which no query can share.
 
 ## A benchmark of one leaf
 
-`benchmarks/leaf` pins a real data node to one core, and asks it through real dispatchers. [performance-traffic.md](../docs/performance-traffic.md#one-leaf) has today's figures.
+`benchmarks/leaf` pins a real data node to one core, and asks it through real dispatchers. [The record](runs/traffic.md#one-leaf) has the figures.
 Its first version asked with 16 queries to a message, and with floors that had no id, so that ties gave 2.4 hits for each query and not 0.8. Both overstated the cost.
 
 | share of the leaf's time, at 53 queries to a message | % |

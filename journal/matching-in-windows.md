@@ -57,7 +57,7 @@ The bound from impacts and lengths is computed with the scorer's own operations,
 ## Where it loses
 
 On the wide mix its mean is below the old ranker's, but that comes from paragraphs and ties. Its median is about twice as high (169 µs against 66, and 151 against 73 on real passages).
-On a shard of 2 million documents and the narrow mix it takes 2.1 times the old CPU with no floor, and 2.4 times with one: see docs/performance-ranking.md.
+On a shard of 2 million documents and the narrow mix it takes 2.1 times the old CPU with no floor, and 2.4 times with one: see [the record](runs/ranking.md).
 The target there was a quarter of the old ranker's time with no floor, and with a floor this takes 0.7 to 0.9 of it. That target is missed, and the prototype was far closer to it.
 
 The cost of a window does not fall with the number of candidates, and 2 million documents are 31 windows. So the best hits are now found [in passes](ranking-in-passes.md), and windows rank only what is too dear for those.

@@ -32,7 +32,7 @@ Higher rates bring more writes, whose merges pass through the cache and whose de
 The limit is what searches touch: about 1,200 bytes a document within a minute. No policy of eviction can go below that, so the next step is in the format, or in phrases that read fewer positions.
 
 [A smaller index](compact-postings.md) was that step. In the one-process trial below, misses for a query at 1,000 bytes fell from 8.9 to 2.6, and are 13 at 750.
-[At goodput](../docs/performance-store.md#memory) a cluster now keeps 54 to 59%, or about 70% by its CPU, so **the target is still missed**. The run before the change to merges below met 76% for 3 s, but held no rate.
+[At goodput](runs/store.md#memory) a cluster now keeps 54 to 59%, or about 70% by its CPU, so **the target is still missed**. The run before the change to merges below met 76% for 3 s, but held no rate.
 
 The limit is about 4 misses a query, at 100 µs of CPU each on that machine, where 80% allows about 2. Under writes the index takes 1,160 bytes for each live document and not 963, because of dead documents and the dictionaries of small segments.
 Just after a rewrite had removed the dead, a query missed 1.1 to 1.4 times in place of 2.6. So the next thing to try is to win back waste sooner while memory is short. It was not built, since each such rewrite slows searches for a second.

@@ -37,7 +37,7 @@ And we had expected the objects that each job makes to be worth removing. Decodi
 and only they load a coordinator's network with every copyset at every tick beside 6,000 writes a second. Is the limit then the survivor, the coordinators' network, or the many small stalls of 300 machines?
 The answer decides whether further work goes into the ranker, relays or hedging.
 
-**No rate that was tried held 99.9%.** [The manual](../docs/performance-faults.md#300-machines-of-one-core) has the layout and the rows. These machines were a generation older than the thirty, and their hosts busier.
+**No rate that was tried held 99.9%.** [The record](runs/separate-machines.md#300-machines-of-one-core) has the layout and the rows. These machines were a generation older than the thirty, and their hosts busier.
 Each cell is one step of 25 or 30 s with slow shards and pauses, over all drivers.
 
 | | 8,000 a second | 11,000 or 12,000 | 15,000 | 20,000 or 25,000 | median, ms |
@@ -69,7 +69,7 @@ and expects 99.9% at 10,000 to 12,000 a second, with a cliff at 15,000 where a s
 If the leaves are then the limit, leaves of two cores should carry 25,000, and would show whether the rest of the path can.
 
 `22be09b2`, with 24 relays in six cells. These machines were of the newer generation, and their hosts took only 3% of a leaf's time, so **the gain over the first run is not the code's alone**.
-[The manual](../docs/performance-faults.md#300-machines-of-one-core) has the rates: 17,000 was met and 14,000 missed, each once. A leaf's search took about 34 µs, and its loop 14.
+[The record](runs/separate-machines.md#300-machines-of-one-core) has the rates: 17,000 was met and 14,000 missed, each once. A leaf's search took about 34 µs, and its loop 14.
 
 **25,000 fails with the leaves 43% idle.** Each row is one step of 22 or 25 s at that rate.
 

@@ -45,7 +45,7 @@ One node with 300,000 standard documents, whose index and rows take 340 MB, on o
 | 60 MB | without | 17.0 | 1,140 |
 
 So batches gain nothing while misses come singly, and a third once they do not. A miss costs 36 to 55 µs here, with its eviction.
-[The store's page](../docs/performance-store.md#memory) and [the last section](#whole-clusters) have the figures of whole clusters.
+[The store's record](runs/store.md#memory) and [the last section](#whole-clusters) have the figures of whole clusters.
 
 ## Loads from unchecked blocks
 

@@ -33,7 +33,7 @@ A node that holds data has a client thread for every four cores. Its rounds grow
 - **Why the machine's load.** A client that waits for each answer loses throughput to any pace while cores are idle. We first looked for a signal in the requests alone: the peak of those in flight, or the connections in use.
   A fixed number of clients that spread their requests over six nodes would push either one up with no end. The load falls as soon as the pace leaves cores idle, and takes the pace down with it.
 
-**It has not yet raised goodput.** With it and other changes, [a query took a tenth less CPU than at `f9b1651`](../docs/performance.md), and the same rates were met.
+**It has not yet raised goodput.** With it and other changes, [a query took a tenth less CPU than at `f9b1651`](runs/one-machine.md), and the same rates were met.
 Under faults the median was about 50 ms against 30, which leaves less of the deadline for a pause. The rule was not timed apart from those changes.
 
 **Wrong guess.** That the cost was in what a request does. No part of that profile is over a tenth of it, but for the system call that sends the answer.

@@ -1,7 +1,7 @@
 # The new index and ticks on real machines
 
 Until these runs the query path on ticks had met only simulated networks, and the index only one machine.
-[performance-faults.md](../docs/performance-faults.md) has the final figures and the method. **Both targets for goodput are missed, by factors of three and four.**
+[The record](runs/separate-machines.md) has the final figures and the method. **Both targets for goodput are missed, by factors of three and four.**
 Every figure here is from one run, of 12 to 35 s unless it is said, on virtual machines whose speeds differ twofold.
 
 ## One-core leaves of 50,000 documents

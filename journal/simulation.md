@@ -117,7 +117,7 @@ of this kind show up about once in a million seeds, and more may be left.
 At `529e9b9`, four million seeds had no wrong answer, and three stuck shards of one cause.
 [damaged-logs.md](damaged-logs.md) has that. With it fixed, a million seeds at `682b779` had no
 failure, nor had 300,000 others and 6,000 wide ones at `ebda108`.
-[The manual](../docs/internals/simulation.md#results) has the latest run.
+[The record](runs/simulation.md#results) has a later run.
 
 ## Where the harness was wrong
 

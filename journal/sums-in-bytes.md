@@ -6,7 +6,7 @@ Search threads take over half of a busy six-node cluster's CPU. Each node ranks 
 ## Method
 
 A real node was profiled first, at 500 searches a second with writes, on saturated cores. It had one large segment, one of a tenth, and six small ones. A search took about 370 µs, and ranking 77% of that.
-[`compare-builds`](../docs/performance-ranking.md#comparing-builds) gives a profile of the same shape, at 100 to 190 µs as the machine's other work allows. So only its ratios are used. They repeat within 2%, and all builds gave the same hits.
+[`compare-builds`](runs/ranking.md#comparing-builds) gives a profile of the same shape, at 100 to 190 µs as the machine's other work allows. So only its ratios are used. They repeat within 2%, and all builds gave the same hits.
 With four rounds of warm-up in place of twelve, a ratio of 0.91 read as 0.97.
 
 | name | documents, in six segments and a buffer, with 5% dead | queries |

@@ -18,7 +18,7 @@ That is about 0.1 ms for passages, and 0.45 ms for opinions, whose hits average 
 | [A dictionary in place of blocks](source-dictionaries.md) (f13ee24) | 1.99, 2.03, 2.13 | not run |
 | The second round reads by id (364610b) | 1.41, 1.43 | not run |
 
-[The figures now](../docs/performance-searcher.md) are two to three times the roofline.
+[The figures now](runs/result-pages.md) are two to three times the roofline.
 
 ## The second round
 

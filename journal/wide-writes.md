@@ -1,6 +1,6 @@
 # What writes cost on a wide cluster
 
-`simulation/traffic` counts every message at 6,000 writes a second ([the table](../docs/performance-traffic.md)). We expected the writes themselves to be a leaf's burden. Following was as large, or larger.
+`simulation/traffic` counts every message at 6,000 writes a second ([the table](runs/traffic.md)). We expected the writes themselves to be a leaf's burden. Following was as large, or larger.
 
 | data nodes | a leaf's messages for writes | for following, each 100 ms | for following, at about 64 changes a pull |
 | --- | --- | --- | --- |

@@ -13,7 +13,7 @@ read all of them, an erasure pass put every takedown on the heap, and erasing on
 A file of tombstones is written in four passes over its sources, and keeps an offset for every sixteenth row. Above four million it has no Bloom filter, which would
 have to be built in the heap; a lookup there is a binary search.
 
-`TombstoneBenchmark` ran with 40 million in one shard and a heap of 256 MB, where 1.56 million used to kill a node. [The figures](../docs/performance-store.md#years-of-deletes) are all
+`TombstoneBenchmark` ran with 40 million in one shard and a heap of 256 MB, where 1.56 million used to kill a node. [The figures](runs/store.md#years-of-deletes) are all
 under a second. Getting there took 27 µs of the removals' thread for each tombstone, most of it in two binary searches of the largest files.
 
 **What remains.** A takedown stays in its file's open list until a merge meets the version that closed it, and a listing skips it by a lookup. After a mass takedown,

@@ -1,6 +1,6 @@
 # A flood makes a coordinator's refusals late
 
-**Open. Found by** developers, models, in benchmarks, and traced by the fixer of the deadline, a model. [overload.md](../../docs/operations/overload.md#late-answers) has the counts.
+**Open. Found by** developers, models, in benchmarks, and traced by the fixer of the deadline, a model. [The record](../runs/overload.md#late-answers) has the counts.
 
 **Cause.** A search must be read to be refused. While more come than the HTTP threads can refuse, they wait in the sockets, and a client that opens a connection for each adds to the work. No order of serving them helps, since every one needs an answer. A node of one core that is still compiling reaches that point at about a thousand searches a second.
 A collection of over 50 ms makes responses late too. One took 100 ms, just after 9,000 connections were opened.

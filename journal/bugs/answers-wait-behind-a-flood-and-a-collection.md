@@ -3,7 +3,7 @@
 **Found by** developers, models, in benchmarks: answers came late in overload and just after a restart. The fixer of the deadline, a model, traced them.
 
 **How it was traced.** A plain open-loop client on a core of its own timed each search from its last byte to the kernel's stamp on the answer's last. Each late answer was held against the coordinator's log of pauses, and against a probe for stalls on the coordinator's cores.
-[overload.md](../../docs/operations/overload.md#late-answers) has the clusters, and the counts after the fixes.
+[The record](../runs/overload.md#late-answers) has the clusters, and the counts after the fixes.
 
 | how it showed at `059159c9` | cause | fix | test |
 | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 **Found by** a tester of fixes, a model, who was asked whether [the fixes of late answers](answers-wait-behind-a-flood-and-a-collection.md) had made more of them late. They had not.
 
-**How it showed.** A coordinator of two cores got 30,000 searches a second, in [the manual's set-up](../../docs/operations/overload.md#late-answers). Each of these runs had a new cluster and two floods of 10 s. The first two builds took turns, and the third came later.
+**How it showed.** A coordinator of two cores got 30,000 searches a second, in [the recorded set-up](../runs/overload.md#late-answers). Each of these runs had a new cluster and two floods of 10 s. The first two builds took turns, and the third came later.
 
 | build | late in each flood | slowest | late 200s | complete, a second |
 | --- | --- | --- | --- | --- |

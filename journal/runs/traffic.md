@@ -1,5 +1,7 @@
 # Traffic on a wide cluster
 
+Runs up to `e0c97ec2`, as they were recorded. [The manual](../../docs/performance.md) has the latest figures.
+
 ## One leaf
 
 ```sh
@@ -27,7 +29,7 @@ The times are from a virtual machine (AMD EPYC) that other work kept busy, in st
 | all, with the collector | **50** | **89** | **44** | 30 |
 
 Slow shards added about a fifth. The leaf completed every query at 16,000 a second in one run, and about 70% in the other three.
-[The journal](../journal/leaf-overhead.md) says where the time goes.
+[The journal](../leaf-overhead.md) says where the time goes.
 
 ## Messages for writes, following and heartbeats
 
@@ -64,7 +66,7 @@ perf/scripts/controllers
 ```
 
 It starts five controllers on two cores each, 1,000 light members that have connections but no data, and 24 coordinators that each
-read the marks 300 times a second and ask for health once. [Membership](operations/membership.md#large-clusters) has the limits that apply.
+read the marks 300 times a second and ask for health once. [Membership](../../docs/operations/membership.md#large-clusters) has the limits that apply.
 
 Two runs on a virtual machine of 32 cores (AMD EPYC) that other work overloaded, with a load average of 150 to 250.
 It has not been run on a quiet machine.

@@ -1,7 +1,9 @@
 # Takedowns and searches beside a bulk load
 
+Runs up to `e0c97ec2`, as they were recorded. [The manual](../../docs/performance.md) has the latest figures.
+
 The target is that beside any load 99.9% of takedowns and deletes are acknowledged within 250 ms, searches at a third of goodput stay 99.9% complete, and no item of the load fails.
-**All three runs met it beside each load.** [overload.md](operations/overload.md#bulk-loads) has the mechanisms.
+**All three runs met it beside each load.** [overload.md](../../docs/operations/overload.md#bulk-loads) has the mechanisms.
 
 | load | removals in time, % | their p99.9, ms | searches complete in time, % | their p99.9, ms | MB/s loaded |
 | --- | --- | --- | --- | --- | --- |

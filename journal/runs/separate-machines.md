@@ -1,4 +1,6 @@
-# Performance under faults and at scale
+# Goodput and faults on separate machines
+
+Runs up to `e0c97ec2`, as they were recorded. [The manual](../../docs/performance.md) has the latest figures.
 
 How a cluster of many machines holds its deadline. Bold figures miss their target.
 
@@ -9,7 +11,7 @@ How a cluster of many machines holds its deadline. Bold figures miss their targe
 | 102 machines of 4 cores, 200 million documents | **4,000,** held for only 21 s | 12,000 | not run |
 
 The first two stay over 99% complete with a rack stopped. No answer was stale.
-**Searches have not been served by 1,000 nodes.** [The journal](../journal/real-machines.md) says what limits the first.
+**Searches have not been served by 1,000 nodes.** [The journal](../real-machines.md) says what limits the first.
 
 ## Method
 
@@ -30,10 +32,10 @@ quillstone bench merge 1.json 2.json 3.json 4.json
 ```
 
 Every answer is checked against its own driver's acknowledged writes. **No answer on the 27 machines was audited against exhaustive search.**
-The drivers use our client, which hedges between coordinators, and in overload [refuses searches itself](operations/overload.md).
+The drivers use our client, which hedges between coordinators, and in overload [refuses searches itself](../../docs/operations/overload.md).
 
 *One node at a time* is one run of 120 s with five faults of 20 s: a data node 1 s late on every search, one stopped, one with a disk stalled for reads too,
-one cut off, and the controllers' leader stopped. They are [injected](guides/api.md#injected-faults), or made with `kill -STOP`. The rack's rows and overload last 30 s.
+one cut off, and the controllers' leader stopped. They are [injected](../../docs/guides/api.md#injected-faults), or made with `kill -STOP`. The rack's rows and overload last 30 s.
 
 ## 27 machines of 6 cores
 
@@ -60,7 +62,7 @@ At 105,000 the drivers themselves fell up to 4.5 s behind, so that row does not 
 
 ## 300 machines of one core
 
-5 million documents, run by [`perf/scripts/many-hosts`](internals/bench.md#many-hosts) with `--copysets 1`, in 10 racks and without TLS.
+5 million documents, run by [`perf/scripts/many-hosts`](../../docs/internals/bench.md#many-hosts) with `--copysets 1`, in 10 racks and without TLS.
 Beside the data nodes are 12 coordinators of 4 cores, 24 relays of 3 with `cell-leaves=17`, 3 controllers of 2, and 8 drivers with 27 cores in all.
 `22be09b2` loaded 130,000 documents a second. The hosts kept its data nodes waiting for 3% of the time, and the worst machine for half of it.
 Each row is one step of 25 s with slow shards and pauses.
@@ -75,7 +77,7 @@ Each row is one step of 25 s with slow shards and pauses.
 | 25,000, twice | **85.3%; 76.6%** | 88, 214 | **614** | 118 |
 
 With 48 relays, 17,000 was **98.7%** good. From 21,000 up, 2 to 13% of the writes were refused too. 3.8 million answers were checked and none was wrong, but none was audited.
-[The journal](../journal/one-core-machines.md) says what limits this cluster.
+[The journal](../one-core-machines.md) says what limits this cluster.
 
 The other faults were last run at `634736a7` with the routing of `6a8e5744`, with 20 relays, on older and busier machines, at 10,000 queries a second:
 
@@ -109,7 +111,7 @@ Each row is one step with slow shards and pauses, of 21 s, or 12 s for *pages*.
 - A node that returned with an empty disk served its 13 GB again after 153 s, which is **86 MB a second** against a target of 100. Meanwhile 99.97% of 4,000 queries a second were good, with no other fault.
 - 2 million answers were checked and none was wrong, but none was audited.
 
-[Sizing](operations/sizing.md) goes on from these figures.
+[Sizing](../../docs/operations/sizing.md) goes on from these figures.
 
 ## 999 nodes on 300 machines
 

@@ -1,6 +1,8 @@
-# Ranking performance
+# Ranking on one node
 
-The CPU that one node needs to rank a top 20. [Ranking](internals/ranking.md) explains the design. `perf/scripts/ranking --help` lists the options.
+Runs up to `e0c97ec2`, as they were recorded. [The manual](../../docs/performance.md) has the latest figures.
+
+The CPU that one node needs to rank a top 20. [Ranking](../../docs/internals/ranking.md) explains the design. `perf/scripts/ranking --help` lists the options.
 
 ## Method
 
@@ -26,7 +28,7 @@ Check a change also with `--text`, `--long`, `--modes hedge` and `--archive`, an
 
 ## Against `f9b1651`
 
-These ratios were taken by turns on a busy AMD EPYC. Each is the product of two, for [the present format](../journal/full-size-shards.md) and for [sums in bytes](../journal/sums-in-bytes.md), whose corpora and segments differ a little. The times in the later sections are from before that format.
+These ratios were taken by turns on a busy AMD EPYC. Each is the product of two, for [the present format](../full-size-shards.md) and for [sums in bytes](../sums-in-bytes.md), whose corpora and segments differ a little. The times in the later sections are from before that format.
 
 | documents | ranking's CPU | with AVX2 alone |
 | --- | --- | --- |
@@ -60,7 +62,7 @@ The times are of the last round, and the ratios of all.
 | narrow | `1cf032d` | 246 | 616 | 621 | 0.44 to 0.45 |
 | wide (`--mix unique --rounds 3`) | `0f4d42a` | 965 | 1,827 | 4,716 | 0.19 to 0.20 |
 
-**The target of a quarter is missed on the narrow mix.** The default `--pilot-rank 5` gives steadier floors from a larger sample, and [an earlier build did better with it](../journal/end-to-end-speed.md#figures-that-later-runs-replaced). The two were not compared on one build.
+**The target of a quarter is missed on the narrow mix.** The default `--pilot-rank 5` gives steadier floors from a larger sample, and [an earlier build did better with it](../end-to-end-speed.md#figures-that-later-runs-replaced). The two were not compared on one build.
 On the wide mix most of b975c48's time goes to pasted paragraphs, at 300 ms each against 28.
 
 ## Standard documents
@@ -70,7 +72,7 @@ perf/scripts/ranking --dir /tmp/indexes --queries 12000 --lucene-queries 1000 --
 ```
 
 Commits `c316faa` and, for 60,000 documents, `c8a4645`. One run each, on four cores of a 32-core AMD EPYC machine with a load average near 50. Times there move by up to 1.6 times with the load, so compare them with Lucene's.
-The floor is the node's own best score, and for a hedge its 20th. [The journal](../journal/cost-of-a-search.md) says where the time goes, and why a running node takes about twice as long.
+The floor is the node's own best score, and for a hedge its 20th. [The journal](../cost-of-a-search.md) says where the time goes, and why a running node takes about twice as long.
 
 | node | search | mean | median | p99.9 | Lucene, mean |
 | --- | --- | --- | --- | --- | --- |
@@ -99,7 +101,7 @@ The means of each class on 500,000 documents:
 | paragraph | 2,761 | 10,270 | 5,517 | 232,211 |
 | title | 97 | 456 | 166 | 1,281 |
 
-Single queries can do worse than their class. `--worst 10` lists those, and so does [the hunt for the worst queries](../journal/query-hunt.md).
+Single queries can do worse than their class. `--worst 10` lists those, and so does [the hunt for the worst queries](../query-hunt.md).
 
 ## Real text
 
@@ -119,9 +121,22 @@ The 64,068 opinions of the US Supreme Court, and the first 500,000 passages cut 
 
 ## Size
 
-Bytes of the searchable index for each document, without its source, version and title. A node keeps them in [its own memory](internals/storage.md#memory).
+Bytes of the searchable index for each document, without its source, version and title. A node keeps them in [its own memory](../../docs/internals/storage.md#memory).
 Positions are about 27% of a standard document's. They have pages of their own, which only phrases and very frequent words touch.
 
 | 500,000 standard documents | 2 million, nearly all in one segment | 116,000 real passages |
 | --- | --- | --- |
 | 1,332 | 1,428 | 554 |
+
+## The young table
+
+These are for standard documents on one core of an AMD EPYC. The last row comes from `perf/scripts/leaf`.
+
+| | |
+| --- | --- |
+| Memory | 5.6 KB a document, or 26 bytes a word of real text. Building takes 8 bytes a word more. |
+| Building | About 80 µs a document, below the priority of searches. |
+| A write | About 100 µs, paid by the next search, and three times that for its share of the rebuilding. No write waits for either. |
+| Ranking 50,000 documents | 0.4 of the time without it, or 0.63 with no floor. Real text in two segments takes 0.9. |
+| Ranking 500,000 documents | 0.95, since large segments take most of the time. |
+| A whole node of 50,000 documents, with 60 writes a second | It completes 25,000 queries a second, at 24 to 30 µs each, between rebuildings. |

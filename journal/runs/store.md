@@ -1,6 +1,8 @@
-# The store: loads, disk, memory and restarts
+# The store: loads, disk, memory and upkeep
 
-[storage.md](internals/storage.md) explains flushes and merges.
+Runs up to `e0c97ec2`, as they were recorded. [The manual](../../docs/performance.md) has the latest figures.
+
+[storage.md](../../docs/internals/storage.md) explains flushes and merges.
 
 ## A bulk load
 
@@ -54,10 +56,10 @@ The index and its rows take about 1,500 bytes a document.
 | goodput, one run each | no cap | 1,500 bytes | 1,000 | 750 | 500 |
 | --- | --- | --- | --- | --- | --- |
 | `4c7aeba4` | 9,193 | 9,199, or 100% | under 5,600 | 3,029, or 33% | 414 |
-| Today's code, on a slower and busier host | 4,678 | not run | 2,852 | 2,382 | 1,439 |
+| Recorded at `edb50e80`, on a slower and busier host | 4,678 | not run | 2,852 | 2,382 | 1,439 |
 
 The second row's first figure came just after the load, and is probably too low. So its shares of 61, 51 and 31% are upper bounds. The search for each rate was short, so all the figures are coarse.
-[The disk sets them](../journal/index-larger-than-memory.md#what-takes-the-bytes-and-what-the-misses). The smaller index of `5949a9d2` held 6,408 at 1,000 bytes, and about 1,000 at 500.
+[The disk sets them](../index-larger-than-memory.md#what-takes-the-bytes-and-what-the-misses). The smaller index of `5949a9d2` held 6,408 at 1,000 bytes, and about 1,000 at 500.
 
 `perf/scripts/memory-squeeze --docs 1000000 --rate 2000 --seconds 35` limits one node of three. At `4c7aeba4` it lived through each step, in one run of each row. Only 75 to 97% of the searches were good, on cold nodes.
 
@@ -66,7 +68,7 @@ The second row's first figure came just after the load, and is probably too low.
 | `--heap 2g --limit 3100` | 2,136 | 2,436 | 2,555 | 2,482 |
 | `--heap 1g --limit 1650` | 1,263 | 1,490 | 1,530 | 1,396, for two shards of three |
 
-With one node's disk stalled or failing its reads, [every query was answered in full](../journal/index-larger-than-memory.md#a-bad-disk-under-load), at 300 a second.
+With one node's disk stalled or failing its reads, [every query was answered in full](../index-larger-than-memory.md#a-bad-disk-under-load), at 300 a second.
 
 ## Writes beside queries
 
@@ -75,7 +77,7 @@ perf/scripts/write-cost --first-seconds 25 --seconds 50
 ```
 
 Six nodes on 32 quiet cores have a million documents, and get 11,000 queries and 2,640 writes a second. At `5949a9d2` a write took each replica 280 and 293 µs in its log and store, which is
-[an eighth of all their work](../journal/halving-a-write.md). Today's code took 284 and 256, with a write p99 of 30 ms.
+[an eighth of all their work](../halving-a-write.md). At `b82d42e4` it took 284 and 256, with a write p99 of 30 ms.
 
 **That rate is not held from 10 s after a load.** In the next 20 to 25 s a new cluster answered 55% in time, and one that had served before (`--in-use 35`) 74%, in one run each.
 By turns with `f9b1651`, three loads ran at 91, 96 and 93% of its speed.
@@ -106,11 +108,11 @@ run -Xmx2g -XX:ActiveProcessorCount=2 -Dqueries=300 quillstone.engine.StoreBench
 
 The shard settled in three segments of 1.4 GB, with no full collection. The erasure pass after the writes rewrote all three, in 47 s and 46 s of processor time.
 With a 4 GB heap, `83cd5079` settled it in one segment of 4.3 GB.
-[The manual](guides/takedowns.md#erasure) turns that into a period.
+[The manual](../../docs/guides/takedowns.md#erasure) turns that into a period.
 
 ## Flushes, merges and erasures
 
-One thread's µs for each standard document, over several rounds on a busy machine. [The journal](../journal/rewriting-in-bulk.md) has the floors.
+One thread's µs for each standard document, over several rounds on a busy machine. [The journal](../rewriting-in-bulk.md) has the floors.
 
 ```sh
 run -Xmx1500m quillstone.engine.RewriteBenchmark NEW-FOLDER 500 5 '.*'
@@ -142,9 +144,9 @@ perf/scripts/upkeep --docs 2500000 --steps rebuild --seconds 45
 | An incremental one, of 3,744 changed ids | 6 s |
 | A restore | 36,500 a second, where the load took 42,600 |
 
-Today's code rebuilt a node of [the long run](#long-runs), with 5.9 GB, in 78 s from its start, or at 75 MB a second. Each sender got about 0.4 of a core, and all of 100 queries a second were good.
+The build recorded at `90987c06` rebuilt a node of [the long run](#long-runs), with 5.9 GB, in 78 s from its start, or at 75 MB a second. Each sender got about 0.4 of a core, and all of 100 queries a second were good.
 
-**Two targets are missed:** 100 MB a second for [a rebuild](../journal/cutting-segments-for-copies.md), and 10 µs a document for [erasure](../journal/rewriting-in-bulk.md).
+**Two targets are missed:** 100 MB a second for [a rebuild](../cutting-segments-for-copies.md), and 10 µs a document for [erasure](../rewriting-in-bulk.md).
 
 With a heap of 256 MB, `receipts` exported 20 million takedowns in 60 s, and `restore` sent them in 145 s. That was on two busy cores, against a stand-in for a cluster that stored nothing.
 
@@ -178,7 +180,7 @@ perf/scripts/restart --docs 6000000 --shards 500 --runs 3 --away 10 --rate 1500 
 Just before `dab703f`, on a quiet 32-core machine, a node with 6 million standard documents and four cores ranked again **8.0, 7.2 and 8.0 s** after its process started. It had been killed under load, and its files were in the page cache.
 Of the queries throughout, 99.96% were complete and in time, and none was stale. The kills came soon after the load, while the node still had some 80 segments.
 With `c5cb674e` it took 9.6 s, in one run.
-Today's code took **11.2, 7.5 and 11.4 s** on a slower and busier host, within three minutes of the load: `perf/scripts/restart --docs 6000000 --shards 3 --rate 500 --away 3 --audit 0`. That misses the target of 10 s.
+At `edb50e80` it took **11.2, 7.5 and 11.4 s** on a slower and busier host, within three minutes of the load: `perf/scripts/restart --docs 6000000 --shards 3 --rate 500 --away 3 --audit 0`. That misses the target of 10 s.
 
 ## Long runs
 

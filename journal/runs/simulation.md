@@ -1,0 +1,21 @@
+# Campaigns of the simulation
+
+Runs up to `e0c97ec2`, as they were recorded. [The manual](../../docs/internals/simulation.md) describes the scales and the patches.
+
+## Results
+
+All at `8708e6e9`, on four threads of a 32-core machine that was doing other work.
+
+| Scale | Seeds | Failed | Steps | Simulated hours | Took |
+| --- | --- | --- | --- | --- | --- |
+| small | 0 to 19,999 | none | 112 million | 5.9 | 63 s |
+| wide | 0 to 99 | none | 12 million | 0.1 | 25 s |
+| erasure | 0 to 2,999 | none | 32 million | 1.1 | 29 s |
+| restore | 0 to 2,999 | none | 19 million | 0.9 | 29 s |
+| override | 0 to 19,999 | none | 359 million | 30.5 | 178 s |
+
+At `c7ce977`, 3 of the first million small seeds failed. Two were slow or stuck recoveries and one was a wrong check, and all are fixed. Rarer bugs may be left.
+[The journal](../simulation.md) lists those that were found.
+
+There are 125 patches. Each was caught when it was written or last rewritten, many of them only by a script.
+`old-view-report-clears-mark` and `old-damage-counts-again` are caught by scripted tests, and by no seed that was tried.
