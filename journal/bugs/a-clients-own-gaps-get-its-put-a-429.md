@@ -12,7 +12,7 @@
 
 **Fixed** by no longer asking whether the client is there. A late put does harm only if it replaces something later. So `SlowPuts` reads the id at the first gap, before any client has given up,
 and a put that silence would refuse is stored on condition that it follows that very version.
-It still gets 429 if that first read cannot end within 9 s of the request's start, or it has no id or has an external version, or its index does not exist yet.
+It still gets 429 if it has no id or has an external version, or its index does not exist yet.
 
 **Two ways in which that fix, `c7ff1e83`, undid deletes.** A tester, a model, found both on three processes.
 
@@ -23,4 +23,17 @@ It still gets 429 if that first read cannot end within 9 s of the request's star
 
 The same race with a plain put brought back none of 40.
 
-**Tests.** `HangUpTest.aPutThatItsClientSendsInBurstsIsStored` and `aPutWithGapsUndoesNoDeleteThatItsClientMadeAfterGivingUp`. The latter replaces a test that wanted a 429 for the gaps alone. `aPutThatTricklesBeforeItsGapsUndoesNoLaterWrite` has the trickle.
+**A third way.** The id was read only when the first gap *ended*, on the guess that no client gives up within 9 s. A delete before then was read, and the put followed it.
+`6880e6d3` refused every such put, and the manual excuses only a cut that began before the request's first byte. `HangUpTest` showed it for deletes from before the head to 2.4 s after it.
+
+| rule | verdict |
+| --- | --- |
+| Read at the head | It only shrinks the guess, to the time of one read. And many clients send the head apart, so each of their puts would pay for a read. |
+| Compare the deletion's time with the request's | Stamps are logical, and no promise may rest on a clock. |
+| Never follow a deletion after a long silence | No guess, but a slow client could never create a deleted id again. |
+| **Follow a deletion only if this node had read it before the request began** | Chosen. The first try gets 429 and leaves a note of the version, so the next at that node is stored. |
+
+The read now begins once the body has lagged for 100 ms. A document that it finds within 1 s of the start counts as older than the request. That guess can lose a *put* of that first second, and never a delete.
+The condition also binds every put that takes 2 s, silent or not. Earlier releases stored one that trickled, whatever had been written meanwhile.
+
+**Tests.** `HangUpTest.aPutThatItsClientSendsInBurstsIsStored` and `aPutWithGapsUndoesNoDeleteThatItsClientMadeAfterGivingUp`. The latter replaces a test that wanted a 429 for the gaps alone. `aPutThatTricklesBeforeItsGapsUndoesNoLaterWrite` has the trickle, and `aPutWithGapsUndoesNoDeleteHoweverEarly` the third way.

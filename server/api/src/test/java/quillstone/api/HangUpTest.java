@@ -143,15 +143,14 @@ class HangUpTest {
     try (var served = Served.ready(epoll)) {
       var delete = new Write(Action.DELETE, "1", 0, new byte[0]);
       for (String options : List.of("", "&op_type=create", "&version=7&version_type=external")) {
+        // A first try makes the deletion known, so that only the next one can refuse the put.
+        served.client.call("DELETE /archive/_doc/1");
+        assertThat(putInBursts(served, options, () -> {})).isEqualTo(429);
         assertThat(
                 putInBursts(
                     served, options, () -> served.collection.write(List.of(delete), 1).join()))
             .isEqualTo(429);
-        // This one comes between the last look and the put.
-        assertThat(putInBursts(served, options, () -> served.collection.afterReads.add(delete)))
-            .isEqualTo(429);
         assertThat(served.client.call("GET /archive/_doc/1").status()).isEqualTo(404);
-        assertThat(served.collection.afterReads).isEmpty();
       }
     }
   }
@@ -178,20 +177,98 @@ class HangUpTest {
     }
   }
 
+  /** A client may give up at any moment, and a cut may have held up even the head. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 50, 1_000, 2_400})
+  void aPutWithGapsUndoesNoDeleteHoweverEarly(int millisAfterHead) throws IOException {
+    try (var served = Served.ready();
+        var other = served.connect()) {
+      other.call("PUT /archive/_doc/1", "{}");
+      if (millisAfterHead < 0) {
+        other.call("DELETE /archive/_doc/1");
+      }
+      served.client.sendHead("PUT /archive/_doc/1", 2);
+      if (millisAfterHead >= 0) {
+        served.clock.advance(Duration.ofMillis(millisAfterHead));
+        other.call("DELETE /archive/_doc/1");
+      }
+      for (String burst : List.of("{", "}")) {
+        served.clock.advance(Duration.ofSeconds(5));
+        served.client.write(burst);
+      }
+
+      assertThat(served.client.read().status()).isEqualTo(429);
+      assertThat(other.call("GET /archive/_doc/1").status()).isEqualTo(404);
+    }
+  }
+
+  /** It is never silent, and its client has less patience than a stock one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE", "PUT"})
+  void aSlowPutUndoesNothingThatWasWrittenWhileItCame(String method) throws IOException {
+    try (var served = Served.ready();
+        var other = served.connect()) {
+      served.client.call("PUT /archive/_doc/1", "{}");
+      served.client.sendHead("PUT /archive/_doc/1", 2);
+      served.clock.advance(Duration.ofMillis(1_500));
+      other.call(method + " /archive/_doc/1", "{}");
+      served.client.write("{");
+      served.clock.advance(Duration.ofMillis(1_500));
+      served.client.write("}");
+
+      assertThat(served.client.read().status()).isEqualTo(429);
+    }
+  }
+
   @Test
-  void aPutWhoseFirstGapOutlastsAClientsPatienceIsRefused() throws IOException {
+  void aPutInBurstsCreatesADeletedIdAgainAtTheSecondTry() throws IOException {
     try (var served = Served.ready()) {
-      assertThat(putInBursts(served, Duration.ofSeconds(9), "", () -> {})).isEqualTo(429);
+      for (int deletes = 0; deletes < 2; deletes++) {
+        served.client.call("DELETE /archive/_doc/1");
+
+        assertThat(putInBursts(served, "", () -> {})).isEqualTo(429);
+        assertThat(putInBursts(served, "", () -> {})).isEqualTo(201);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DELETE, 1, 429", "PUT, 1, 429", "PUT, 2, 201"})
+  void aPutWhoseFirstGapOutlastsAClientsPatienceIsRefusedIfItsIdWasWritten(
+      String method, String id, int status) throws IOException {
+    try (var served = Served.ready();
+        var other = served.connect()) {
+      served.client.call("GET /archive");
+      served.client.sendHead("PUT /archive/_doc/1", 2);
+      served.clock.advance(Duration.ofSeconds(9));
+      other.call(method + " /archive/_doc/" + id, "{}");
+      served.client.write("{");
+      served.clock.advance(Duration.ofSeconds(9));
+      served.client.write("}");
+
+      assertThat(served.client.read().status()).isEqualTo(status);
+    }
+  }
+
+  @Test
+  void aPutWhoseHeadWasHeldUpUndoesNoPutThatCameMeanwhile() throws IOException {
+    try (var served = Served.ready();
+        var other = served.connect()) {
+      served.client.call("GET /archive");
+      served.client.write("PUT /archive/_doc/1 HTTP/1.1\r\n");
+      served.clock.advance(Duration.ofSeconds(3));
+      other.call("PUT /archive/_doc/1", "{}");
+      served.client.write("Content-Length: 2\r\n\r\n{");
+      served.clock.advance(Duration.ofSeconds(7));
+      served.client.write("}");
+
+      assertThat(served.client.read().status()).isEqualTo(429);
     }
   }
 
   private static int putInBursts(Served served, String options, Runnable beforeTheLast)
       throws IOException {
-    return putInBursts(served, Duration.ofMillis(2_500), options, beforeTheLast);
-  }
-
-  private static int putInBursts(
-      Served served, Duration gap, String options, Runnable beforeTheLast) throws IOException {
+    Duration gap = Duration.ofMillis(2_500);
     served.client.call("GET /archive");
     served.client.write(
         "PUT /archive/_doc/1?timeout=8s" + options + " HTTP/1.1\r\nContent-Length: 4\r\n\r\n");

@@ -130,6 +130,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (incoming == null && !unanswered.isEmpty()) {
       unanswered.getLast().behind =
           holdups.pipelines() ? Exchange.Behind.REQUESTS : Exchange.Behind.NOTHING;
+    } else if (incoming != null && unanswered.size() == 1) {
+      long sentNanos = holdups.earliestSentNanos();
+      incoming.timeBody(
+          context.executor(), () -> Duration.ofNanos(resources.clock.nanos() - sentNanos));
     }
   }
 
@@ -274,9 +278,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
           long arrivalNanos = arrivalClock.nanos();
           exchange.arrive(new Waiting(arrivalNanos, Math.min(arrivalNanos, holdups.sinceNanos())));
           watchfulWrites += exchange.mustSeeHangUp() ? 1 : 0;
-        } else if (holdups.isHeldUp()) {
-          long sentNanos = holdups.earliestSentNanos();
-          exchange.noteGap(() -> Duration.ofNanos(resources.clock.nanos() - sentNanos));
         }
       } catch (ApiException refusal) {
         exchange.answer(refused(refusal));

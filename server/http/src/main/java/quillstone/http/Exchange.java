@@ -2,12 +2,14 @@ package quillstone.http;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * event loop.
  */
 final class Exchange {
+  /** Many clients send a head and its body apart, which is to cost them nothing. */
+  private static final long BODY_LAG_MILLIS = 100;
+
   /** How far the request has come. */
   sealed interface Stage {}
 
@@ -66,7 +71,8 @@ final class Exchange {
   private Stage stage = new Receiving();
   private @Nullable Admitted admitted;
   private @Nullable Call call;
-  private volatile Route.@Nullable Handler afterGap;
+  private volatile Route.@Nullable Handler forLaggingBody;
+  private boolean bodyTimed;
   private boolean arrived;
 
   /** A handler or a worker may still be using the memory, even if the request is over. */
@@ -97,17 +103,24 @@ final class Exchange {
     return admitted().pass.route();
   }
 
-  /** Tells the handler, once, that the rest of the body may come only after a long silence. */
-  void noteGap(Supplier<Duration> age) {
-    if (afterGap == null) {
+  /** Tells the handler, once, if the body does not come soon. */
+  void timeBody(EventExecutor loop, Supplier<Duration> age) {
+    if (!bodyTimed && stage instanceof Receiving && !route().isSafe()) {
+      bodyTimed = true;
+      var _ = loop.schedule(() -> noteLag(age), BODY_LAG_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private void noteLag(Supplier<Duration> age) {
+    if (stage instanceof Receiving) {
       HeadCheck.Pass pass = admitted().pass;
-      afterGap = route().handler().afterGap(pass.parameters(), pass.caller(), age);
+      forLaggingBody = route().handler().forLaggingBody(pass.parameters(), pass.caller(), age);
     }
   }
 
   /** Any thread may call it, once the request runs. */
   Route.Handler handler() {
-    return requireNonNullElse(afterGap, route().handler());
+    return requireNonNullElse(forLaggingBody, route().handler());
   }
 
   void arrive(Waiting waiting) {

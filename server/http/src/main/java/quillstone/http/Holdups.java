@@ -138,10 +138,6 @@ final class Holdups extends ChannelInboundHandlerAdapter {
     hasText = false;
   }
 
-  boolean isHeldUp() {
-    return heldNanos >= GAP_NANOS;
-  }
-
   /** When the silence began, if every holdup came after the sender's last byte. */
   long sinceNanos() {
     return readNanos - heldNanos;

@@ -42,12 +42,12 @@ public record Route(
     CompletableFuture<Response> handle(Request request);
 
     /**
-     * Called once if the body comes with long gaps, before the rest has come. It gives the handler
+     * Called once if the body lags behind the head, before it has all come. It gives the handler
      * for the whole request.
      *
      * @param age how long ago its sender may have begun it. Any thread may ask
      */
-    default Handler afterGap(Parameters url, Caller caller, Supplier<Duration> age) {
+    default Handler forLaggingBody(Parameters url, Caller caller, Supplier<Duration> age) {
       return this;
     }
 

@@ -2,6 +2,8 @@ package quillstone.api.document;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -23,24 +25,61 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Condition;
 import quillstone.model.document.Head;
 import quillstone.model.document.Outcome;
+import quillstone.model.document.Version;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 
 /**
- * Stores a put whose body comes with gaps for so long that its client may have given up. Those may
- * be the client's own bursts or cuts beyond a proxy, and nothing tells which.
+ * Stores a put whose body is slow to come. Its client may be slow, or may have given up beyond a
+ * proxy, and nothing tells which. So the id is read as soon as the body lags, and the put replaces
+ * only the version that was read.
  *
- * <p>Invariant: it undoes nothing that its client wrote after giving up. The id is read at the
- * first gap, before any client gives up, and the put then replaces only the version that was read.
- * A put with an external version can take no such condition, so it stays refused.
+ * <p>That lets it outlast the silence that refuses any other put, if the version is known to be
+ * older than the request. A client may give up at any moment, so no read that follows the request's
+ * start shows that of a deletion: only an earlier try does.
+ *
+ * <p>A put with an external version can take no condition, and is treated as any other.
+ * Thread-safe.
  */
-record SlowPuts(Indices indices, Function<Store, Route.Handler> handlers) implements Route.Handler {
+final class SlowPuts implements Route.Handler {
+  /** Quicker puts of one id may overlap without refusing each other. */
+  private static final Duration SLOW = Duration.ofSeconds(2);
+
+  /** A document that is read as soon as this is taken to be older than the request. */
+  private static final Duration AT_THE_START = Duration.ofSeconds(1);
+
+  /** Under 1 MB with the longest ids. One that is forgotten costs its client another try. */
+  private static final int MAX_REFUSALS = 512;
+
+  private static final Outcome OVERTAKEN =
+      new Outcome.Refused(
+          Outcome.Reason.OVERLOADED,
+          "the id may have been written while this put was arriving: send the put again if it is still wanted");
+
   /** Makes the write that a request stands for. */
   interface Store {
     CompletableFuture<Outcome> apply(Request request, Index index, Write write);
   }
 
-  private record Sighting(int collection, Head head) {}
+  private record Sighting(int collection, Head head) {
+    boolean isDeletion() {
+      return !head.live() && !head.version().takenDown() && !head.version().equals(Version.NONE);
+    }
+  }
+
+  private record EarlyRead(Sighting sighting, Duration requestAge) {}
+
+  private final Indices indices;
+  private final Function<Store, Route.Handler> handlers;
+
+  /** For each version whose age has got a put refused, a time by which it existed. */
+  private final Cache<Sighting, Long> existedByNanos =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_REFUSALS).build();
+
+  SlowPuts(Indices indices, Function<Store, Route.Handler> handlers) {
+    this.indices = indices;
+    this.handlers = handlers;
+  }
 
   static CompletableFuture<Outcome> storeIfAwaited(Request request, Index index, Write write) {
     return store(index, write, Timeouts.termsOfOne(request, write.action() == Action.TAKEDOWN));
@@ -52,12 +91,12 @@ record SlowPuts(Indices indices, Function<Store, Route.Handler> handlers) implem
   }
 
   @Override
-  public Route.Handler afterGap(Parameters url, Caller caller, Supplier<Duration> age) {
+  public Route.Handler forLaggingBody(Parameters url, Caller caller, Supplier<Duration> age) {
     String id = url.text("id");
-    if (id == null || mayHaveGivenUp(age.get()) || !indices.gate().admitsPut()) {
+    if (id == null || !indices.gate().admitsPut()) {
       return this;
     }
-    var early = new AtomicReference<Sighting>();
+    var early = new AtomicReference<EarlyRead>();
     try {
       var _ =
           indices
@@ -65,61 +104,59 @@ record SlowPuts(Indices indices, Function<Store, Route.Handler> handlers) implem
                   names ->
                       read(
                           names.toWrite(url.text("index"), caller, /* takedown= */ false),
-                          Names.requireId(id),
-                          Timeouts.BEFORE_ANY_GIVES_UP.toNanos()))
-              .thenAccept(
-                  seen -> seen.filter(_ -> !mayHaveGivenUp(age.get())).ifPresent(early::set));
+                          Names.requireId(id)))
+              .thenAccept(seen -> seen.ifPresent(it -> early.set(new EarlyRead(it, age.get()))));
     } catch (ApiException _) {
       return this; // It says so once the request is whole.
     }
     return handlers.apply(
-        (request, index, write) ->
-            storeIfAwaited(request, index, write)
-                .thenCompose(
-                    outcome -> {
-                      Sighting seen = early.get();
-                      return seen != null && write.isUnversioned() && isForSilence(outcome, request)
-                          ? storeIfUnchanged(request, index, write, seen, outcome)
-                          : completedFuture(outcome);
-                    }));
+        (request, index, write) -> {
+          EarlyRead read = early.get();
+          return read != null
+                  && read.sighting.collection == index.entry().id()
+                  && write.isUnversioned()
+                  && age.get().compareTo(SLOW) >= 0
+              ? storeAfter(read, request, index, write, age.get())
+              : storeIfAwaited(request, index, write);
+        });
   }
 
-  private static boolean mayHaveGivenUp(Duration waited) {
-    return waited.compareTo(Timeouts.BEFORE_ANY_GIVES_UP) >= 0;
-  }
-
-  private static boolean isForSilence(Outcome outcome, Request request) {
-    return isRefused(outcome, Outcome.Reason.OVERLOADED)
-        && mayHaveGivenUp(Duration.ofNanos(request.sender().silentNanos()));
-  }
-
-  private static CompletableFuture<Outcome> storeIfUnchanged(
-      Request request, Index index, Write write, Sighting early, Outcome refusal) {
-    return read(index, write.id(), Timeouts.remainingNanos(request, 1))
-        .thenCompose(
-            now -> {
-              if (!now.equals(Optional.of(early))) {
-                return completedFuture(refusal);
+  private CompletableFuture<Outcome> storeAfter(
+      EarlyRead read, Request request, Index index, Write write, Duration age) {
+    Head head = read.sighting.head;
+    Outcome conflict = write.conflictWith(head);
+    if (conflict != null && !head.version().takenDown()) {
+      return completedFuture(conflict);
+    }
+    long startNanos = request.clock().nanos() - age.toNanos();
+    WriteTerms terms =
+        isOlder(read, startNanos)
+            ? WriteTerms.within(Timeouts.remainingNanos(request, 1)).onBehalfOf(request.sender())
+            : Timeouts.termsOfOne(request, /* takedown= */ false);
+    return store(index, write.onCondition(new Condition.Follows(head.version().writeId())), terms)
+        .thenApply(
+            outcome -> {
+              if (isRefused(outcome, Outcome.Reason.OVERLOADED)) {
+                // Late enough to be of no use to tries that overlap this one, as abandoned ones
+                // may.
+                long sinceStartNanos =
+                    Math.max(read.requestAge.toNanos(), age.minus(AT_THE_START).toNanos());
+                existedByNanos.asMap().putIfAbsent(read.sighting, startNanos + sinceStartNanos);
               }
-              Outcome conflict = write.conflictWith(early.head);
-              if (conflict != null && !early.head.version().takenDown()) {
-                return completedFuture(conflict);
-              }
-              Write guarded =
-                  write.onCondition(new Condition.Follows(early.head.version().writeId()));
-              WriteTerms terms = WriteTerms.within(Timeouts.remainingNanos(request, 1));
-              return store(index, guarded, terms.onBehalfOf(request.sender()))
-                  .thenApply(
-                      outcome ->
-                          isRefused(outcome, Outcome.Reason.VERSION_CONFLICT) ? refusal : outcome);
+              return isRefused(outcome, Outcome.Reason.VERSION_CONFLICT) ? OVERTAKEN : outcome;
             });
   }
 
-  private static CompletableFuture<Optional<Sighting>> read(
-      Index index, String id, long timeoutNanos) {
+  private boolean isOlder(EarlyRead read, long startNanos) {
+    Long existedNanos = existedByNanos.getIfPresent(read.sighting);
+    return (existedNanos != null && existedNanos - startNanos < 0)
+        || (!read.sighting.isDeletion() && read.requestAge.compareTo(AT_THE_START) < 0);
+  }
+
+  private static CompletableFuture<Optional<Sighting>> read(Index index, String id) {
     return index
         .documents()
-        .getWithoutSources(List.of(id), timeoutNanos)
+        .getWithoutSources(List.of(id), Timeouts.BEFORE_ANY_GIVES_UP.toNanos())
         .thenApply(
             outcomes ->
                 outcomes.getFirst() instanceof Outcome.Found(Change change)
