@@ -163,6 +163,8 @@ steps --warm-up 8s --rate RATES --fault slow-shards,pauses
 bin/quillstone bench audit --dir D --mix unique --audit 10      # after unique only
 ```
 
+**Correction:** the seed put no pause in the third and fourth steps with faults, so those had slow shards alone. That applies to the table at the top too.
+
 Each cell is the percentage of good queries at that rate, in bold if the rate was met. A write p99 over 250 ms also misses it, and is given in brackets.
 
 | *unique*, `fff79bb3` | 12,000 | 15,000 | 18,000 | 21,000 | faults, 8,000 | faults, 11,000 | faults, 13,000 | faults, 15,000 |
