@@ -1,5 +1,5 @@
 # Prometheus alert rules. Scrape every node's /metrics, with one job for each cluster whose name
-# starts with "quillstone". docs/operations/operations.md says what to do about each alert.
+# starts with "quillstone". docs/operations/monitoring.md says what to do about each alert.
 groups:
   - name: quillstone
     rules:

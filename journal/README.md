@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem, every option with its numbers, and the wrong guesses.
-[bugs](bugs) has one for each bug. An entry names classes and paths as they were when it was written,
+[bugs](bugs) has one for each kind of bug, and [runs](#runs) the records of measurements. An entry names classes and paths as they were when it was written,
 and [the layout](layout.md) lists those that have changed since.
 
 ## Writes and replication
@@ -167,7 +167,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Fault tests on busy machines](tests-on-busy-machines.md)
 - [A layout that shows the design](layout.md)
 
-## Workloads and runs
+## Workloads and trials at scale
 
 - [The standard workload](standard-workload.md)
 - [The wide workload](wide-workload.md)
@@ -178,3 +178,18 @@ and [the layout](layout.md) lists those that have changed since.
 - [The new index and ticks on real machines](real-machines.md)
 - [The peak on one-core machines](one-core-machines.md)
 - [A tenth of the archive](a-tenth-of-the-archive.md)
+
+## Runs
+
+The records behind [the manual's figures](../docs/performance.md), and the older runs.
+
+- [Goodput on one machine](runs/one-machine.md)
+- [Goodput and faults on separate machines](runs/separate-machines.md)
+- [Overload and late answers](runs/overload.md)
+- [Takedowns and searches beside a bulk load](runs/beside-a-load.md)
+- [Ranking on one node](runs/ranking.md)
+- [What a result page costs a node](runs/result-pages.md)
+- [The store: loads, disk, memory and upkeep](runs/store.md)
+- [Traffic on a wide cluster](runs/traffic.md)
+- [Runs of the promise checker](runs/promise-checker.md)
+- [Campaigns of the simulation](runs/simulation.md)

@@ -25,7 +25,7 @@ bulks of 1,000 documents of 2 KB for 40 or 50 s, and a fifth sent takedowns one 
 | --- | --- |
 | A larger least reserve | Not built. To cover a log of 256 MiB and its fold it would be larger than these disks, and a merge can take 12 GB. |
 | A ballast file, deleted when the disk fills | Not built. Whoever writes next gets the room, and that is the fold. |
-| Count what is owed, and give each writer a level at which it stops | Chosen, in `4ce2d9c`. [operations.md](../docs/operations/operations.md#a-full-disk) has the levels. |
+| Count what is owed, and give each writer a level at which it stops | Chosen, in `4ce2d9c`. [The manual](../docs/operations/disks.md#a-full-disk) has the levels. |
 
 The estimates can be wrong, so the index also measures the disk before each write of 64 KiB, and stops
 at the floor. That is what kept takedowns going in the fifth run.

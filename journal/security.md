@@ -15,6 +15,7 @@ The losers were not built, so this was decided on properties and not on measurem
 | Checking a peer | By that name | A check by host passes every node on one machine. |
 | API keys | 256 random bits, of which nodes keep a SHA-256 | A slow password hash would be paid on every search, and random keys do not need one. |
 | Changing keys | Nodes reread a file | Keeping them at the controllers would spare the copying, but is one more stored format. |
+| Injected faults | Served only by a node started with `--faults` | If every node served them, one mistaken request could stall or cut off a real one. |
 | Validity | Ten years each way | Short lives would let a skewed clock split the cluster. The price is that one certificate cannot be revoked. |
 
 What TLS and keys cost is in [the figures](end-to-end-speed.md#longer-runs-tls-memory-and-the-driver).

@@ -1,6 +1,6 @@
 # A GET of a large document never ended over slow links
 
-Case: `a-get-of-a-large-document-never-ends-over-slow-links`. A lead from an earlier helper, a model, shown by the developer who took it, a model.
+Case: `a-get-of-a-large-document-never-ends-over-slow-links`. Suspected by one developer and shown by another, both models.
 
 **How it showed.** With 1 MB a second between nodes, a GET of 6 MB with `timeout=40s` got 429 "was not read in time". It now takes 6 s.
 

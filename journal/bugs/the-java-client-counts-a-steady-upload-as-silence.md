@@ -1,6 +1,6 @@
 # The Java client counted a steady upload as silence
 
-Case: `the-java-client-counts-a-steady-upload-as-silence`. A lead from an earlier helper, a model, shown by the developer who took it, a model.
+Case: `the-java-client-counts-a-steady-upload-as-silence`. Suspected by one developer and shown by another, both models.
 
 **How it showed.** A `bulk` of 18 MB over a link of 450 kB a second failed after 30 s with "no answer", though its bytes never stopped.
 

@@ -23,8 +23,15 @@ import quillstone.transport.net.Address;
  * @param restoring whether a new cluster is to be filled from a backup
  * @param repairAfter how long a node may stay away before its replicas are rebuilt elsewhere
  * @param eraseWithin how soon after a takedown its text must be off the disks
- * @param credentials the folder of its certificate and the API keys, or null for none
- * @param insecure whether it may listen beyond loopback with no credentials
+ * @param credentials the folder of its certificate and the API keys, which turn on TLS and keep
+ *     strangers out. By default there is none, so that a node on loopback needs no set-up. Give it
+ *     for any other address, or on a shared machine. See journal/security.md
+ * @param insecure whether it may listen beyond loopback with no credentials, which spares making
+ *     them. It is off because anyone who reached it could read and take down every document. Turn
+ *     it on only in a closed test network. See journal/security.md
+ * @param faults whether it serves {@code /_faults}, by which tests slow, stall and cut it off. It
+ *     is off because one mistaken request would harm a real cluster. Turn it on for benchmarks and
+ *     drills. See journal/security.md
  */
 public record NodeConfig(
     Member self,

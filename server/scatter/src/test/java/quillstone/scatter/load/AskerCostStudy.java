@@ -40,7 +40,7 @@ import quillstone.testkit.world.World;
 /**
  * Prints what a query costs a coordinator's loop, with the coding of its messages but no sockets.
  * One shard search in a hundred is slow, and about a hundred hits reach the floor. It is no part of
- * the build: docs/internals/query-path.md gives the command.
+ * the build: docs/internals/bench.md gives the command.
  */
 class AskerCostStudy implements Network {
   private static final int RATE = 2_083;

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import quillstone.scatter.ScatterSettings;
 
 /**
- * Prints tables of simulated runs. It is no part of the build: docs/performance-faults.md gives the
+ * Prints tables of simulated runs. It is no part of the build: docs/internals/bench.md gives the
  * command, and the properties that it takes.
  */
 class LoadStudy {

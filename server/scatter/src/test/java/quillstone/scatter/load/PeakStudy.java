@@ -7,7 +7,7 @@ import quillstone.scatter.ScatterSettings;
 
 /**
  * Prints a table of the faults at the target's rate and width. It is no part of the build:
- * docs/internals/query-path.md gives the command.
+ * docs/internals/bench.md gives the command.
  */
 class PeakStudy {
   /** Each simulated query costs as much as so many real ones, which shortens a run. */
