@@ -50,6 +50,13 @@ final class Trial {
   @Option(names = "--lineages", description = "Also create and delete indices, and move aliases.")
   boolean lineages;
 
+  /**
+   * Checks swaps, filtered aliases, exports, changes by query and signatures. It is off for the
+   * same reason, and for the same clusters. See journal/promises-checked.md.
+   */
+  @Option(names = "--reindex", description = "Also replace the index behind an alias in use.")
+  boolean reindex;
+
   /** Whatever is done to the cluster under load. */
   interface Harm {
     void run(Workload workload, Consumer<Event> history)
@@ -119,6 +126,9 @@ final class Trial {
     try (workload) {
       if (lineages) {
         workload.changeIndices();
+      }
+      if (reindex) {
+        workload.reindex(seed);
       }
       harm.run(workload, history);
     }

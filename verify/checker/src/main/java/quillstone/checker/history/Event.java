@@ -65,6 +65,9 @@ public sealed interface Event {
   /** All that an operator and some clients asked of the indices whose names begin so. */
   record IndicesChanged(String family, List<LineageStep> steps) implements Event {}
 
+  /** All that was asked through one alias, and done to the indices behind it. */
+  record Reindexed(String family, List<AliasStep> steps) implements Event {}
+
   /** A file in a node's folder has text of these keys. */
   record OnDisk(String file, List<Integer> keys) implements Event {}
 

@@ -43,6 +43,7 @@ public final class Judge implements Consumer<Event> {
   private final Map<String, Service> serviceByPhase = new TreeMap<>();
   private final Map<String, Long> struckUntil = new TreeMap<>();
   private final LineageCheck lineages;
+  private final AliasCheck aliases;
   private final Receipts receipts = new Receipts();
   private final BadInput badInput = new BadInput();
   private final Map<Integer, Long> writesByStatus = new TreeMap<>();
@@ -70,6 +71,7 @@ public final class Judge implements Consumer<Event> {
     this.out = out;
     violations = new Violations(out);
     lineages = new LineageCheck(violations);
+    aliases = new AliasCheck(violations);
     stretch = stretchOf(Phase.of("start"));
   }
 
@@ -93,6 +95,10 @@ public final class Judge implements Consumer<Event> {
       case Event.IndicesChanged changed -> {
         violations.about(this::where);
         lineages.judge(changed);
+      }
+      case Event.Reindexed reindexed -> {
+        violations.about(this::where);
+        aliases.judge(reindexed);
       }
       case Garbled garbled -> report(Promise.WELL_FORMED, garbled);
       case Breach breach -> report(breach.promise(), breach);
@@ -271,6 +277,7 @@ public final class Judge implements Consumer<Event> {
         "Checked %,d races of conditional writes, by status %s."
             .formatted(races, raceStepsByStatus));
     out.accept(lineages.summary());
+    out.accept(aliases.summary());
     out.accept(badInput.summary());
     out.accept(
         "By status (0: no reply, 1: not sent), searches %s and writes %s."

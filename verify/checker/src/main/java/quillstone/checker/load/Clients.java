@@ -71,13 +71,25 @@ public final class Clients {
             .run(new SplittableRandom(serial)));
   }
 
-  /** Has one set of indices after another created, changed and deleted. */
-  void changeIndices(
+  Dispatcher dispatcher(
       Supplier<List<Endpoint>> coordinators, BooleanSupplier mayWrite, BooleanSupplier goesOn) {
-    for (long serial = 0; goesOn.getAsBoolean(); serial++) {
+    return new Dispatcher(coordinators, mayWrite, goesOn, history);
+  }
+
+  /** Has one set of indices after another created, changed and deleted. */
+  void changeIndices(Dispatcher dispatcher) {
+    for (long serial = 0; dispatcher.goesOn(); serial++) {
       String name = requests.documents().tag() + "-" + serial;
-      new IndexChanges(name, coordinators, mayWrite, goesOn, history)
-          .run(new SplittableRandom(serial));
+      new IndexChanges(name, dispatcher).run(new SplittableRandom(serial));
+    }
+  }
+
+  /** Has one index after another filled, and replaced by copies while it is in use. */
+  void reindex(Dispatcher dispatcher, SplittableRandom random) {
+    var signatures = new ReceiptSignatures();
+    for (long serial = 0; dispatcher.goesOn(); serial++) {
+      String name = requests.documents().tag() + "-copied" + serial;
+      new Reindexing(name, dispatcher, signatures, random).run();
     }
   }
 

@@ -1,15 +1,13 @@
 package quillstone.checker.load;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static quillstone.checker.history.LineageStep.Name.FIRST;
 import static quillstone.checker.history.LineageStep.Name.MOVING;
 import static quillstone.checker.history.LineageStep.Name.SECOND;
 import static quillstone.checker.history.LineageStep.Name.SPANNING;
 import static quillstone.checker.history.LineageStep.Name.STRANGER;
+import static quillstone.checker.load.Dispatcher.pause;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
@@ -17,10 +15,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import quillstone.checker.history.Event;
 import quillstone.checker.history.LineageStep;
 import quillstone.checker.history.LineageStep.Kind;
@@ -44,29 +38,17 @@ public final class IndexChanges {
 
   private static final List<Name> ASKED = List.of(FIRST, SECOND, STRANGER, MOVING);
   private static final List<Kind> USES = List.of(Kind.PUT, Kind.PUT, Kind.GET, Kind.SEARCH);
-  private static final ObjectMapper JSON = new ObjectMapper();
 
   private final String family;
-  private final Supplier<List<Endpoint>> coordinators;
-  private final BooleanSupplier mayWrite;
-  private final BooleanSupplier goesOn;
-  private final Consumer<Event> history;
+  private final Dispatcher dispatcher;
   private final AtomicLong time = new AtomicLong();
   private final Queue<LineageStep> steps = new ConcurrentLinkedQueue<>();
   private final AtomicLong ids = new AtomicLong(IDS_PER_CHANGE);
   private volatile boolean over;
 
-  IndexChanges(
-      String name,
-      Supplier<List<Endpoint>> coordinators,
-      BooleanSupplier mayWrite,
-      BooleanSupplier goesOn,
-      Consumer<Event> history) {
+  IndexChanges(String name, Dispatcher dispatcher) {
     this.family = PREFIX + name;
-    this.coordinators = coordinators;
-    this.mayWrite = mayWrite;
-    this.goesOn = goesOn;
-    this.history = history;
+    this.dispatcher = dispatcher;
   }
 
   /** Records all the steps once they are over. */
@@ -82,7 +64,7 @@ public final class IndexChanges {
         over = true;
       }
     }
-    history.accept(new Event.IndicesChanged(family, List.copyOf(steps)));
+    dispatcher.history().accept(new Event.IndicesChanged(family, List.copyOf(steps)));
   }
 
   private void operate(SplittableRandom random) {
@@ -128,12 +110,14 @@ public final class IndexChanges {
   /** Sends it until it is acknowledged, or is refused since an earlier try has taken effect. */
   private void change(Kind kind, Name name, Call call, SplittableRandom random) {
     boolean mayBeMade = false;
-    while (goesOn.getAsBoolean()) {
+    while (dispatcher.goesOn()) {
       pause(OPERATOR_PAUSE_MILLIS, random);
       LineageStep step = take(kind, name, 0, call, random);
       boolean refused = step.status() == 400 || step.status() == 404;
       if (refused && !mayBeMade) {
-        history.accept(new Event.Garbled(0, "a valid change was refused", step + " of " + family));
+        dispatcher
+            .history()
+            .accept(new Event.Garbled(0, "a valid change was refused", step + " of " + family));
       }
       if (step.succeeded() || refused) {
         ids.addAndGet(IDS_PER_CHANGE);
@@ -166,12 +150,8 @@ public final class IndexChanges {
   }
 
   private LineageStep take(Kind kind, Name name, int id, Call call, SplittableRandom random) {
-    List<Endpoint> open = coordinators.get().stream().filter(Endpoint::hasRoom).toList();
     long sentAt = time.incrementAndGet();
-    int status =
-        open.isEmpty() || !mayWrite.getAsBoolean()
-            ? Event.NOT_SENT
-            : statusOf(kind, open.get(random.nextInt(open.size())).send(call, Event.PATIENCE));
+    int status = statusOf(kind, dispatcher.send(call, random));
     var step = new LineageStep(kind, name, id, sentAt, time.incrementAndGet(), status);
     if (status != Event.NOT_SENT) {
       steps.add(step);
@@ -179,30 +159,17 @@ public final class IndexChanges {
     return step;
   }
 
-  private int statusOf(Kind kind, Endpoint.Reply reply) {
-    if (reply.status() != 200) {
-      return reply.status();
+  private static int statusOf(Kind kind, Clients.Answered answer) {
+    JsonNode body = answer.body();
+    if (answer.status() != 200) {
+      return answer.status();
+    } else if (kind == Kind.SEARCH && body.at("/hits/hits").isEmpty()) {
+      return body.at("/coverage/partial").asBoolean(true) ? 500 : 404;
     }
-    try {
-      JsonNode body = JSON.readTree(reply.body());
-      if (kind == Kind.SEARCH && body.at("/hits/hits").isEmpty()) {
-        return body.at("/coverage/partial").asBoolean(true) ? 500 : 404;
-      }
-      boolean acknowledged =
-          body.path("acknowledged").asBoolean(true)
-              && body.path("shards_acknowledged").asBoolean(true);
-      return acknowledged ? 200 : 500;
-    } catch (JsonProcessingException notJson) {
-      history.accept(new Event.Garbled(0, notJson.toString(), reply.body()));
-      return Event.NO_REPLY;
-    }
+    return Dispatcher.isAcknowledged(body) ? 200 : 500;
   }
 
   private String text(Name name) {
     return family + "-" + name.name().toLowerCase(Locale.ROOT);
-  }
-
-  private static void pause(int longestMillis, SplittableRandom random) {
-    LockSupport.parkNanos(MILLISECONDS.toNanos(random.nextInt(longestMillis)));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -71,7 +72,16 @@ public final class Workload implements AutoCloseable {
 
   /** Creates and deletes indices, and moves aliases, until it is closed. */
   public void changeIndices() {
-    senders.execute(() -> clients.changeIndices(coordinators, () -> writing, () -> !closed));
+    senders.execute(() -> clients.changeIndices(dispatcher()));
+  }
+
+  /** Replaces the index behind an alias that is in use, again and again, until it is closed. */
+  public void reindex(long seed) {
+    senders.execute(() -> clients.reindex(dispatcher(), new SplittableRandom(seed)));
+  }
+
+  private Dispatcher dispatcher() {
+    return clients.dispatcher(coordinators, () -> writing, () -> !closed);
   }
 
   public BackupReader beforeBackup() {
