@@ -51,7 +51,7 @@ taskset -c 0-11 perf/scripts/memory-cap --start 3400 --settle 25 --caps 0,0,1500
   --duration 3s --hold 8s --max-holds 3 --precision 6 --audit 0 --warm-up 12s --budget 55s
 ```
 
-The index and its rows take about 1,500 bytes a document.
+The index and its rows take about 1,500 bytes a document. The parts that are always in memory take 100, and 250 or more in small segments. The pooled parts take 1,420 to 1,520, and the sources 720 more on disk.
 
 | goodput, one run each | no cap | 1,500 bytes | 1,000 | 750 | 500 |
 | --- | --- | --- | --- | --- | --- |
