@@ -17,9 +17,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import quillstone.api.index.Indices;
 import quillstone.api.mapping.MappingJson;
+import quillstone.api.search.ScrollTokens;
+import quillstone.api.search.SearchDefaults;
 import quillstone.http.HttpServer;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.store.CollectionAccess;
+import quillstone.model.store.SoleCollection;
 import quillstone.transport.net.Address;
 import quillstone.transport.thread.SocketThreads;
 
@@ -52,6 +57,15 @@ final class Served implements AutoCloseable {
 
   private Served(UnaryOperator<HttpServer.Settings> adjust, boolean epoll, ManualClock clock)
       throws IOException {
+    this(adjust, epoll, clock, access -> access);
+  }
+
+  private Served(
+      UnaryOperator<HttpServer.Settings> adjust,
+      boolean epoll,
+      ManualClock clock,
+      UnaryOperator<CollectionAccess> through)
+      throws IOException {
     this.clock = clock;
     boolean onEpoll = epoll && Epoll.isAvailable();
     threads =
@@ -60,7 +74,10 @@ final class Served implements AutoCloseable {
             : new SocketThreads("test", onEpoll, clock::newLoop);
     var settings = adjust.apply(HttpServer.Settings.open(new Address("127.0.0.1", 0)));
     server = new HttpServer(settings, threads, meters);
-    server.serve(CollectionApi.routes(COLLECTION, collection, collection));
+    var indices =
+        new Indices(through.apply(new SoleCollection(COLLECTION, collection, collection)));
+    server.serve(
+        CollectionApi.routes(indices, () -> SearchDefaults.STANDARD, ScrollTokens.local()));
     client = connect();
   }
 
@@ -79,6 +96,10 @@ final class Served implements AutoCloseable {
   /** With epoll if it is wanted and there is one. */
   static Served ready(boolean epoll) throws IOException {
     return new Served(settings -> settings, epoll, new ManualClock()).opened();
+  }
+
+  static Served through(UnaryOperator<CollectionAccess> access) throws IOException {
+    return new Served(settings -> settings, true, new ManualClock(), access).opened();
   }
 
   static Served withRoom(long bytes, Duration stall) throws IOException {

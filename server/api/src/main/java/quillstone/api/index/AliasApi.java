@@ -91,6 +91,9 @@ public record AliasApi(Indices indices, Switch aliases) {
                     !wanted.test(name)
                         || chosen.stream().noneMatch(entry -> entry.aliases().containsKey(name)))
             .toList();
+    if (!missing.isEmpty() || chosen.isEmpty()) {
+      names.requireConfirmed();
+    }
     int status = missing.isEmpty() ? 200 : 404;
     return Response.json(
         status,

@@ -64,6 +64,9 @@ final class IndexChanges {
         fitting.forEach(entry -> chosen.put(entry.name(), entry));
       }
     }
+    if (chosen.isEmpty()) {
+      names.requireConfirmed();
+    }
     return List.copyOf(chosen.values());
   }
 }

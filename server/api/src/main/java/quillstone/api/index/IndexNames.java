@@ -32,12 +32,25 @@ public final class IndexNames {
   private final Map<String, List<CollectionEntry>> entriesByName;
 
   /** The indices of each name and alias. */
-  private final Map<String, List<Index>> byName = new HashMap<>();
+  private final Map<String, List<Index>> byName;
+
+  /** False if the controllers have just been asked for later names, and did not answer. */
+  private final boolean confirmed;
+
+  private IndexNames(IndexNames unconfirmed) {
+    catalog = unconfirmed.catalog;
+    access = unconfirmed.access;
+    entriesByName = unconfirmed.entriesByName;
+    byName = unconfirmed.byName;
+    confirmed = false;
+  }
 
   IndexNames(CollectionCatalog catalog, CollectionAccess access) {
     this.catalog = catalog;
     this.access = access;
     this.entriesByName = catalog.byName();
+    this.byName = new HashMap<>();
+    this.confirmed = true;
     for (CollectionEntry entry : catalog.entries()) {
       if (entry.isListed()) {
         Index index = Index.of(entry, access);
@@ -76,6 +89,20 @@ public final class IndexNames {
 
   public CollectionCatalog catalog() {
     return catalog;
+  }
+
+  IndexNames unconfirmed() {
+    return new IndexNames(this);
+  }
+
+  /** Call it before an answer rests on a name's absence, which only the controllers can know. */
+  void requireConfirmed() {
+    if (!confirmed) {
+      throw new ApiException(
+          503,
+          "cluster_manager_not_discovered_exception",
+          "this node has not heard of that name, and the controllers, which would know it, do not answer: send the request again");
+    }
   }
 
   boolean isOpen(String name) {
@@ -168,7 +195,9 @@ public final class IndexNames {
       requireNonNull(byName.get(name))
           .forEach(index -> chosen.merge(index.name(), index, Index::or));
     }
-
+    if (chosen.isEmpty()) {
+      requireConfirmed();
+    }
     return List.copyOf(chosen.values());
   }
 
@@ -193,6 +222,9 @@ public final class IndexNames {
   }
 
   private List<Index> require(@Nullable String name, Caller caller) {
+    if (!confirmed && name != null && permits(caller, name) && !byName.containsKey(name)) {
+      requireConfirmed();
+    }
     return require(byName, name, caller);
   }
 

@@ -104,6 +104,11 @@ public record IndexSelection(
         .anyMatch(part -> part.equals(entry.name()) || entry.aliases().containsKey(part));
   }
 
+  /** Whether it takes in the name itself, and not only through an alias. */
+  public boolean fits(String name) {
+    return parts().stream().anyMatch(part -> globOf(part).matches(name));
+  }
+
   static boolean isPattern(String part) {
     return part.equals("_all") || part.contains("*");
   }

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +34,7 @@ public final class Indices {
   private static final String CHANGED = "index_changed_exception";
 
   /** While the controllers are away, a request for an absent index takes this long. */
-  private static final long READ_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
-
-  private static final long PATIENT_READ_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final CollectionAccess access;
   private final @Nullable AutoCreation creation;
@@ -77,9 +76,33 @@ public final class Indices {
     return built;
   }
 
-  /** Gives the action the names as the controllers have them, if they answer soon. */
+  /**
+   * Gives the action the names as the controllers have them, if they answer soon, and otherwise
+   * {@linkplain IndexNames#requireConfirmed unconfirmed} ones.
+   */
   public <T> CompletableFuture<T> withLatest(Function<IndexNames, CompletableFuture<T>> action) {
-    return afterRead(PATIENT_READ_NANOS, action);
+    return withLatest(READ_NANOS, action);
+  }
+
+  /** The same, where the controllers have so long. */
+  public <T> CompletableFuture<T> withLatest(
+      long timeoutNanos, Function<IndexNames, CompletableFuture<T>> action) {
+    return access
+        .latest(timeoutNanos)
+        .handle((_, failure) -> failure == null)
+        .thenComposeAsync(
+            answered -> {
+              IndexNames now = answered ? known() : known().unconfirmed();
+              try {
+                return action.apply(now);
+              } catch (ApiException refusal) {
+                if (refusal.status() == 404) {
+                  now.requireConfirmed();
+                }
+                throw refusal;
+              }
+            },
+            OFF_LOOP);
   }
 
   /** Goes on at once, unless some of the names that the caller puts to are to be created first. */
@@ -106,10 +129,17 @@ public final class Indices {
 
   /** Makes the attempt, which must look up all its names before it does anything. */
   public <T> CompletableFuture<T> attempt(Function<IndexNames, CompletableFuture<T>> attempt) {
-    return attempt(attempt, known(), false, 1);
+    return attempt(() -> READ_NANOS, attempt);
+  }
+
+  /** The same, where the controllers have so long if they must be asked. */
+  public <T> CompletableFuture<T> attempt(
+      LongSupplier readNanos, Function<IndexNames, CompletableFuture<T>> attempt) {
+    return attempt(readNanos, attempt, known(), false, 1);
   }
 
   private <T> CompletableFuture<T> attempt(
+      LongSupplier readNanos,
       Function<IndexNames, CompletableFuture<T>> attempt,
       IndexNames now,
       boolean latest,
@@ -121,7 +151,8 @@ public final class Indices {
       if (latest || !IndexNames.mayBeOutdated(refusal)) {
         throw refusal;
       }
-      return afterRead(READ_NANOS, read -> attempt(attempt, read, true, tries));
+      return withLatest(
+          readNanos.getAsLong(), read -> attempt(readNanos, attempt, read, true, tries));
     }
     return result.exceptionallyCompose(
         failure ->
@@ -129,12 +160,8 @@ public final class Indices {
                     && failure.getCause() instanceof ApiException refusal
                     && refusal.type().equals(CHANGED)
                 ? completedFuture(tries + 1)
-                    .thenComposeAsync(next -> attempt(attempt, known(), false, next), OFF_LOOP)
+                    .thenComposeAsync(
+                        next -> attempt(readNanos, attempt, known(), false, next), OFF_LOOP)
                 : failedFuture(failure));
-  }
-
-  private <T> CompletableFuture<T> afterRead(
-      long timeoutNanos, Function<IndexNames, CompletableFuture<T>> action) {
-    return access.latest(timeoutNanos).thenComposeAsync(_ -> action.apply(known()), OFF_LOOP);
   }
 }

@@ -2,7 +2,9 @@ package quillstone.api.search;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.IndexSelection;
@@ -19,7 +21,9 @@ import quillstone.model.search.Answer;
  *
  * @param room for the large queries that wait or run
  */
-record NamedSearches(Indices indices, Allowance room) {
+record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowance room) {
+  private static final long LONGEST_READ_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** Reads the request for one of the chosen indices, or for all of them. */
   interface Reader {
     SearchRequest read(SearchParser parser, List<Index> chosen);
@@ -50,14 +54,22 @@ record NamedSearches(Indices indices, Allowance room) {
                   });
         };
     return indices.attempt(
+        () -> readNanos(request),
         names -> {
           List<Index> chosen = names.toSearch(selection, request.caller());
           // A search of no index would read no marks.
           return chosen.isEmpty()
               ? indices.withLatest(
+                  readNanos(request),
                   latest -> search.apply(latest, latest.toSearch(selection, request.caller())))
               : search.apply(names, chosen);
         });
+  }
+
+  /** How long the controllers have to say whether a name exists. It leaves time to search. */
+  private long readNanos(Request request) {
+    long timeoutNanos = request.parameters().timeout(defaults.get().timeout()).toNanos();
+    return Math.min(timeoutNanos / 5 * 3, LONGEST_READ_NANOS);
   }
 
   private boolean stillSelects(IndexSelection selection, Caller caller, List<Index> chosen) {

@@ -49,7 +49,7 @@ public final class SearchApi {
     this.defaults = defaults;
     this.tokens = tokens;
     // Large queries get as much room as reads by id have.
-    this.searches = new NamedSearches(indices, Allowance.of(HeapShare.READ_REQUESTS));
+    this.searches = new NamedSearches(indices, defaults, Allowance.of(HeapShare.READ_REQUESTS));
   }
 
   public List<Route> routes() {

@@ -15,7 +15,8 @@ import quillstone.http.Caller;
  */
 record WalkTarget(String names, int id) {
   /**
-   * Where the index's own name will do, the walk outlasts a move of the alias that it began with.
+   * A walk through an alias ends when that moves, since deletes through it then go elsewhere. One
+   * through a pattern outlasts the creation of other indices that fit.
    */
   static WalkTarget of(IndexSelection selection, List<Index> chosen, Caller caller) {
     if (chosen.size() != 1) {
@@ -23,7 +24,10 @@ record WalkTarget(String names, int id) {
           "a scroll or a point in time needs a single index, not " + chosen.size());
     }
     Index only = chosen.getFirst();
-    boolean direct = only.filter().isEmpty() && IndexNames.permits(caller, only.name());
+    boolean direct =
+        only.filter().isEmpty()
+            && selection.fits(only.name())
+            && IndexNames.permits(caller, only.name());
     return new WalkTarget(
         direct ? only.name() : requireNonNullElse(selection.expression(), "*"), only.entry().id());
   }

@@ -14,7 +14,7 @@ public interface CollectionAccess {
   /** The last that this node heard of. It is the same instance until it changes. */
   CollectionCatalog catalog();
 
-  /** Asks the controllers. If they do not answer in time, it gives the last that was heard of. */
+  /** Asks the controllers. It fails if they do not answer in time. */
   CompletableFuture<CollectionCatalog> latest(long timeoutNanos);
 
   /**

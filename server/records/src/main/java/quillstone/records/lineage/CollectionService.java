@@ -77,7 +77,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
 
   @Override
   public CompletableFuture<CollectionCatalog> latest(long timeoutNanos) {
-    return means.controllers.read(timeoutNanos).handle((_, _) -> catalog());
+    return means.controllers.read(timeoutNanos).thenApply(_ -> catalog());
   }
 
   @Override

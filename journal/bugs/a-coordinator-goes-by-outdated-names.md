@@ -1,0 +1,22 @@
+# A coordinator went by outdated names
+
+**Found by** a tester, a model, on three nodes.
+
+## An index that exists got a 404
+
+A coordinator that was cut off, or met an election, had not heard of a new index. A delete got 404, which counts as acknowledged, and the document stayed. `liv*/_count` gave 0, and was not partial.
+
+**Cause.** An unknown name made it ask the controllers, but a read that failed gave the old catalog as the latest.
+
+**Fix.** Such names are now *unconfirmed*. What it knows of still works, since queries must go on without the controllers. An answer that rests on a name's absence, or on a pattern that fits nothing, is a 503.
+The controllers had 150 ms, which would have made that a common answer on a busy machine. They now have 1 s, or three fifths of a search's timeout.
+
+**Limit.** A list or pattern that fits some known index is searched as the coordinator last heard of it, like an alias. Refusing that would stop every `/_search` while the controllers are down.
+
+## A walk stayed on the old index when its alias moved
+
+A scroll or a point in time went on under the index's own name, on purpose. But after a reindex, deletes and redactions through the alias reach only the new index, so later pages showed the old text.
+
+**Fix.** It keeps the alias, and so ends with the 404 that a replaced index gets. Following the alias would suit a copy in `_doc` order, but an alias may move to unrelated documents, and the walk would then pass for whole.
+
+**Tests.** `ChangingNamesTest`.

@@ -1,0 +1,146 @@
+package quillstone.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Documents;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Gate;
+import quillstone.model.search.Searches;
+import quillstone.model.store.CollectionAccess;
+
+/** Names that change during a walk, or of which a coordinator has not heard. */
+class ChangingNamesTest {
+  private volatile CollectionCatalog known = withAliasAt("archive");
+  private volatile boolean controllersAnswer = true;
+  private Served served;
+  private RawClient client;
+
+  @BeforeEach
+  void start() throws IOException {
+    served = Served.through(ChangingAccess::new);
+    client = served.client;
+    client.call("PUT /archive/_doc/1", "{}");
+    client.call("PUT /archive/_doc/2", "{}");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    served.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET /new/_doc/1, 404",
+    "PUT /new/_doc/1, 404",
+    "DELETE /new/_doc/1, 404",
+    "POST /new/_takedown/1, 404",
+    "GET /new, 404",
+    "GET /new/_search, 404",
+    "GET /new/_search?ignore_unavailable=true, 200",
+    "GET /ne*/_count, 200",
+    "GET /ne*/_mapping, 200"
+  })
+  void onlyTheControllersCanSayThatANameIsAbsent(String line, int ifAbsent) throws IOException {
+    assertThat(client.call(line, "{}").status()).isEqualTo(ifAbsent);
+
+    controllersAnswer = false;
+
+    assertThat(client.call(line, "{}").status()).isEqualTo(503);
+  }
+
+  @Test
+  void namesThatItHasHeardOfWorkWithoutThem() throws IOException {
+    controllersAnswer = false;
+    String bulk = "{'delete':{'_index':'new','_id':'1'}}\n{'delete':{'_index':'live','_id':'1'}}\n";
+
+    assertThat(client.call("POST /_bulk", bulk).at("/items").findValuesAsText("status"))
+        .containsExactly("503", "200");
+    assertThat(client.call("GET /live/_count").at("/count").asInt()).isOne();
+    assertThat(client.call("GET /live/_mapping").status()).isEqualTo(200);
+    assertThat(client.call("GET /live/_doc/1").status()).isEqualTo(404);
+  }
+
+  /** What is deleted through the alias from then on stays in the old index. */
+  @ParameterizedTest
+  @CsvSource({"live, 404", "liv*, 404", "archive, 200", "arch*, 200"})
+  void aWalkEndsIfItsAliasMoves(String name, int status) throws IOException {
+    var scroll = client.call("POST /" + name + "/_search?scroll=1m", "{'size':1}");
+    var pit = client.call("POST /" + name + "/_search/point_in_time?keep_alive=1m");
+    String page = "{'pit':{'id':%s}}".formatted(pit.at("/pit_id"));
+    assertThat(client.call("POST /_search", page).status()).isEqualTo(200);
+
+    known = withAliasAt("copy");
+
+    String next = "{'scroll_id':%s}".formatted(scroll.at("/_scroll_id"));
+    assertThat(client.call("POST /_search/scroll", next).status()).isEqualTo(status);
+    assertThat(client.call("POST /_search", page).status()).isEqualTo(status);
+  }
+
+  private static CollectionCatalog withAliasAt(String index) {
+    var copy = new CollectionSpec("copy", 8, Served.COLLECTION.mapping(), 8);
+    var alias = Map.of("live", new Alias("", null, 0, false));
+    List<CollectionEntry> entries =
+        Stream.of(Served.COLLECTION, copy)
+            .map(spec -> CollectionCatalog.of(spec).entries().getFirst())
+            .map(entry -> entry.name().equals(index) ? entry.with(alias) : entry)
+            .toList();
+    return new CollectionCatalog(entries, List.of(), Map.of(), Map.of(), ShardSet.EMPTY, 16, 0);
+  }
+
+  private final class ChangingAccess implements CollectionAccess {
+    private final CollectionAccess sole;
+
+    ChangingAccess(CollectionAccess sole) {
+      this.sole = sole;
+    }
+
+    @Override
+    public CollectionCatalog catalog() {
+      return known;
+    }
+
+    @Override
+    public CompletableFuture<CollectionCatalog> latest(long timeoutNanos) {
+      return controllersAnswer
+          ? CompletableFuture.completedFuture(known)
+          : CompletableFuture.failedFuture(new TimeoutException());
+    }
+
+    @Override
+    public Documents documentsOf(CollectionEntry collection) {
+      return sole.documentsOf(collection);
+    }
+
+    @Override
+    public Searches searchesOf(CollectionEntry collection) {
+      return sole.searchesOf(collection);
+    }
+
+    @Override
+    public CompletableFuture<Void> remap(int id, UnaryOperator<Mapping> edit, long timeoutNanos) {
+      return sole.remap(id, edit, timeoutNanos);
+    }
+
+    @Override
+    public Gate gate() {
+      return sole.gate();
+    }
+  }
+}
