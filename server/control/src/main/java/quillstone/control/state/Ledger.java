@@ -149,17 +149,11 @@ public record Ledger(
 
   Ledger with(
       ShardLedger changedShards, CollectionCatalog catalog, Map<Integer, Restoration> restores) {
-    return new Ledger(
-        cluster,
-        founding,
-        restoring,
-        restore,
-        roster,
-        changedShards,
-        settings,
-        catalog,
-        restores,
-        signingKey);
+    var copy = new Draft(this);
+    copy.shards = changedShards;
+    copy.changedCatalog = catalog;
+    copy.laterRestores = restores;
+    return copy.build();
   }
 
   private Applied beginRestore(Command.BeginRestore begin) {
@@ -198,73 +192,34 @@ public record Ledger(
   }
 
   private Applied progress(int collection, Restoration latest) {
+    var copy = new Draft(this);
     if (collection == founding.firstShard()) {
-      return new Applied(
-          new Ledger(
-              cluster,
-              founding,
-              latest.running(),
-              latest.restore(),
-              roster,
-              shards,
-              settings,
-              changedCatalog,
-              laterRestores,
-              signingKey),
-          DONE);
+      copy.restoring = latest.running();
+      copy.restore = latest.restore();
+    } else {
+      var edited = new TreeMap<>(laterRestores);
+      edited.put(collection, latest);
+      copy.laterRestores = Collections.unmodifiableMap(edited);
     }
-    var edited = new TreeMap<>(laterRestores);
-    edited.put(collection, latest);
-    return new Applied(
-        new Ledger(
-            cluster,
-            founding,
-            restoring,
-            restore,
-            roster,
-            shards,
-            settings,
-            changedCatalog,
-            Collections.unmodifiableMap(edited),
-            signingKey),
-        DONE);
+    return new Applied(copy.build(), DONE);
   }
 
   private Applied configure(Command.Configure change) {
     var edited = new TreeMap<>(settings);
     change.reset().forEach(edited::remove);
     edited.putAll(change.values());
-    return new Applied(
-        new Ledger(
-            cluster,
-            founding,
-            restoring,
-            restore,
-            roster,
-            shards,
-            Collections.unmodifiableMap(edited),
-            changedCatalog,
-            laterRestores,
-            signingKey),
-        DONE);
+    var copy = new Draft(this);
+    copy.settings = Collections.unmodifiableMap(edited);
+    return new Applied(copy.build(), DONE);
   }
 
   private Applied adopt(SigningKey key) {
-    return signingKey != null
-        ? rejected("the cluster has a signing key already")
-        : new Applied(
-            new Ledger(
-                cluster,
-                founding,
-                restoring,
-                restore,
-                roster,
-                shards,
-                settings,
-                changedCatalog,
-                laterRestores,
-                key),
-            DONE);
+    if (signingKey != null) {
+      return rejected("the cluster has a signing key already");
+    }
+    var copy = new Draft(this);
+    copy.signingKey = key;
+    return new Applied(copy.build(), DONE);
   }
 
   private Applied register(Member member) {
@@ -317,32 +272,57 @@ public record Ledger(
   }
 
   private Ledger with(ShardLedger changed) {
-    return new Ledger(
-        cluster,
-        founding,
-        restoring,
-        restore,
-        roster,
-        changed,
-        settings,
-        changedCatalog,
-        laterRestores,
-        signingKey);
+    var copy = new Draft(this);
+    copy.shards = changed;
+    return copy.build();
   }
 
   private Ledger withRoster(Consumer<Map<NodeId, Enrolment>> edit) {
     var edited = new TreeMap<>(roster);
     edit.accept(edited);
-    return new Ledger(
-        cluster,
-        founding,
-        restoring,
-        restore,
-        Collections.unmodifiableMap(edited),
-        shards,
-        settings,
-        changedCatalog,
-        laterRestores,
-        signingKey);
+    var copy = new Draft(this);
+    copy.roster = Collections.unmodifiableMap(edited);
+    return copy.build();
+  }
+
+  /** A copy that is being changed. */
+  private static final class Draft {
+    final long cluster;
+    final CollectionSpec founding;
+    boolean restoring;
+    @Nullable Restore restore;
+    Map<NodeId, Enrolment> roster;
+    ShardLedger shards;
+    Map<String, String> settings;
+    @Nullable CollectionCatalog changedCatalog;
+    Map<Integer, Restoration> laterRestores;
+    @Nullable SigningKey signingKey;
+
+    Draft(Ledger original) {
+      cluster = original.cluster;
+      founding = original.founding;
+      restoring = original.restoring;
+      restore = original.restore;
+      roster = original.roster;
+      shards = original.shards;
+      settings = original.settings;
+      changedCatalog = original.changedCatalog;
+      laterRestores = original.laterRestores;
+      signingKey = original.signingKey;
+    }
+
+    Ledger build() {
+      return new Ledger(
+          cluster,
+          founding,
+          restoring,
+          restore,
+          roster,
+          shards,
+          settings,
+          changedCatalog,
+          laterRestores,
+          signingKey);
+    }
   }
 }

@@ -50,99 +50,39 @@ public record Search(
   }
 
   public Search scoredOn(Statistics given) {
-    return new Search(
-        query,
-        limit,
-        sort,
-        after,
-        countUpTo,
-        facets,
-        fetch,
-        given,
-        from,
-        slice,
-        refinement,
-        sharesCount);
+    var copy = new Draft(this);
+    copy.statistics = given;
+    return copy.build();
   }
 
   public Search shownFrom(int first) {
-    return new Search(
-        query,
-        limit,
-        sort,
-        after,
-        countUpTo,
-        facets,
-        fetch,
-        statistics,
-        first,
-        slice,
-        refinement,
-        sharesCount);
+    var copy = new Draft(this);
+    copy.from = first;
+    return copy.build();
   }
 
   public Search matching(Query other) {
-    return new Search(
-        other,
-        limit,
-        sort,
-        after,
-        countUpTo,
-        facets,
-        fetch,
-        statistics,
-        from,
-        slice,
-        refinement,
-        sharesCount);
+    var copy = new Draft(this);
+    copy.query = other;
+    return copy.build();
   }
 
   public Search within(@Nullable Slice part) {
-    return new Search(
-        query,
-        limit,
-        sort,
-        after,
-        countUpTo,
-        facets,
-        fetch,
-        statistics,
-        from,
-        part,
-        refinement,
-        sharesCount);
+    var copy = new Draft(this);
+    copy.slice = part;
+    return copy.build();
   }
 
   public Search refinedBy(@Nullable Refinement other) {
-    return new Search(
-        query,
-        limit,
-        sort,
-        after,
-        countUpTo,
-        facets,
-        fetch,
-        statistics,
-        from,
-        slice,
-        other,
-        sharesCount);
+    var copy = new Draft(this);
+    copy.refinement = other;
+    return copy.build();
   }
 
   public Search sharingCount(boolean shared) {
-    return new Search(
-        query,
-        limit,
-        sort,
-        after,
-        countUpTo,
-        facets,
-        fetch,
-        statistics,
-        from,
-        slice,
-        refinement,
-        shared);
+    var copy = new Draft(this);
+    copy.sharesCount = shared;
+    return copy.build();
   }
 
   /**
@@ -158,25 +98,29 @@ public record Search(
 
   /** As much of it as a shard needs, with this query and this text. */
   public Search forShards(Query other, Fetch text) {
-    return new Search(
-        other, limit, sort, after, countUpTo, facets, text, null, 0, null, refinement, sharesCount);
+    Draft copy = draftForShards();
+    copy.query = other;
+    copy.fetch = text;
+    return copy.build();
   }
 
   /** A search for only so many of its hits, with no counts and no text. */
   public Search trial(int hits) {
-    return new Search(
-        query,
-        hits,
-        sort,
-        after,
-        0,
-        List.of(),
-        Fetch.NOTHING,
-        null,
-        0,
-        null,
-        refinement,
-        sharesCount);
+    Draft copy = draftForShards();
+    copy.limit = hits;
+    copy.countUpTo = 0;
+    copy.facets = List.of();
+    copy.fetch = Fetch.NOTHING;
+    return copy.build();
+  }
+
+  /** Without what only the coordinator needs. */
+  private Draft draftForShards() {
+    var copy = new Draft(this);
+    copy.statistics = null;
+    copy.from = 0;
+    copy.slice = null;
+    return copy;
   }
 
   /** What its hits and its total must match too, but not its facets. */
@@ -229,5 +173,52 @@ public record Search(
   /** Whether it wants the best hits by score, and nothing about the other matches. */
   public boolean ranksOnly() {
     return sort.isEmpty() && facets.isEmpty() && countUpTo == 0 && refinement == null;
+  }
+
+  /** A copy that is being changed. */
+  private static final class Draft {
+    Query query;
+    int limit;
+    final List<SortKey> sort;
+    final @Nullable List<Value> after;
+    long countUpTo;
+    List<Facet> facets;
+    Fetch fetch;
+    @Nullable Statistics statistics;
+    int from;
+    @Nullable Slice slice;
+    @Nullable Refinement refinement;
+    boolean sharesCount;
+
+    Draft(Search original) {
+      query = original.query;
+      limit = original.limit;
+      sort = original.sort;
+      after = original.after;
+      countUpTo = original.countUpTo;
+      facets = original.facets;
+      fetch = original.fetch;
+      statistics = original.statistics;
+      from = original.from;
+      slice = original.slice;
+      refinement = original.refinement;
+      sharesCount = original.sharesCount;
+    }
+
+    Search build() {
+      return new Search(
+          query,
+          limit,
+          sort,
+          after,
+          countUpTo,
+          facets,
+          fetch,
+          statistics,
+          from,
+          slice,
+          refinement,
+          sharesCount);
+    }
   }
 }
