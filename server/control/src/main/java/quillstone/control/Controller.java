@@ -132,7 +132,7 @@ public final class Controller {
       case Request.Inspect(long number, boolean mayReuse) ->
           answer(from, number, mayReuse, /* lossAccepted= */ false);
       case Request.AcceptLoss(long number, long stampNanos, long clockMillis) -> {
-        if (stampNanos == 0 || loop.nanos() - stampNanos < Operator.PATIENCE_NANOS) {
+        if (loop.nanos() - stampNanos < Operator.PATIENCE_NANOS) {
           answer(from, number, /* mayReuse= */ false, consensus.acceptLoss(clockMillis));
         }
       }

@@ -119,10 +119,6 @@ public final class ReceiptsCommand implements Callable<Integer> {
       after = page.required("next").textValue();
       chain = page.path("chain").textValue();
       if (after == null && !incomplete) {
-        if (!page.has("seal")) {
-          throw new IOException(
-              "the cluster is of an earlier release, so export with that release's command");
-        }
         list.write((page.required("seal") + "\n").getBytes(UTF_8));
       }
     }

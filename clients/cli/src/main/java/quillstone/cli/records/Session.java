@@ -71,7 +71,7 @@ final class Session implements AutoCloseable {
   /** Null if the index has been deleted, which leaves only its takedowns. */
   private final @Nullable JsonNode described;
 
-  /** Of the index that an export began with. A node of an earlier release names none. */
+  /** Of the index that an export began with. */
   private volatile String indexUuid = "";
 
   Session(Connection connection) throws IOException, InterruptedException {
@@ -234,7 +234,8 @@ final class Session implements AutoCloseable {
   private String pageParameters(Origin origin, String after) {
     return "?cluster_uuid="
         + origin.cluster()
-        + (indexUuid.isEmpty() ? "" : "&index_uuid=" + indexUuid)
+        + "&index_uuid="
+        + indexUuid
         + "&after="
         + Request.escape(after);
   }
@@ -277,10 +278,10 @@ final class Session implements AutoCloseable {
     answer.required("finished").forEach(part -> finished.add(part.asInt()));
     var nextBundles = new HashMap<Integer, Integer>();
     answer
-        .path("next_bundles")
+        .required("next_bundles")
         .properties()
         .forEach(next -> nextBundles.put(Integer.valueOf(next.getKey()), next.getValue().asInt()));
-    return new Progress(finished, nextBundles, answer.path("of_whole_cluster").asBoolean(true));
+    return new Progress(finished, nextBundles, answer.required("of_whole_cluster").asBoolean());
   }
 
   /**

@@ -63,11 +63,10 @@ public sealed interface Request {
   /**
    * The operator's override for controllers that wait. It is answered like an inspection.
    *
-   * @param stampNanos from that controller's answer to an inspection a moment ago, or 0 from a node
-   *     of an earlier release. One that was away at the time must not act on it when it returns
+   * @param stampNanos from that controller's answer to an inspection a moment ago. One that was
+   *     away at the time must not act on it when it returns
    * @param clockMillis the sender's time of day, so that all controllers number the new era alike
    */
   @Tag(5)
-  record AcceptLoss(long number, @Added(1) long stampNanos, @Added(2) long clockMillis)
-      implements Request {}
+  record AcceptLoss(long number, long stampNanos, long clockMillis) implements Request {}
 }
