@@ -39,7 +39,7 @@ class FoundBySimulationTest {
   void aMoveKeepsTheLastGoodCopyWhileAnotherDiskIsOldAndNobodyKnows() {
     script.world.runFor(5 * SECONDS);
     Drive.Snapshot old = script.drive(B).snapshot();
-    fabric.drop(any(ShardCommand.Report.class));
+    script.hideLogEnds();
     Write put = script.put();
     script.acknowledgeWithout(A, put);
     fabric.drop(sentBy(B, D).and(to(C)));
@@ -58,7 +58,7 @@ class FoundBySimulationTest {
   void aMarkThatAPeerClearsAfterItWasCopiedStillCountsAgainstTheCopy() {
     script.acknowledge(script.put());
     Drive.Snapshot old = script.drive(B).snapshot();
-    fabric.drop(any(ShardCommand.Report.class));
+    script.hideLogEnds();
     Fabric.Rule seating = fabric.hold(any(ShardCommand.TakeSeat.class));
     script.beginMove(C, D);
     script.await(() -> seating.count() > 0);
@@ -120,7 +120,7 @@ class FoundBySimulationTest {
   void aDamagedLogThatLostTheRecordOfARebuildVouchesForNothing() {
     script.acknowledge(script.put());
     script.acknowledgeWithout(B, script.takedown());
-    fabric.drop(any(ShardCommand.Report.class));
+    script.hideLogEnds();
     fabric.drop(sentBy(A).and(to(C)));
     Fabric.Rule alone = fabric.drop(sentBy(A).and(to(B)));
     Disk.FileInfo log = script.drive(A).files().getLast();

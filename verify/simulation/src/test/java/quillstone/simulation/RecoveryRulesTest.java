@@ -100,7 +100,7 @@ class RecoveryRulesTest {
   void aNewMemberInheritsTheMarksOfItsSeat() {
     script.acknowledge(script.put());
     Drive.Snapshot old = script.drive(B).snapshot();
-    fabric.drop(any(ShardCommand.Report.class));
+    script.hideLogEnds();
     Fabric.Rule seating = fabric.hold(any(ShardCommand.TakeSeat.class));
     script.beginMove(C, D);
     script.await(() -> seating.count() > 0);

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
+import quillstone.control.wire.Request.Heartbeat;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
@@ -21,6 +22,7 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Protocol.Traffic;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
@@ -133,6 +135,25 @@ final class Script {
     assertThat(send(write)).isInstanceOf(Outcome.Unknown.class);
     noStores.lift();
     return noCopies;
+  }
+
+  /** Until the network heals, the controllers hear of no log's growth, so an old disk passes. */
+  void hideLogEnds() {
+    fabric.setAlteration(
+        message ->
+            message instanceof Heartbeat beat
+                ? new Heartbeat(
+                    beat.member(),
+                    beat.memory(),
+                    beat.known(),
+                    beat.boot(),
+                    LogPosition.START,
+                    beat.waits(),
+                    beat.controllers(),
+                    beat.problems(),
+                    beat.fitness(),
+                    beat.unreached())
+                : message);
   }
 
   Change get() {

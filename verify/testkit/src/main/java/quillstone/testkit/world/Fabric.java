@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Protocol;
@@ -66,6 +67,7 @@ public final class Fabric {
   private final List<Consumer<Envelope>> watchers = new CopyOnWriteArrayList<>();
   private Delay latency = Delay.between(100 * Delay.MICROS, 500 * Delay.MICROS);
   private Predicate<Envelope> expired = _ -> false;
+  private UnaryOperator<Object> alteration = UnaryOperator.identity();
   private double lossShare;
   private double duplicateShare;
   private boolean throughCodecs;
@@ -127,8 +129,14 @@ public final class Fabric {
     this.expired = expired;
   }
 
-  /** Lifts every rule, and ends loss and duplication. */
+  /** Has every message replaced as it is sent, by itself or by another of its protocol. */
+  public void setAlteration(UnaryOperator<Object> alteration) {
+    this.alteration = alteration;
+  }
+
+  /** Lifts every rule, and ends alteration, loss and duplication. */
   public void heal() {
+    alteration = UnaryOperator.identity();
     lossShare = 0;
     duplicateShare = 0;
     rules.forEach(Rule::lift);
@@ -141,7 +149,7 @@ public final class Fabric {
 
   <M> void send(NodeId from, NodeId to, Protocol<M> protocol, M message) {
     M sent = throughCodecs ? protocol.codec().decode(protocol.codec().encode(message)) : message;
-    var envelope = new Envelope(from, to, protocol, sent);
+    var envelope = new Envelope(from, to, protocol, alteration.apply(sent));
     for (Consumer<Envelope> watcher : watchers) {
       watcher.accept(envelope);
     }
