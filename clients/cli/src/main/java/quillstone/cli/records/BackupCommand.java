@@ -19,7 +19,6 @@ import quillstone.records.backup.BackupFolder;
 import quillstone.records.backup.BackupPage;
 import quillstone.records.backup.Manifest;
 import quillstone.records.backup.Manifest.Part;
-import quillstone.records.backup.Origin;
 import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Page;
 
@@ -69,23 +68,23 @@ public final class BackupCommand implements Callable<Integer> {
     var tally = new Tally("copied");
     Backup base = basePath == null ? null : Backup.open(basePath);
     try (var session = new Session(connection)) {
-      Origin origin = session.origin("/_backup", false);
+      Export export = Export.begin(session, "/_backup", false);
       if (base != null) {
-        requireFit(base, origin, session);
+        requireFit(base, export);
       }
       folder.create(resume || part != null);
       String subject =
-          origin.cluster()
+          export.origin().cluster()
               + " "
-              + session.indexUuid()
+              + export.indexUuid()
               + (base == null ? "" : " " + base.manifest().fingerprint());
       int shards = session.get("/_refresh").json().required("_shards").required("total").asInt();
       var notes = new BackupFolder.Note[shards];
       ShardShare share = part == null ? ShardShare.ALL : part;
       // All are checked first, so that nothing is written into a backup of something else.
-      Session.forEach(
+      ParallelWork.forEach(
           shards,
-          Session.localParallel(),
+          ParallelWork.localParallel(),
           shard -> {
             if (share.has(shard)) {
               notes[shard] = folder.soundNote(shard);
@@ -96,11 +95,11 @@ public final class BackupCommand implements Callable<Integer> {
               }
             }
           });
-      Session.forEach(
+      ParallelWork.forEach(
           shards,
           parallel == null
               ? Math.clamp(
-                  session.dataNodes() / NODES_PER_READER / share.of(), 1, Session.MAX_PARALLEL)
+                  session.dataNodes() / NODES_PER_READER / share.of(), 1, ParallelWork.MAX_PARALLEL)
               : parallel,
           shard -> {
             if (share.has(shard) && notes[shard] == null) {
@@ -113,11 +112,11 @@ public final class BackupCommand implements Callable<Integer> {
                       shard,
                       base == null ? null : base.folder(),
                       subject,
-                      (id, known) -> read(session, origin, new Key(shard, id), known, tally));
+                      (id, known) -> read(export, new Key(shard, id), known, tally));
             }
           });
       if (part == null) {
-        seal(folder, session, origin, List.of(notes), base);
+        seal(folder, export, List.of(notes), base);
       } else {
         System.out.println(
             "This part is written. Once all are in the folder, complete the backup with --resume in place of --part.");
@@ -130,14 +129,14 @@ public final class BackupCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void requireFit(Backup base, Origin origin, Session session) throws IOException {
+  private void requireFit(Backup base, Export export) throws IOException {
     Manifest earlier = base.manifest();
     if (earlier.index() == null || earlier.origin() == null) {
       throw new IOException(
           basePath + " is of an earlier release, and cannot be a base: take a full backup first");
     }
-    if (!earlier.origin().cluster().equals(origin.cluster())
-        || !earlier.index().equals(session.indexUuid())) {
+    if (!earlier.origin().cluster().equals(export.origin().cluster())
+        || !earlier.index().equals(export.indexUuid())) {
       throw new IOException(
           basePath
               + " is of another cluster or index, and cannot be a base: take a full backup first");
@@ -152,17 +151,14 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private void seal(
-      BackupFolder folder,
-      Session session,
-      Origin origin,
-      List<BackupFolder.Note> notes,
-      @Nullable Backup base)
+      BackupFolder folder, Export export, List<BackupFolder.Note> notes, @Nullable Backup base)
       throws IOException, InterruptedException {
+    Session session = export.session();
     var manifest =
         new Manifest(
             Manifest.FORMAT,
             session.collection(),
-            origin,
+            export.origin(),
             notes.stream()
                 .map(note -> Instant.parse(note.began()))
                 .min(Instant::compareTo)
@@ -172,7 +168,7 @@ public final class BackupCommand implements Callable<Integer> {
             session.latestMapping(),
             session.clusterSettings(),
             notes.stream().map(BackupFolder.Note::part).toList(),
-            session.indexUuid(),
+            export.indexUuid(),
             base == null
                 ? null
                 : new Manifest.Base(
@@ -192,10 +188,9 @@ public final class BackupCommand implements Callable<Integer> {
         manifest.total(Part::takedowns));
   }
 
-  private static BackupPage read(
-      Session session, Origin origin, Key after, KnownVersions known, Tally tally)
+  private static BackupPage read(Export export, Key after, KnownVersions known, Tally tally)
       throws IOException, InterruptedException {
-    var page = BackupPage.decode(session.backupPage(origin, Page.cursor(after), known).body());
+    var page = BackupPage.decode(export.backupPage(Page.cursor(after), known).body());
     tally.done(page.changed().writes().size());
     return page;
   }

@@ -74,7 +74,7 @@ final class EarlierTakedowns implements AutoCloseable {
       shardsWithUnlisted.set(0, manifest.shards());
       unlisted = manifest.total(Manifest.Part::takedowns);
     } else if (manifest.total(Manifest.Part::takedowns) > 0) {
-      Session.forEach(manifest.shards(), parallel, this::seek);
+      ParallelWork.forEach(manifest.shards(), parallel, this::seek);
       ids.forEachUnlisted(
           (id, shard) -> {
             if (shard == BEFORE_THE_BACKUP) {
@@ -87,7 +87,7 @@ final class EarlierTakedowns implements AutoCloseable {
   }
 
   /** The list's go first. Repeating one of them from the backup then changes nothing. */
-  void restore(Session session, int parallel) throws IOException, InterruptedException {
+  void restore(RestoreRequests requests, int parallel) throws IOException, InterruptedException {
     if (list != null) {
       boolean verified = list.verified();
       if (!verified) {
@@ -95,22 +95,22 @@ final class EarlierTakedowns implements AutoCloseable {
             "The list's receipts will show as unsigned, since neither the backup nor --public-key names a key that signed it.");
       }
       try (var bundles = new BundleStream.Reader(Files.newInputStream(checked))) {
-        Session.forEach(
+        ParallelWork.forEach(
             parallel,
             parallel,
             _ -> {
               for (Bundle bundle; (bundle = bundles.next()) != null; ) {
-                session.restoreTakedowns(bundle.writes(), verified);
+                requests.restoreTakedowns(bundle.writes(), verified);
               }
             });
       }
     }
     report(listed, "list");
     int[] shards = shardsWithUnlisted.stream().toArray();
-    Session.forEach(
+    ParallelWork.forEach(
         shards.length,
         parallel,
-        i -> read(shards[i], (_, some) -> session.restoreTakedowns(some.writes(), false)));
+        i -> read(shards[i], (_, some) -> requests.restoreTakedowns(some.writes(), false)));
     report(unlisted, "backup");
   }
 

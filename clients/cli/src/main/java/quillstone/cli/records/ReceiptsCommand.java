@@ -27,7 +27,6 @@ import quillstone.cli.client.Connection;
 import quillstone.cli.text.LockFile;
 import quillstone.cli.text.Terminal;
 import quillstone.model.runtime.OperatorFiles;
-import quillstone.records.backup.Origin;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 
@@ -108,9 +107,9 @@ public final class ReceiptsCommand implements Callable<Integer> {
     String chain = null;
     long count = 0;
 
-    Origin origin = session.origin("/_takedowns", incomplete);
+    Export export = Export.begin(session, "/_takedowns", incomplete);
     for (String after = Page.cursor(Listings.START); after != null; ) {
-      JsonNode page = session.receipts(origin, incomplete, after, chain).json();
+      JsonNode page = export.receipts(after, chain).json();
       for (JsonNode receipt : page.required("receipts")) {
         list.write((receipt + "\n").getBytes(UTF_8));
         ids.addListed(receipt.required("_id").asText());

@@ -114,30 +114,31 @@ public final class RestoreCommand implements Callable<Integer> {
             ? RestoredMapping.ownOf(backup.folder(), manifest)
             : RestoredMapping.read(otherMapping);
     if (mapping.isOther()) {
-      mapping.requireFitOfDocuments(backup, manifest.shards(), Session.localParallel());
+      mapping.requireFitOfDocuments(backup, manifest.shards(), ParallelWork.localParallel());
     }
-    Session.createFor(manifest, mapping.definition(), connection);
+    RestoreRequests.createFor(manifest, mapping.definition(), connection);
     try (var session = new Session(connection)) {
       mapping.requireFitOfIndex(session.mapping());
-      requireReady(session);
-      Session.forEach(manifest.shards(), Session.localParallel(), backup::verify);
-      earlier.compare(Session.localParallel());
-      requireAllFromBackup(session.unboundWrites(), backup);
+      var requests = new RestoreRequests(session);
+      requireReady(requests);
+      ParallelWork.forEach(manifest.shards(), ParallelWork.localParallel(), backup::verify);
+      earlier.compare(ParallelWork.localParallel());
+      requireAllFromBackup(requests.unboundWrites(), backup);
       ShardShare share = part == null ? ShardShare.ALL : part;
       int writers =
           parallel == null
               ? Math.clamp(
                   WRITERS_PER_NODE * session.dataNodes() / share.of(),
                   LEAST_WRITERS,
-                  Session.MAX_PARALLEL)
-              : Session.requireParallel(parallel);
-      Session.Progress begun = session.beginRestore(manifest, listAsOf, false);
+                  ParallelWork.MAX_PARALLEL)
+              : ParallelWork.requireParallel(parallel);
+      RestoreRequests.Progress begun = requests.beginRestore(manifest, listAsOf, false);
       if (begun.ofWholeCluster()) {
         restoreSettings(session, manifest.settings());
       }
       // Once these are acknowledged the cluster refuses their documents, and never stores the text.
-      earlier.restore(session, writers);
-      Session.Progress progress = session.beginRestore(manifest, listAsOf, true);
+      earlier.restore(requests, writers);
+      RestoreRequests.Progress progress = requests.beginRestore(manifest, listAsOf, true);
       Set<Integer> finished = progress.finished();
       if (!finished.isEmpty()) {
         System.out.printf(
@@ -151,10 +152,10 @@ public final class RestoreCommand implements Callable<Integer> {
                   shard -> new Place(name, shard, progress.nextBundles().getOrDefault(shard, 0)))
               .toList();
       int ofEach = Math.max(1, writers / Math.max(1, places.size()));
-      var restorer = new ShardRestorer(session, backup, mapping.isOther(), ofEach, tally);
-      Session.forEach(places.size(), writers, i -> restorer.restore(places.get(i)));
-      if (part == null || session.isRestored(manifest, listAsOf)) {
-        session.endRestore(begun);
+      var restorer = new ShardRestorer(requests, backup, mapping.isOther(), ofEach, tally);
+      ParallelWork.forEach(places.size(), writers, i -> restorer.restore(places.get(i)));
+      if (part == null || requests.isRestored(manifest, listAsOf)) {
+        requests.endRestore(begun);
       } else {
         System.out.println(
             "This part is written. The command that writes the last one ends the restore.");
@@ -170,9 +171,9 @@ public final class RestoreCommand implements Callable<Integer> {
       return;
     }
     var found = new BitSet();
-    Session.forEach(
+    ParallelWork.forEach(
         backup.manifest().shards(),
-        Session.localParallel(),
+        ParallelWork.localParallel(),
         shard ->
             backup.read(
                 shard,
@@ -222,13 +223,13 @@ public final class RestoreCommand implements Callable<Integer> {
         });
   }
 
-  private void requireReady(Session session) throws IOException, InterruptedException {
+  private void requireReady(RestoreRequests requests) throws IOException, InterruptedException {
     // A cluster that was not created for a restore refuses any bundle, and says why.
-    session.restoreTakedowns(List.of(), false);
+    requests.restoreTakedowns(List.of(), false);
     String any = "/_search?size=1&_source=false&timeout=20s&allow_partial_search_results=false";
     if (!resume
         && part == null
-        && !session.get(any).json().required("hits").required("hits").isEmpty()) {
+        && !requests.session().get(any).json().required("hits").required("hits").isEmpty()) {
       throw new IOException(
           "this cluster already has documents, which the backup's would be mixed with. To keep them and add the rest, as after a restore that was cut short, give --resume");
     }

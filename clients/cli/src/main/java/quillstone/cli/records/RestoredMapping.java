@@ -49,7 +49,7 @@ record RestoredMapping(JsonNode definition, Path file, boolean isOther, boolean 
   void requireFitOfDocuments(Backup backup, int shards, int parallel)
       throws IOException, InterruptedException {
     var puts = new PutValidator(parse(definition));
-    Session.forEach(
+    ParallelWork.forEach(
         shards,
         parallel,
         shard ->

@@ -18,7 +18,7 @@ import quillstone.records.backup.BundleWriter.Place;
  * @param atOnce how many pieces of a shard may be on their way
  */
 record ShardRestorer(
-    Session session, Backup backup, boolean otherMapping, int atOnce, Tally tally) {
+    RestoreRequests requests, Backup backup, boolean otherMapping, int atOnce, Tally tally) {
   /** Takes the place of the shard's first bundle that the controllers have not counted. */
   void restore(Place place) throws IOException, InterruptedException {
     var sent = new ArrayDeque<Future<?>>();
@@ -35,11 +35,11 @@ record ShardRestorer(
         threads.shutdownNow();
       }
     }
-    session.finish(place);
+    requests.finish(place);
   }
 
   private int send(Place place, Bundle piece) throws IOException, InterruptedException {
-    int refused = session.restorePiece(place, piece.writes(), otherMapping);
+    int refused = requests.restorePiece(place, piece.writes(), otherMapping);
     tally.done(piece.writes().size() - refused);
     tally.skippedTakenDown(refused);
     return refused;

@@ -195,7 +195,12 @@ final class TakedownRun {
     Response response;
     JsonNode body;
     try {
-      response = client.send(Session.bundleRequest(client, "", new Bundle(takedowns, true))).join();
+      response =
+          client
+              .send(
+                  RestoreRequests.bundleRequest(
+                      client.collectionPath(), "", new Bundle(takedowns, true)))
+              .join();
       if (response.status() == BulkSender.TOO_LARGE && items.size() > 1) {
         BulkSender.halves(items).forEach(this::restore);
         return;

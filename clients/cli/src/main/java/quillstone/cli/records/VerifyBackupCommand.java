@@ -27,9 +27,9 @@ public final class VerifyBackupCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Backup backup = Backup.open(path);
     var tally = new Tally("read");
-    Session.forEach(
+    ParallelWork.forEach(
         backup.manifest().shards(),
-        Session.localParallel(),
+        ParallelWork.localParallel(),
         shard -> {
           try {
             check(backup, shard, tally);
@@ -43,8 +43,8 @@ public final class VerifyBackupCommand implements Callable<Integer> {
       throw new IOException(path + " cannot be restored");
     }
     backup.folder().verifyMapping(backup.manifest());
-    Session.forEach(
-        backup.manifest().shards(), Session.localParallel(), shard -> checkIds(backup, shard));
+    ParallelWork.forEach(
+        backup.manifest().shards(), ParallelWork.localParallel(), shard -> checkIds(backup, shard));
     System.out.println(BackupCommand.describe(path, backup.manifest()));
     backup.layers().stream()
         .skip(1)

@@ -1,0 +1,60 @@
+package quillstone.cli.records;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import quillstone.client.Request;
+import quillstone.client.Response;
+import quillstone.records.backup.Origin;
+import quillstone.records.listing.KnownVersions;
+
+/**
+ * Reads the pages of a backup or of a list of takedowns, from the cluster and the index that it
+ * began with and no other.
+ *
+ * @param incomplete whether an export that lacks the earlier takedowns will do
+ */
+record Export(Session session, Origin origin, String indexUuid, boolean incomplete) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** Fails if the cluster exports nothing, as early in a restore. */
+  static Export begin(Session session, String endpoint, boolean incomplete)
+      throws IOException, InterruptedException {
+    JsonNode origin =
+        session.get(endpoint + "/origin" + (incomplete ? "?incomplete=true" : "")).json();
+    String indexUuid = origin.path("index_uuid").asText();
+    session.requireSameIndex(indexUuid);
+    return new Export(session, originIn(origin), indexUuid, incomplete);
+  }
+
+  static Origin originIn(JsonNode answer) throws IOException {
+    return JSON.readerFor(Origin.class)
+        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .readValue(answer);
+  }
+
+  /** A page of the list. */
+  Response receipts(String after, @Nullable String chain) throws IOException, InterruptedException {
+    return session.get(
+        "/_takedowns"
+            + pageParameters(after)
+            + (incomplete ? "&incomplete=true" : "")
+            + (chain == null ? "" : "&chain=" + Request.escape(chain)));
+  }
+
+  Response backupPage(String after, KnownVersions known) throws IOException, InterruptedException {
+    String target = session.path() + "/_backup" + pageParameters(after);
+    return session.insist(Request.write("POST", target, known.fingerprints()));
+  }
+
+  private String pageParameters(String after) {
+    return "?cluster_uuid="
+        + origin.cluster()
+        + "&index_uuid="
+        + indexUuid
+        + "&after="
+        + Request.escape(after);
+  }
+}
