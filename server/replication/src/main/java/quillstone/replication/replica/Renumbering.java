@@ -13,6 +13,12 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.document.Version;
+import quillstone.model.runtime.Loop;
+import quillstone.model.store.ShardStore;
+import quillstone.replication.Placement;
+import quillstone.replication.ReplicationSettings;
+import quillstone.replication.storage.Holdings;
+import quillstone.replication.storage.Intake;
 import quillstone.replication.storage.PutScreen;
 
 /**
@@ -28,13 +34,32 @@ import quillstone.replication.storage.PutScreen;
  * shows them. Otherwise both could pass unseen by each other.
  */
 final class Renumbering {
-  private final ReplicaContext local;
+  private final Loop loop;
+  private final ShardStore store;
+  private final Placement placement;
+  private final Holdings holdings;
+  private final Intake intake;
+  private final PutScreen puts;
+  private final ReplicationSettings settings;
 
   /** The end of the latest turn at each id, while that has not come. */
   private final Map<Key, CompletableFuture<Void>> turns = new HashMap<>();
 
-  Renumbering(ReplicaContext local) {
-    this.local = local;
+  Renumbering(
+      Loop loop,
+      ShardStore store,
+      Placement placement,
+      Holdings holdings,
+      Intake intake,
+      PutScreen puts,
+      ReplicationSettings settings) {
+    this.loop = loop;
+    this.store = store;
+    this.placement = placement;
+    this.holdings = holdings;
+    this.intake = intake;
+    this.puts = puts;
+    this.settings = settings;
   }
 
   /** Renumbers what it must, and then does as {@link PutScreen#screen}. */
@@ -42,7 +67,7 @@ final class Renumbering {
     if (changes.stream().anyMatch(this::concerns)) {
       new Turn(shards, changes, then, failed).await();
     } else {
-      local.screen.screen(changes, then, failed);
+      puts.screen(changes, then, failed);
     }
   }
 
@@ -53,8 +78,8 @@ final class Renumbering {
       return version.isProvisional();
     }
     // The upgrade began an epoch, so a group without one has nothing of that release.
-    int index = local.placement.indexOf(change.key().shard());
-    return index >= 0 && local.placement.groups().list().get(index).epoch() != 0;
+    int index = placement.indexOf(change.key().shard());
+    return index >= 0 && placement.groups().list().get(index).epoch() != 0;
   }
 
   private final class Turn {
@@ -84,7 +109,7 @@ final class Renumbering {
     }
 
     private void lookUp() {
-      when(local.store.heads(keys), this::compare);
+      when(store.heads(keys), this::compare);
     }
 
     private void compare(List<Head> own) {
@@ -99,11 +124,11 @@ final class Renumbering {
               .map(Head::key)
               .toList();
       if (outranked.isEmpty()) {
-        local.screen.screen(renumbered(changes, greatest), this::finish, this::fail);
+        puts.screen(renumbered(changes, greatest), this::finish, this::fail);
       } else {
         when(
-            local.store.read(outranked, local.settings.batchBytes()),
-            held -> local.screen.screen(renumbered(held, greatest), this::logAgain, this::fail));
+            store.read(outranked, settings.batchBytes()),
+            held -> puts.screen(renumbered(held, greatest), this::logAgain, this::fail));
       }
     }
 
@@ -113,8 +138,8 @@ final class Renumbering {
 
     /** The read may have stopped short of the last id, so the look-up is repeated. */
     private void logAgain(List<Change> own) {
-      if (local.holdings.held().containsAll(shards)) {
-        local.intake.after(local.intake.take(shards, own, /* inBulk= */ false), this::lookUp);
+      if (holdings.held().containsAll(shards)) {
+        intake.after(intake.take(shards, own, /* inBulk= */ false), this::lookUp);
       } else {
         fail();
       }
@@ -122,11 +147,11 @@ final class Renumbering {
 
     private void finish(List<Change> kept) {
       then.accept(kept);
-      local.intake.after(local.intake.ticketOfAllTaken(), this::end);
+      intake.after(intake.ticketOfAllTaken(), this::end);
     }
 
     private <T> void when(CompletableFuture<T> work, Consumer<T> next) {
-      local.loop.when(work, next, _ -> fail());
+      loop.when(work, next, _ -> fail());
     }
 
     private void fail() {

@@ -94,7 +94,7 @@ final class ReplicaContext {
             loop, exchanges, placement, new Request.Hello(), silent -> silentSources = silent);
     this.intake = new Intake(loop, opened, boot, holdings, history, settings);
     this.screen = new PutScreen(loop, store);
-    this.renumbering = new Renumbering(this);
+    this.renumbering = new Renumbering(loop, store, placement, holdings, intake, screen, settings);
     this.fence = new Fence(outside.disk());
     this.keptLogs = new KeptLogs(this, outside.disk(), opened.unreadable());
     this.trimmer =
