@@ -8,18 +8,18 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 
 /** Does the work on many items, such as a backup's shards, several at a time. */
-final class ParallelWork {
+public final class ParallelWork {
   static final int MAX_PARALLEL = 128;
 
   /** The work on one of many items. */
-  interface Job {
+  public interface Job {
     void run(int item) throws IOException, InterruptedException;
   }
 
   private ParallelWork() {}
 
   /** For work that needs only this machine. */
-  static int localParallel() {
+  public static int localParallel() {
     return Math.min(MAX_PARALLEL, Runtime.getRuntime().availableProcessors());
   }
 
@@ -31,7 +31,8 @@ final class ParallelWork {
   }
 
   /** Runs the job on each item, so many at a time, and stops at the first failure. */
-  static void forEach(int items, int parallel, Job job) throws IOException, InterruptedException {
+  public static void forEach(int items, int parallel, Job job)
+      throws IOException, InterruptedException {
     try (var threads = Executors.newFixedThreadPool(requireParallel(parallel))) {
       var ended = new ExecutorCompletionService<Integer>(threads);
       for (int item : IntStream.range(0, items).toArray()) {

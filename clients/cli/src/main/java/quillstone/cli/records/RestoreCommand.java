@@ -3,8 +3,6 @@ package quillstone.cli.records;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,9 +17,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Tally;
+import quillstone.cli.legacy.UnboundRestoreCheck;
 import quillstone.cli.text.Terminal;
 import quillstone.records.backup.Backup;
-import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleWriter.Place;
 import quillstone.records.backup.Manifest;
 
@@ -123,7 +121,7 @@ public final class RestoreCommand implements Callable<Integer> {
       requireReady(requests);
       ParallelWork.forEach(manifest.shards(), ParallelWork.localParallel(), backup::verify);
       earlier.compare(ParallelWork.localParallel());
-      requireAllFromBackup(requests.unboundWrites(), backup);
+      UnboundRestoreCheck.requireAllFromBackup(requests.unboundWrites(), backup, path);
       ShardShare share = part == null ? ShardShare.ALL : part;
       int writers =
           parallel == null
@@ -162,36 +160,6 @@ public final class RestoreCommand implements Callable<Integer> {
       }
     }
     System.out.println(tally.summary());
-  }
-
-  /** A restored write yields to one that is there, so another backup's would stay for good. */
-  private void requireAllFromBackup(long[] digests, Backup backup)
-      throws IOException, InterruptedException {
-    if (digests.length == 0) {
-      return;
-    }
-    var found = new BitSet();
-    ParallelWork.forEach(
-        backup.manifest().shards(),
-        ParallelWork.localParallel(),
-        shard ->
-            backup.read(
-                shard,
-                (_, bundle) -> {
-                  int[] places =
-                      bundle.writes().stream()
-                          .mapToInt(write -> Arrays.binarySearch(digests, Bundle.digest(write)))
-                          .filter(place -> place >= 0)
-                          .toArray();
-                  synchronized (found) {
-                    Arrays.stream(places).forEach(found::set);
-                  }
-                }));
-    if (found.cardinality() < digests.length) {
-      throw new IOException(
-          "this cluster has begun to restore another backup, since %s lacks %d of its restored documents and deletions: finish that one, or export its takedowns with `quillstone receipts --incomplete` and discard it"
-              .formatted(path, digests.length - found.cardinality()));
-    }
   }
 
   /** Before any document, since searches see those. What the operator has set here since stays. */

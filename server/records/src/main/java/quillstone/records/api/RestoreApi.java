@@ -24,7 +24,6 @@ import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
-import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
@@ -34,6 +33,7 @@ import quillstone.model.schema.InvalidValueException;
 import quillstone.model.wire.MalformedException;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleWriter;
+import quillstone.records.legacy.UnboundWrites;
 import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
@@ -114,7 +114,6 @@ public final class RestoreApi {
         .exceptionally(ControlFailures::explain);
   }
 
-  /** The digests of what b975c48 has restored, which did not bind the cluster to its backup. */
   private CompletableFuture<Response> listUnbound(Request request, Index index) {
     var paging = new Paging(index.entry(), listings, controllers);
     Key after = paging.after(request);
@@ -122,21 +121,7 @@ public final class RestoreApi {
         progressOf(index).known().restore() == null
             ? paging.read(Selection.EVERYTHING, after, paging.shardCount(), KnownVersions.NONE)
             : CompletableFuture.completedFuture(new Page(List.of(), null));
-    return read.thenApply(
-        page ->
-            Response.json(
-                200,
-                json -> {
-                  json.writeArrayFieldStart("unbound");
-                  for (Change change : page.changes()) {
-                    if (change.version().isRestored()) {
-                      json.writeNumber(Bundle.digest(Bundle.writeOf(change)));
-                    }
-                  }
-                  json.writeEndArray();
-                  json.writeStringField(
-                      "next", page.next() == null ? null : Page.cursor(page.next()));
-                }));
+    return read.thenApply(UnboundWrites::describe);
   }
 
   private CompletableFuture<Response> end(int collection) {

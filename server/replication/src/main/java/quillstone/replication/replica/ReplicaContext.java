@@ -18,6 +18,7 @@ import quillstone.model.runtime.Network;
 import quillstone.model.store.ShardStore;
 import quillstone.replication.Placement;
 import quillstone.replication.ReplicationSettings;
+import quillstone.replication.legacy.Renumbering;
 import quillstone.replication.log.Cursors;
 import quillstone.replication.log.Fence;
 import quillstone.replication.log.LogReader.Opened;

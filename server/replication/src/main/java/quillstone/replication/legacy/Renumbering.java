@@ -1,4 +1,4 @@
-package quillstone.replication.replica;
+package quillstone.replication.legacy;
 
 import static java.util.Objects.requireNonNull;
 
@@ -33,7 +33,7 @@ import quillstone.replication.storage.PutScreen;
  * <p>Changes that may be either of the two take turns by id, from their look-up until the index
  * shows them. Otherwise both could pass unseen by each other.
  */
-final class Renumbering {
+public final class Renumbering {
   private final Loop loop;
   private final ShardStore store;
   private final Placement placement;
@@ -45,7 +45,7 @@ final class Renumbering {
   /** The end of the latest turn at each id, while that has not come. */
   private final Map<Key, CompletableFuture<Void>> turns = new HashMap<>();
 
-  Renumbering(
+  public Renumbering(
       Loop loop,
       ShardStore store,
       Placement placement,
@@ -63,7 +63,8 @@ final class Renumbering {
   }
 
   /** Renumbers what it must, and then does as {@link PutScreen#screen}. */
-  void screen(ShardSet shards, List<Change> changes, Consumer<List<Change>> then, Runnable failed) {
+  public void screen(
+      ShardSet shards, List<Change> changes, Consumer<List<Change>> then, Runnable failed) {
     if (changes.stream().anyMatch(this::concerns)) {
       new Turn(shards, changes, then, failed).await();
     } else {

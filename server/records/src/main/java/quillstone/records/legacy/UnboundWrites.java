@@ -1,0 +1,27 @@
+package quillstone.records.legacy;
+
+import quillstone.http.Response;
+import quillstone.model.document.Change;
+import quillstone.records.backup.Bundle;
+import quillstone.records.listing.Page;
+
+/** What b975c48 has restored, which did not bind the cluster to its backup. */
+public final class UnboundWrites {
+  private UnboundWrites() {}
+
+  /** The digests of those on this page. */
+  public static Response describe(Page page) {
+    return Response.json(
+        200,
+        json -> {
+          json.writeArrayFieldStart("unbound");
+          for (Change change : page.changes()) {
+            if (change.version().isRestored()) {
+              json.writeNumber(Bundle.digest(Bundle.writeOf(change)));
+            }
+          }
+          json.writeEndArray();
+          json.writeStringField("next", page.next() == null ? null : Page.cursor(page.next()));
+        });
+  }
+}
