@@ -13,15 +13,15 @@ import quillstone.index.io.Section;
  *
  * @param packedBytes its length in the file, or 0 for a body that is not compressed
  */
-record BodyPlace(long offset, int packedBytes, int length) {
-  static final BodyPlace NONE = new BodyPlace(0, 0, 0);
+public record BodyPlace(long offset, int packedBytes, int length) {
+  public static final BodyPlace NONE = new BodyPlace(0, 0, 0);
 
   /**
    * From here on a dictionary saves a fifth at most, which is not worth packing again in merges.
    */
   private static final int LONG_BYTES = 1280;
 
-  static boolean isLong(int length) {
+  public static boolean isLong(int length) {
     return length >= LONG_BYTES;
   }
 
@@ -52,7 +52,7 @@ record BodyPlace(long offset, int packedBytes, int length) {
     return packedBytes == 0 ? length : packedBytes;
   }
 
-  byte[] readBody(Section section, SourceDictionary dictionary) {
+  public byte[] readBody(Section section, SourceDictionary dictionary) {
     return length == 0 ? new byte[0] : unpack(read(section, storedBytes()), dictionary);
   }
 

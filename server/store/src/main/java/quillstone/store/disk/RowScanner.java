@@ -17,7 +17,7 @@ import quillstone.model.document.Version;
  * section, or one of them leads to a sound body, whose place no client can know. That also leaves
  * out the listings of takedowns, whose rows have no bodies.
  */
-final class RowScanner {
+public final class RowScanner {
   /** So many rows in a row may be lost. Each further one makes the search slower. */
   private static final int MAX_GAP_ROWS = 4096;
 
@@ -28,19 +28,20 @@ final class RowScanner {
       Short.BYTES + VersionTable.MAX_ROW_BYTES + CheckedBytes.SUM_BYTES;
 
   /** A row that passes its checksum, and where it ends. */
-  record Row(int number, VersionKey key, int doc, Version version, BodyPlace place, long end) {}
+  public record Row(
+      int number, VersionKey key, int doc, Version version, BodyPlace place, long end) {}
 
   private final Section section;
   private final long size;
 
   /** The section may end anywhere. */
-  RowScanner(Section section) {
+  public RowScanner(Section section) {
     this.section = section;
     size = section.size();
   }
 
   /** Gives the rows that lie from this offset on, in order. */
-  void forEach(long from, IOConsumer<Row> action) throws IOException {
+  public void forEach(long from, IOConsumer<Row> action) throws IOException {
     int least = 0;
     long lastEnd = from;
     for (long at = from; at + MIN_ROW_BYTES <= size; ) {

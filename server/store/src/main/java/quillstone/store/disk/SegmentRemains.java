@@ -15,6 +15,7 @@ import quillstone.index.io.SectionFile;
 import quillstone.index.io.SectionInput;
 import quillstone.model.document.Change;
 import quillstone.model.document.Version;
+import quillstone.store.legacy.DictionaryFinder;
 
 /**
  * Reads the versions that are sound out of a damaged segment. Each row and each body has a checksum

@@ -24,9 +24,9 @@ import quillstone.index.io.SectionOutput;
  * segment keeps, and is copied only to one that keeps all of its {@link DictionarySample}, or
  * erased text would outlive its erasure.
  */
-final class SourceDictionary implements AutoCloseable {
+public final class SourceDictionary implements AutoCloseable {
   /** Four times as much would save 3% of the sources' disk, and miss the cache more often. */
-  static final int BYTES = 16 << 10;
+  public static final int BYTES = 16 << 10;
 
   /** Level 3 would save 6 to 9%, and take a third longer in every large merge. */
   private static final int LEVEL = 1;
@@ -72,12 +72,12 @@ final class SourceDictionary implements AutoCloseable {
   /** Made at the first use, since a file that fails to open is not closed. */
   private volatile @Nullable ZstdDictDecompress digested;
 
-  SourceDictionary(byte[] bytes) {
+  public SourceDictionary(byte[] bytes) {
     this.bytes = bytes;
   }
 
   /** The bytes of a dictionary for sources like these. None if zstd finds them too few. */
-  static byte[] train(List<byte[]> sample) {
+  public static byte[] train(List<byte[]> sample) {
     int sampleBytes = sample.stream().mapToInt(source -> source.length).sum();
     var trainer = new ZstdDictTrainer(sampleBytes, BYTES, LEVEL);
     sample.forEach(trainer::addSample);

@@ -1,4 +1,4 @@
-package quillstone.store.disk;
+package quillstone.store.legacy;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import quillstone.index.io.Section;
 import quillstone.index.io.SectionInput;
+import quillstone.store.disk.BodyPlace;
+import quillstone.store.disk.RowScanner;
+import quillstone.store.disk.SourceDictionary;
 
 /**
  * Finds the only dictionary of a segment of f9b1651 in its damaged directory.
@@ -15,7 +18,7 @@ import quillstone.index.io.SectionInput;
  * So it is believed only if the sources that it unpacks train the very same dictionary again. Its
  * header has a hash of its content, which a changed one would not reproduce.
  */
-final class DictionaryFinder {
+public final class DictionaryFinder {
   /** What every Zstandard dictionary begins with. */
   private static final int MAGIC = 0xEC30A437;
 
@@ -37,7 +40,7 @@ final class DictionaryFinder {
   }
 
   /** Empty unless the dictionary is sound, and so are the sources that it was made from. */
-  static byte[] find(Section versions) throws IOException {
+  public static byte[] find(Section versions) throws IOException {
     var finder = new DictionaryFinder(versions);
     new RowScanner(versions).forEach(0, finder::note);
     return finder.places.isEmpty() ? new byte[0] : finder.search();
