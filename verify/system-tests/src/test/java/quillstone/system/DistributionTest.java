@@ -32,7 +32,7 @@ class DistributionTest {
         assertThat(output.substring(0, takedown))
             .contains("Deposition on the harbour dredging contract");
         assertThat(output.substring(takedown))
-            .contains("1 skipped as taken down", "news-2")
+            .contains("23 loaded, 1 skipped as taken down", "news-2")
             .doesNotContain("Deposition");
       }
     } finally {

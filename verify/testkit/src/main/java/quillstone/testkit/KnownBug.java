@@ -21,7 +21,7 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownBug.ExpectedFailure.class)
 public @interface KnownBug {
-  /** The bug's name, as in {@code journal/bug-NAME.md}. */
+  /** The bug's name, as in {@code journal/bugs/NAME.md}. */
   String value();
 
   /** Turns the outcome of a marked test around. */

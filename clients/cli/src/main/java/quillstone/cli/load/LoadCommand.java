@@ -42,17 +42,16 @@ public final class LoadCommand implements Callable<Integer> {
       description = "The field that holds each document's id. Without it: id, or an export's _id.")
   @Nullable String idField;
 
-  private final Tally tally = new Tally("loaded");
-
   @Override
   public Integer call() throws IOException, InterruptedException {
+    var tally = new Tally("loaded");
     try (var client = connection.open()) {
       var fit = new MappingFit(mappingOf(client), requireNonNullElse(idField, "id"));
       var report = new LoadReport(tally, fit.textPaths());
       try (var sender = new BulkSender(client, tally)) {
         for (Path file : files) {
           try (var records = JsonRecords.open(file)) {
-            load(records, fit, sender, report);
+            load(records, fit, sender, report, tally);
           }
         }
       } finally {
@@ -67,7 +66,8 @@ public final class LoadCommand implements Callable<Integer> {
     return MappingJson.parseDescribed(described.elements().next().toString().getBytes(UTF_8));
   }
 
-  private void load(JsonRecords records, MappingFit fit, BulkSender sender, LoadReport report)
+  private void load(
+      JsonRecords records, MappingFit fit, BulkSender sender, LoadReport report, Tally tally)
       throws IOException {
     boolean anyGood = false;
     int bad = 0;
