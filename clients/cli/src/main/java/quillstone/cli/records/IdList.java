@@ -38,6 +38,7 @@ final class IdList {
   /** Signs that a line is more than an id, or no id at all. */
   private static final List<Doubt> DOUBTS =
       List.of(
+          new Doubt("^\\s*[\\[\\]}][\\[\\]{},\\s]*$", "looks like part of JSON that spans lines"),
           new Doubt("^\\p{Z}|\\p{Z}$", "starts or ends with a space"),
           new Doubt("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", "has a tab or an invisible character"),
           new Doubt("^[\"'`„‚\\[\\p{Pi}\\p{Pf}]", "starts with a quote or a bracket"),

@@ -27,4 +27,17 @@ class IdListTest {
         .extracting(IdList.Entry::reason)
         .containsExactly(null, null, null, " Order 7");
   }
+
+  @Test
+  void noLineOfIndentedJsonPassesForAnId(@TempDir Path folder) throws IOException {
+    String docket = "[\n{\n  \"_id\": \"a\"\n}\n]\n[{\n  \"_id\": \"b\"\n}]\nplain\n";
+    var list = new IdList("archive", (_, _) -> {});
+
+    list.addFile(Files.writeString(folder.resolve("docket"), docket));
+
+    assertThat(list.entries())
+        .filteredOn(entry -> entry.doubt() == null)
+        .extracting(IdList.Entry::id)
+        .containsExactly("plain");
+  }
 }
