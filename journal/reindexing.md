@@ -50,3 +50,23 @@ For 400,000 ids, by turns on two cores, the medians fell from 0.57 to 0.85 s, to
 ## Creating indices by a write
 
 It stays off by default. A loader with a mistyped name would otherwise fill an index of a new lineage, which a search of all indices shows and no takedown reaches.
+
+## Each call beside OpenSearch
+
+Milliseconds beside OpenSearch 3.9.0, as the median of three rounds by turns. Each engine had three nodes with heaps of 768 MB, and all shared two cores of a busy machine, so only the ratios count. The documents are news of about 2 KB.
+
+```sh
+perf/scripts/index-calls wikinews.ndjson.gz 10000 4 QUILLSTONE_URL OPENSEARCH_URL
+```
+
+| call | small | Quillstone | OpenSearch | large | Quillstone | OpenSearch |
+| --- | --- | --- | --- | --- | --- | --- |
+| `PUT _mapping` | 1 field | 24 | 198 | 400 | 27 | 187 |
+| A put with new fields | 1 field | 28 | 142 | 400 | 75 | 231 |
+| A bulk with a new field in each document | | | | 100 | 528 | 6,709 |
+| `_reindex` | 10 documents | 131 | 203 | 10,000 | 4,049 | 4,994 |
+| The swap after it | 10 | 80 | 53 | 10,000 | 166 | 34 |
+| `_update_by_query` | 5 | 52 | 178 | 5,000 | 3,327 | 3,175 |
+| `_delete_by_query` | 5 | 36 | 183 | 5,000 | 774 | 1,075 |
+
+OpenSearch's swap carries nothing over. Ours took about 0.35 s for 400,000 ids.

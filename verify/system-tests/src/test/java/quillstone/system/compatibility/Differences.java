@@ -9,7 +9,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import quillstone.system.harness.Http.Reply;
 
-/** Where our reply differs from OpenSearch's, beyond what docs/guides/api.md says always will. */
+/**
+ * Where our reply differs from OpenSearch's, beyond what docs/guides/from-opensearch.md says always
+ * will.
+ */
 final class Differences {
   private static final Set<String> IGNORED =
       Set.of(

@@ -25,7 +25,7 @@ import quillstone.system.harness.RealText;
 
 /**
  * Sends the same requests to OpenSearch with one shard and to us with 16, and compares the replies.
- * docs/guides/api.md gives the command.
+ * docs/internals/testing.md gives the command.
  */
 class OpenSearchComparisonTest {
   private static final Path REQUESTS =
