@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Position;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardLedger;
@@ -22,7 +21,6 @@ import quillstone.control.state.CollectionCommand.Settle;
 import quillstone.control.state.CollectionCommand.Shut;
 import quillstone.control.state.CollectionCommand.Template;
 import quillstone.control.state.CollectionCommand.Track;
-import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
@@ -52,10 +50,8 @@ final class CatalogTransition {
   private static final Mapping KEEPER_MAPPING =
       new Mapping(List.of(Mapping.Field.of("kind", Mapping.Type.KEYWORD)), 1.2f, 0.75f);
 
-  private static final String COPY_CHANGED =
-      "another reindex or alias change came in between: send the request again";
-
   private final Ledger before;
+  private final CatalogCheck check;
   private final long presentEra;
   private final TreeMap<Integer, CollectionEntry> entries = new TreeMap<>();
   private final TreeSet<Integer> unsettled;
@@ -72,6 +68,7 @@ final class CatalogTransition {
     this.presentEra = presentEra;
     CollectionCatalog catalog = before.catalog();
     this.before = before;
+    check = new CatalogCheck(before);
     catalog.entries().forEach(this::put);
     unsettled = new TreeSet<>(catalog.unsettled());
     formerNames = new TreeMap<>(catalog.formerNames());
@@ -85,7 +82,7 @@ final class CatalogTransition {
   }
 
   Ledger.Applied apply(CollectionCommand command) {
-    String objection = objectionTo(command);
+    String objection = check.objectionTo(command);
     if (objection != null) {
       return new Ledger.Applied(before, new ShardOutcome.Rejected(objection));
     }
@@ -119,118 +116,14 @@ final class CatalogTransition {
     }
   }
 
-  private @Nullable String objectionTo(CollectionCommand command) {
-    if (before.featureVersion() < FeatureVersion.COLLECTIONS) {
-      return "a listed node last ran an older release: start it with this one, or drain it";
-    }
-    if (before.restoring() && !(command instanceof Remap)) {
-      return "this cluster was created with --restoring, and its indices cannot change until that restore has ended";
-    }
-    return switch (command) {
-      case Create create -> objectionTo(create);
-      case Rename rename -> objectionTo(rename);
-      case Join join -> objectionTo(join.ids());
-      case Shut shut -> objectionTo(shut.ids());
-      case Settle _ -> null;
-      case Template template -> objectionTo(template);
-      case Track track -> objectionTo(track);
-      case Remap remap ->
-          isOutdated(remap) || remap.mapping().continues(entry(remap.id()).spec().mapping())
-              ? null
-              : "a mapping can only gain fields";
-    };
-  }
-
-  private @Nullable String objectionTo(List<Integer> ids) {
-    return entries.keySet().containsAll(ids) ? null : "an index has been deleted meanwhile";
-  }
-
-  private @Nullable String objectionTo(Template template) {
-    long others =
-        templates.values().stream().mapToLong(String::length).sum()
-            - templates.getOrDefault(template.name(), "").length();
-    return others + template.json().length() <= CollectionCatalog.MAX_TEMPLATE_CHARS
-        ? null
-        : "a cluster's templates may have at most %d characters together"
-            .formatted(CollectionCatalog.MAX_TEMPLATE_CHARS);
-  }
-
-  private @Nullable String objectionTo(Track track) {
-    if (!entries.containsKey(track.id()) || !entries.containsKey(track.source())) {
-      return "an index has been deleted meanwhile";
-    }
-    CopyOrigin origin = entry(track.id()).origin();
-    return track.basis() == (origin == null ? 0 : origin.revision()) ? null : COPY_CHANGED;
-  }
-
-  private boolean isFollowing(int id, long revision) {
-    CopyOrigin origin = entries.containsKey(id) ? entry(id).origin() : null;
-    return origin != null
-        && origin.stage() == Stage.FOLLOWING
-        && origin.revision() == revision
-        && entries.containsKey(origin.source());
-  }
-
-  private @Nullable String objectionTo(Rename rename) {
-    if (!rename.caughtUp().entrySet().stream()
-        .allMatch(copy -> isFollowing(copy.getKey(), copy.getValue()))) {
-      return COPY_CHANGED;
-    }
-    AliasChange change;
-    try {
-      change = changeOf(rename);
-    } catch (IllegalArgumentException refusal) {
-      return String.valueOf(refusal.getMessage());
-    }
-    if (!rename.separate() && change.moves().stream().anyMatch(AliasChange.Move::plain)) {
-      return "an alias has moved meanwhile: send the request again";
-    }
-    // Two lineages that have just been joined have yet to exchange their takedowns.
-    boolean early =
-        rename.actions().stream()
-            .anyMatch(
-                action ->
-                    action instanceof Alias.Add
-                        && unsettled.contains(entry(action.collection()).lineage()));
-    return early
-        ? "an index is still taking in the takedowns of its lineage: send the request again later"
-        : null;
-  }
-
-  private @Nullable String objectionTo(Create create) {
-    CollectionSpec spec = create.spec();
-    if (!before.catalog().withAlias(spec.name()).isEmpty()) {
-      return "[%s] is the name of an alias".formatted(spec.name());
-    }
-    if (before.catalog().named(spec.name()) != null) {
-      return "index [%s] already exists".formatted(spec.name());
-    }
-    if (entries.values().stream().filter(CollectionEntry::isListed).count()
-        >= CollectionCatalog.MAX_COLLECTIONS) {
-      return "a cluster may have at most %d indices".formatted(CollectionCatalog.MAX_COLLECTIONS);
-    }
-    if (before.catalog().shards().size() + spec.shardCount() > CollectionCatalog.MAX_LIVE_SHARDS) {
-      return "a cluster's indices may have at most %d shards together"
-          .formatted(CollectionCatalog.MAX_LIVE_SHARDS);
-    }
-    Integer own = formerNames.get(spec.name());
-    Integer inherited = lineageOf(create.predecessor());
-    if (own != null && inherited != null && !own.equals(inherited)) {
-      return "[%s] was the name of an index of another lineage than [%s]: choose another"
-          .formatted(spec.name(), create.predecessor());
-    }
-    boolean listed =
-        create.copysets().stream()
-            .allMatch(set -> before.roster().keySet().containsAll(set.nodes()));
-    return listed ? null : "a data node has left the cluster meanwhile: try again";
-  }
-
   private ShardSet create(Create create) {
     CollectionSpec spec = seat(create.spec(), create.copysets());
     Integer own = formerNames.remove(spec.name());
     leftBehind.remove(spec.name());
     int lineage =
-        own != null ? own : requireNonNullElse(lineageOf(create.predecessor()), spec.firstShard());
+        own != null
+            ? own
+            : requireNonNullElse(check.lineageOf(create.predecessor()), spec.firstShard());
     if (isUnknown(create.predecessor()) && !create.predecessor().equals(spec.name())) {
       formerNames.put(create.predecessor(), lineage);
     }
@@ -274,27 +167,13 @@ final class CatalogTransition {
 
   private boolean isUnknown(String name) {
     return !name.isEmpty()
-        && lineageOf(name) == null
+        && check.lineageOf(name) == null
         && before.catalog().withAlias(name).isEmpty()
         && !leftBehind.containsKey(name);
   }
 
-  private @Nullable Integer lineageOf(String name) {
-    CollectionEntry present = before.catalog().named(name);
-    if (present != null) {
-      return present.lineage();
-    }
-    List<Integer> ofAlias =
-        before.catalog().withAlias(name).stream().map(CollectionEntry::lineage).distinct().toList();
-    return ofAlias.size() == 1 ? ofAlias.getFirst() : before.catalog().formerNames().get(name);
-  }
-
-  private AliasChange changeOf(Rename rename) {
-    return new AliasChange(before.catalog(), rename.actions(), before.groups().revision() + 1);
-  }
-
   private ShardSet rename(Rename rename) {
-    AliasChange change = changeOf(rename);
+    AliasChange change = check.changeOf(rename);
     change.updateFormerNames(formerNames, leftBehind);
     List<CollectionEntry> affected = change.affected();
     ShardSet changed = renew(affected);
@@ -332,13 +211,9 @@ final class CatalogTransition {
             entry(track.source())));
   }
 
-  private boolean isOutdated(Remap remap) {
-    return !entries.containsKey(remap.id()) || entry(remap.id()).revision() != remap.revision();
-  }
-
   /** In the new view, a replica takes no write and no search before it knows the new fields. */
   private ShardSet remap(Remap remap) {
-    return isOutdated(remap)
+    return check.isOutdated(remap)
         ? ShardSet.EMPTY
         : renew(List.of(entry(remap.id()).with(remap.mapping())));
   }

@@ -1,0 +1,167 @@
+package quillstone.control.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.state.CollectionCommand.Create;
+import quillstone.control.state.CollectionCommand.Join;
+import quillstone.control.state.CollectionCommand.Remap;
+import quillstone.control.state.CollectionCommand.Rename;
+import quillstone.control.state.CollectionCommand.Settle;
+import quillstone.control.state.CollectionCommand.Shut;
+import quillstone.control.state.CollectionCommand.Template;
+import quillstone.control.state.CollectionCommand.Track;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.CopyOrigin;
+import quillstone.model.schema.CopyOrigin.Stage;
+
+/** Judges a {@link CollectionCommand} by the ledger as it is before the command. */
+final class CatalogCheck {
+  private static final String COPY_CHANGED =
+      "another reindex or alias change came in between: send the request again";
+
+  private final Ledger before;
+  private final CollectionCatalog catalog;
+  private final TreeMap<Integer, CollectionEntry> entries = new TreeMap<>();
+
+  CatalogCheck(Ledger before) {
+    this.before = before;
+    catalog = before.catalog();
+    catalog.entries().forEach(entry -> entries.put(entry.id(), entry));
+  }
+
+  /** Why the command must be rejected, or null if it may be applied. */
+  @Nullable String objectionTo(CollectionCommand command) {
+    if (before.featureVersion() < FeatureVersion.COLLECTIONS) {
+      return "a listed node last ran an older release: start it with this one, or drain it";
+    }
+    if (before.restoring() && !(command instanceof Remap)) {
+      return "this cluster was created with --restoring, and its indices cannot change until that restore has ended";
+    }
+    return switch (command) {
+      case Create create -> objectionTo(create);
+      case Rename rename -> objectionTo(rename);
+      case Join join -> objectionTo(join.ids());
+      case Shut shut -> objectionTo(shut.ids());
+      case Settle _ -> null;
+      case Template template -> objectionTo(template);
+      case Track track -> objectionTo(track);
+      case Remap remap ->
+          isOutdated(remap) || remap.mapping().continues(entry(remap.id()).spec().mapping())
+              ? null
+              : "a mapping can only gain fields";
+    };
+  }
+
+  private @Nullable String objectionTo(List<Integer> ids) {
+    return entries.keySet().containsAll(ids) ? null : "an index has been deleted meanwhile";
+  }
+
+  private @Nullable String objectionTo(Template template) {
+    long others =
+        catalog.templates().values().stream().mapToLong(String::length).sum()
+            - catalog.templates().getOrDefault(template.name(), "").length();
+    return others + template.json().length() <= CollectionCatalog.MAX_TEMPLATE_CHARS
+        ? null
+        : "a cluster's templates may have at most %d characters together"
+            .formatted(CollectionCatalog.MAX_TEMPLATE_CHARS);
+  }
+
+  private @Nullable String objectionTo(Track track) {
+    if (!entries.containsKey(track.id()) || !entries.containsKey(track.source())) {
+      return "an index has been deleted meanwhile";
+    }
+    CopyOrigin origin = entry(track.id()).origin();
+    return track.basis() == (origin == null ? 0 : origin.revision()) ? null : COPY_CHANGED;
+  }
+
+  private boolean isFollowing(int id, long revision) {
+    CopyOrigin origin = entries.containsKey(id) ? entry(id).origin() : null;
+    return origin != null
+        && origin.stage() == Stage.FOLLOWING
+        && origin.revision() == revision
+        && entries.containsKey(origin.source());
+  }
+
+  private @Nullable String objectionTo(Rename rename) {
+    if (!rename.caughtUp().entrySet().stream()
+        .allMatch(copy -> isFollowing(copy.getKey(), copy.getValue()))) {
+      return COPY_CHANGED;
+    }
+    AliasChange change;
+    try {
+      change = changeOf(rename);
+    } catch (IllegalArgumentException refusal) {
+      return String.valueOf(refusal.getMessage());
+    }
+    if (!rename.separate() && change.moves().stream().anyMatch(AliasChange.Move::plain)) {
+      return "an alias has moved meanwhile: send the request again";
+    }
+    // Two lineages that have just been joined have yet to exchange their takedowns.
+    boolean early =
+        rename.actions().stream()
+            .anyMatch(
+                action ->
+                    action instanceof Alias.Add
+                        && catalog.unsettled().contains(entry(action.collection()).lineage()));
+    return early
+        ? "an index is still taking in the takedowns of its lineage: send the request again later"
+        : null;
+  }
+
+  private @Nullable String objectionTo(Create create) {
+    CollectionSpec spec = create.spec();
+    if (!catalog.withAlias(spec.name()).isEmpty()) {
+      return "[%s] is the name of an alias".formatted(spec.name());
+    }
+    if (catalog.named(spec.name()) != null) {
+      return "index [%s] already exists".formatted(spec.name());
+    }
+    if (entries.values().stream().filter(CollectionEntry::isListed).count()
+        >= CollectionCatalog.MAX_COLLECTIONS) {
+      return "a cluster may have at most %d indices".formatted(CollectionCatalog.MAX_COLLECTIONS);
+    }
+    if (catalog.shards().size() + spec.shardCount() > CollectionCatalog.MAX_LIVE_SHARDS) {
+      return "a cluster's indices may have at most %d shards together"
+          .formatted(CollectionCatalog.MAX_LIVE_SHARDS);
+    }
+    Integer own = catalog.formerNames().get(spec.name());
+    Integer inherited = lineageOf(create.predecessor());
+    if (own != null && inherited != null && !own.equals(inherited)) {
+      return "[%s] was the name of an index of another lineage than [%s]: choose another"
+          .formatted(spec.name(), create.predecessor());
+    }
+    boolean listed =
+        create.copysets().stream()
+            .allMatch(set -> before.roster().keySet().containsAll(set.nodes()));
+    return listed ? null : "a data node has left the cluster meanwhile: try again";
+  }
+
+  @Nullable Integer lineageOf(String name) {
+    CollectionEntry present = catalog.named(name);
+    if (present != null) {
+      return present.lineage();
+    }
+    List<Integer> ofAlias =
+        catalog.withAlias(name).stream().map(CollectionEntry::lineage).distinct().toList();
+    return ofAlias.size() == 1 ? ofAlias.getFirst() : catalog.formerNames().get(name);
+  }
+
+  AliasChange changeOf(Rename rename) {
+    return new AliasChange(catalog, rename.actions(), before.groups().revision() + 1);
+  }
+
+  boolean isOutdated(Remap remap) {
+    return !entries.containsKey(remap.id()) || entry(remap.id()).revision() != remap.revision();
+  }
+
+  private CollectionEntry entry(int id) {
+    return requireNonNull(entries.get(id));
+  }
+}
