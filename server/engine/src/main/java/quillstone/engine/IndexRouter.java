@@ -15,7 +15,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -53,43 +52,9 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
 
   private final OpenCollections open;
   private final long bufferBytes;
-  private final CachedUnion whole = new CachedUnion(SegmentStore::shards);
-  private final CachedUnion incomplete = new CachedUnion(SegmentStore::incomplete);
-
-  /** For each index that has erasures under way, what completes once all of those have ended. */
-  private final Map<CollectionIndex, CompletableFuture<Void>> erasing = new ConcurrentHashMap<>();
-
-  /** Replication asks for these with every write, and they seldom change. */
-  private final class CachedUnion {
-    private final Function<SegmentStore, ShardSet> ofStore;
-    private List<CollectionIndex> indexes = List.of();
-    private ShardSet[] parts = {};
-    private ShardSet union = ShardSet.EMPTY;
-
-    CachedUnion(Function<SegmentStore, ShardSet> ofStore) {
-      this.ofStore = ofStore;
-    }
-
-    @SuppressWarnings("ReferenceEquality") // The list is replaced whenever it changes.
-    synchronized ShardSet get() {
-      List<CollectionIndex> now = open.all();
-      boolean same = now == indexes;
-      indexes = now;
-      parts = same ? parts : new ShardSet[now.size()];
-      for (int i = 0; i < parts.length; i++) {
-        ShardSet part = ofStore.apply(now.get(i).store());
-        same &= part.equals(parts[i]);
-        parts[i] = part;
-      }
-      if (!same) {
-        union = ShardSet.EMPTY;
-        for (int i = 0; i < parts.length; i++) {
-          union = union.union(now.get(i).outward(parts[i]));
-        }
-      }
-      return union;
-    }
-  }
+  private final CachedUnion whole;
+  private final CachedUnion incomplete;
+  private final ErasureTurns erasures;
 
   /**
    * Opens the folder as the last commits left it, or creates it.
@@ -107,6 +72,9 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
       throws IOException {
     bufferBytes = settings.store().bufferBytes();
     open = new OpenCollections(folder, catalogs, gate, settings, meters);
+    whole = new CachedUnion(open, SegmentStore::shards);
+    incomplete = new CachedUnion(open, SegmentStore::incomplete);
+    erasures = new ErasureTurns(open);
     try {
       open.load(expected);
     } catch (IOException | RuntimeException e) {
@@ -286,22 +254,10 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
     return open.all().stream().mapToLong(index -> index.store().rewriteHeapBytes()).min().orElse(0);
   }
 
-  /**
-   * The stores take turns, as they would on their one thread. That of a deleted collection then
-   * goes.
-   */
+  /** The stores take turns, as they would on their one thread. */
   @Override
   public CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos) {
-    long startNanos = System.nanoTime();
-    CompletableFuture<ShardSet> left = completedFuture(ShardSet.EMPTY);
-    for (CollectionIndex index : open.withAnyOf(shards)) {
-      left =
-          left.thenCompose(
-              earlier ->
-                  erase(index, shards, Math.max(1, spareNanos - (System.nanoTime() - startNanos)))
-                      .thenApply(earlier::union));
-    }
-    return left;
+    return erasures.erase(shards, spareNanos);
   }
 
   /** Only one store rewrites at a time, but all of them flush. */
@@ -324,32 +280,6 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
   @Override
   public void close() {
     open.close();
-  }
-
-  /** A pass and a purge may overlap, so one that is to close the store waits for the others. */
-  private synchronized CompletableFuture<ShardSet> erase(
-      CollectionIndex index, ShardSet shards, long spareNanos) {
-    CompletableFuture<Void> others = erasing.getOrDefault(index, completedFuture(null));
-    CompletableFuture<ShardSet> own =
-        open.isSpent(index)
-            ? others.thenCompose(_ -> eraseAndRemove(index, spareNanos))
-            : index.store().erase(index.inward(shards), spareNanos);
-    CompletableFuture<Void> all = CompletableFuture.allOf(others, own).exceptionally(_ -> null);
-    erasing.put(index, all);
-    var _ = all.thenRun(() -> erasing.remove(index, all));
-    return own.thenApply(left -> index.outward(left).intersect(shards));
-  }
-
-  private CompletableFuture<ShardSet> eraseAndRemove(CollectionIndex index, long spareNanos) {
-    if (!open.all().contains(index)) {
-      return completedFuture(ShardSet.EMPTY);
-    }
-    return index
-        .store()
-        .erase(index.inward(ShardSet.ALL), spareNanos)
-        .thenCompose(
-            left ->
-                left.isEmpty() ? open.remove(index).thenApply(_ -> left) : completedFuture(left));
   }
 
   private CompletableFuture<Void> apply(
