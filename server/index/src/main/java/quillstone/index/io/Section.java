@@ -193,15 +193,6 @@ public final class Section {
         : getByte(offset);
   }
 
-  /** Loads each line of a range, and returns some number that depends on them. */
-  public int touch(long from, long to) {
-    int sum = getByte(to);
-    for (long at = from; at < to; at += Prefetcher.LINE_BYTES) {
-      sum += getByte(at);
-    }
-    return sum;
-  }
-
   /** The byte, from 0 to 255. */
   public int getByte(long offset) {
     return memoryAt(offset, 1).get(ValueLayout.JAVA_BYTE, offset) & 0xFF;
