@@ -15,7 +15,7 @@ import quillstone.index.io.Section;
  * <em>highs</em> have, for each bucket in turn, a one for each of its numbers and then a zero. The
  * <em>lows</em> are the other bits of each number, packed. All offsets are in bits.
  */
-final class EliasFano {
+public final class EliasFano {
   /** Decoding may spoil so many ints after its numbers. */
   static final int SLACK = 16;
 
@@ -34,12 +34,12 @@ final class EliasFano {
   }
 
   /** The lowest bit of each low that one load holds whole. */
-  static long lanes(int width) {
+  public static long lanes(int width) {
     return LANES[width];
   }
 
   /** Which of the lows in one load is the first to equal this one, or how many it holds. */
-  static int laneOf(long loaded, int width, long lanes, int low) {
+  public static int laneOf(long loaded, int width, long lanes, int low) {
     long tops = lanes << (width - 1);
     long differences = loaded ^ (low * lanes);
     long equal = (differences - lanes) & ~differences & tops;
@@ -47,17 +47,17 @@ final class EliasFano {
   }
 
   /** Where the next one is, after so many others. */
-  static long findOne(Section section, long from, int skipped) {
+  public static long findOne(Section section, long from, int skipped) {
     return find(section, from, skipped, 0);
   }
 
   /** Where the next zero is, after so many others. */
-  static long findZero(Section section, long from, int skipped) {
+  public static long findZero(Section section, long from, int skipped) {
     return find(section, from, skipped, -1);
   }
 
   /** The index of a low among so many ascending ones, or a negative number. It seldom branches. */
-  static int indexOf(Section section, long lows, int width, int count, int low) {
+  public static int indexOf(Section section, long lows, int width, int count, int low) {
     int index = laneOf(section.getLong(lows >>> 3) >>> (lows & 7), width, LANES[width], low);
     int loaded = Long.bitCount(LANES[width]);
     if (((index - loaded) | (count - loaded - 1)) >= 0) {
@@ -70,7 +70,7 @@ final class EliasFano {
   }
 
   /** How many of so many ascending lows are less than this one. */
-  static int countBelow(Section section, long lows, int width, int count, int low) {
+  public static int countBelow(Section section, long lows, int width, int count, int low) {
     int below = 0;
     for (int left = count; left > 0; left /= 2) {
       int probed = (int) section.getBits(lows + (long) (below + left / 2) * width, width);
@@ -83,7 +83,8 @@ final class EliasFano {
    * Writes for each of the next so many ones how far it is from the start, plus a number. Returns
    * where the last one is.
    */
-  static long readOnes(Section section, long from, int count, int added, int[] into, int at) {
+  public static long readOnes(
+      Section section, long from, int count, int added, int[] into, int at) {
     long offset = from >>> 3;
     long rest = section.getLong(offset) & (-1L << (from & 7));
     int first = added - (int) (from & 7);
@@ -108,7 +109,7 @@ final class EliasFano {
    * Turns what {@link #readOnes} wrote into numbers less an origin, if it added the first bucket.
    * Each low lies in two neighbouring ints of one load.
    */
-  static void addLows(
+  public static void addLows(
       Section section, long lows, int width, int count, int origin, int[] into, int at) {
     IntVector spacing = INDEXES.mul(width);
     for (int done = 0; done < count; done += INTS.length()) {

@@ -4,7 +4,7 @@ import quillstone.index.io.Section;
 import quillstone.index.segment.Positions;
 
 /** What it takes, beside a {@link TermEntry}, to read a term of one field. */
-record FieldData(Section section, int version, int documents, PositionExtents extents) {
+public record FieldData(Section section, int version, int documents, PositionExtents extents) {
   boolean isOldest() {
     return version == WrittenSegment.OLDEST_VERSION;
   }

@@ -17,19 +17,19 @@ import quillstone.index.segment.PostingBatch;
 import quillstone.index.segment.Postings;
 
 /** Postings that end with their impacts, a byte for each, of which 64 are compared at once. */
-abstract class ImpactArrayPostings implements WrittenPostings {
+public abstract class ImpactArrayPostings implements WrittenPostings {
   /** A longer list takes longer to load whole than the few places that a search may need. */
   private static final int MAX_PREFETCHED_BYTES = 4096;
 
   private static final IntVector LANES = IntVector.zero(INTS).addIndex(1);
 
-  final Section section;
+  protected final Section section;
   private final FieldData field;
   private final TermEntry term;
-  final long impacts;
+  protected final long impacts;
 
   /** So many bytes tell the postings' documents. */
-  ImpactArrayPostings(FieldData field, TermEntry term, long docBytes) {
+  protected ImpactArrayPostings(FieldData field, TermEntry term, long docBytes) {
     this.field = field;
     this.term = term;
     section = field.section();
@@ -77,7 +77,7 @@ abstract class ImpactArrayPostings implements WrittenPostings {
   }
 
   /** Appends the impacts of so many postings from this rank on. Their documents are to follow. */
-  final void copyImpacts(int rank, int count, PostingBatch batch) {
+  protected final void copyImpacts(int rank, int count, PostingBatch batch) {
     for (int i = 0; i < count; i += INTS.length()) {
       var some =
           ByteVector.fromMemorySegment(
@@ -121,7 +121,7 @@ abstract class ImpactArrayPostings implements WrittenPostings {
   }
 
   /** Looks up again those of so many found documents whose rank is negative. */
-  final int settle(int[] docs, int count, int[] indexes, int[] ranks) {
+  protected final int settle(int[] docs, int count, int[] indexes, int[] ranks) {
     int found = 0;
     for (int i = 0; i < count; i++) {
       int rank = ranks[i] < 0 ? rank(docs[indexes[i]]) : ranks[i];
@@ -132,17 +132,17 @@ abstract class ImpactArrayPostings implements WrittenPostings {
     return found;
   }
 
-  final int impact(int rank) {
+  protected final int impact(int rank) {
     return section.getByte(impacts + rank);
   }
 
   /** A bit for each of up to 64 impacts from one rank on, before a higher one. */
-  final long atLeast(int minImpact, int rank, int end) {
+  protected final long atLeast(int minImpact, int rank, int end) {
     return atLeast(minImpact, rank) & (-1L >>> -Math.min(Long.SIZE, end - rank));
   }
 
   /** A bit for each of the 64 impacts from this rank on. Those past the last are undefined. */
-  final long atLeast(int minImpact, int rank) {
+  protected final long atLeast(int minImpact, int rank) {
     long passing = 0;
     for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
       long offset = impacts + rank + lane;

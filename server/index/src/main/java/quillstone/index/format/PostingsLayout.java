@@ -1,5 +1,7 @@
 package quillstone.index.format;
 
+import quillstone.index.legacy.BucketPostings;
+
 /** How a term's postings are laid out. It follows from their number and the segment's size. */
 enum PostingsLayout {
   /** {@link WrittenListPostings}. */

@@ -21,7 +21,7 @@ import quillstone.index.segment.TermCursor;
  * cache misses: a slot has some bits of the hash above the entry's offset plus one. The offset of
  * every 16th entry serves prefixes and ordinals.
  */
-final class TermDictionary {
+public final class TermDictionary {
   static final int GROUP_TERMS = 16;
 
   /** Most entries end within so many bytes. */
@@ -62,12 +62,12 @@ final class TermDictionary {
     return groups.firstBit() / Byte.SIZE - entries + 16L * size;
   }
 
-  @Nullable Postings find(HashedTerm term) {
+  public @Nullable Postings find(HashedTerm term) {
     TermEntry entry = entryOf(term);
     return entry == null ? null : entry.open(field);
   }
 
-  @Nullable TermEntry entryOf(HashedTerm term) {
+  public @Nullable TermEntry entryOf(HashedTerm term) {
     int hash = term.hash(seed);
     for (int at = nextSlot(hash, home(hash, slotCount)); at >= 0; at = nextSlot(hash, at + 1)) {
       var in = new SectionInput(section, entryOf(at));

@@ -7,6 +7,7 @@ import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.io.SectionInput;
+import quillstone.index.legacy.BucketPostings;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
 import quillstone.index.segment.Postings;
@@ -26,7 +27,7 @@ import quillstone.index.segment.Postings;
  * @param code a common word's, and otherwise 0
  * @param pairs the offset of a common word's {@link PairTable}
  */
-record TermEntry(
+public record TermEntry(
     int size,
     int maxImpact,
     long positions,

@@ -12,6 +12,7 @@ import quillstone.index.io.PackedArray;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.io.Section;
 import quillstone.index.io.SectionInput;
+import quillstone.index.legacy.OldestPairs;
 import quillstone.index.segment.Column;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.FieldIndex;

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Section;
 import quillstone.index.io.SectionInput;
+import quillstone.index.legacy.BucketPostings;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.IdOrder;

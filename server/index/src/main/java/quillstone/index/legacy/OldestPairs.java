@@ -1,4 +1,4 @@
-package quillstone.index.format;
+package quillstone.index.legacy;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.format.TermDictionary;
+import quillstone.index.format.TermEntry;
 import quillstone.index.io.SectionInput;
 import quillstone.index.segment.HashedTerm;
 import quillstone.index.segment.Postings;
@@ -14,13 +16,13 @@ import quillstone.index.segment.Postings;
 /**
  * The pairs of a segment of the oldest version: of 127 words at most, in a dictionary of their own.
  */
-final class OldestPairs {
+public final class OldestPairs {
   /** By the offset of a common word's postings. */
   private final LongIntHashMap places = new LongIntHashMap();
 
   private final TermDictionary pairs;
 
-  OldestPairs(List<BytesRef> common, TermDictionary terms, TermDictionary pairs) {
+  public OldestPairs(List<BytesRef> common, TermDictionary terms, TermDictionary pairs) {
     this.pairs = pairs;
     for (BytesRef word : common) {
       places.put(
@@ -28,17 +30,17 @@ final class OldestPairs {
     }
   }
 
-  static List<BytesRef> readWords(SectionInput directory) {
+  public static List<BytesRef> readWords(SectionInput directory) {
     return IntStream.range(0, directory.readVInt())
         .mapToObj(_ -> new BytesRef(directory.readBytes()))
         .toList();
   }
 
-  boolean isCommon(TermEntry word) {
+  public boolean isCommon(TermEntry word) {
     return places.containsKey(word.postingsOffset());
   }
 
-  @Nullable Postings find(TermEntry first, TermEntry second) {
+  public @Nullable Postings find(TermEntry first, TermEntry second) {
     byte[] key = {
       (byte) places.get(first.postingsOffset()), (byte) places.get(second.postingsOffset())
     };

@@ -1,5 +1,9 @@
-package quillstone.index.format;
+package quillstone.index.legacy;
 
+import quillstone.index.format.EliasFano;
+import quillstone.index.format.FieldData;
+import quillstone.index.format.ImpactArrayPostings;
+import quillstone.index.format.TermEntry;
 import quillstone.index.io.BitPacker;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
@@ -12,7 +16,7 @@ import quillstone.index.segment.PostingBatch;
  * 16 buckets is the rank of its first posting, so one load of the highs nearly always finds a
  * bucket. The highs follow those, and then the lows and the impacts.
  */
-final class BucketPostings extends ImpactArrayPostings {
+public final class BucketPostings extends ImpactArrayPostings {
   private static final int GROUP_BUCKETS = 16;
 
   /** One load then holds the lows of four postings at least. */
@@ -26,7 +30,7 @@ final class BucketPostings extends ImpactArrayPostings {
   private final long highs;
   private final long lows;
 
-  BucketPostings(FieldData field, TermEntry term) {
+  public BucketPostings(FieldData field, TermEntry term) {
     int bits = lowWidth(term.size(), field.documents());
     int buckets = bucketCount(bits, field.documents());
     long groupBytes = (long) Math.ceilDiv(buckets, GROUP_BUCKETS) * Integer.BYTES;

@@ -1,0 +1,2 @@
+/** Reads what only earlier releases stored: the postings and pairs of segments of version 4. */
+package quillstone.index.legacy;
