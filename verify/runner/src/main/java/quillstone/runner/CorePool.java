@@ -60,15 +60,23 @@ final class CorePool {
     return size;
   }
 
+  synchronized boolean hasRoomFor(int wanted) {
+    return free.size() >= Math.min(wanted, size);
+  }
+
+  synchronized void awaitRoomFor(int wanted) throws InterruptedException {
+    while (closed || !hasRoomFor(wanted)) {
+      wait();
+    }
+  }
+
   /**
    * Waits for so many cores, or for all that there are. A last odd one goes with them, since no job
    * runs on one core.
    */
   synchronized List<Integer> take(int wanted) throws InterruptedException {
+    awaitRoomFor(wanted);
     int needed = Math.min(wanted, size);
-    while (closed || free.size() < needed) {
-      wait();
-    }
     List<Integer> taken = free.stream().limit(free.size() == needed + 1 ? size : needed).toList();
     taken.forEach(free::remove);
     return taken;

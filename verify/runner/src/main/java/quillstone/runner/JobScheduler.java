@@ -11,8 +11,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
-/** Starts jobs as cores fall free, longest first. A failure stops no other job. */
+/** Starts jobs as cores fall free. A failure stops no other job. */
 final class JobScheduler {
+  /** Narrow jobs fill the gaps that wide ones leave, and short ones those at the end. */
+  private static final Comparator<Cost> WIDEST_THEN_LONGEST =
+      Comparator.comparingInt(Cost::cores).thenComparingInt(Cost::seconds).reversed();
+
   private final CorePool pool;
   private final Path logs;
   private final Path scratch;
@@ -29,10 +33,12 @@ final class JobScheduler {
   /** Tells {@code onEnd} of each outcome as it comes, on any thread. */
   List<Outcome> run(List<Job> jobs, Consumer<Outcome> onEnd)
       throws InterruptedException, ExecutionException {
+    var waiting = new ArrayList<>(jobs);
+    waiting.sort(Comparator.comparing(Job::cost, WIDEST_THEN_LONGEST));
     var started = new ArrayList<Future<Outcome>>();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Job job :
-          jobs.stream().sorted(Comparator.comparingInt(j -> -j.cost().seconds())).toList()) {
+      while (!waiting.isEmpty()) {
+        Job job = removeFirstThatFits(waiting);
         List<Integer> cores = pool.take(job.cost().cores());
         Path folder = scratch.resolve(Integer.toString(started.size()));
         started.add(threads.submit(() -> run(job, cores, folder, onEnd)));
@@ -43,6 +49,15 @@ final class JobScheduler {
       outcomes.add(outcome.get());
     }
     return outcomes;
+  }
+
+  private Job removeFirstThatFits(List<Job> waiting) throws InterruptedException {
+    pool.awaitRoomFor(waiting.getLast().cost().cores());
+    int first = 0;
+    while (!pool.hasRoomFor(waiting.get(first).cost().cores())) {
+      first++;
+    }
+    return waiting.remove(first);
   }
 
   private Outcome run(Job job, List<Integer> cores, Path folder, Consumer<Outcome> onEnd)

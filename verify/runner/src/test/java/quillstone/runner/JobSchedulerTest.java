@@ -71,6 +71,15 @@ class JobSchedulerTest {
   }
 
   @Test
+  void aWiderJobStartsBeforeALongerOne() throws Exception {
+    var wide = new Job("wide", new Cost(1, 4, 1, false), folder, List.of("true"), false);
+
+    assertThat(run(PATIENCE, script("long", 9, "true"), wide))
+        .extracting(Outcome::name)
+        .containsExactly("wide", "long");
+  }
+
+  @Test
   void thePartsOfAClassRunEachTestOnce() throws Exception {
     Job[] parts =
         IntStream.range(0, 3)
