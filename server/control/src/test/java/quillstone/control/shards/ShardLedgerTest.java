@@ -260,6 +260,15 @@ class ShardLedgerTest {
   }
 
   @Test
+  void anAcceptedLossBeginsAnEpochForVersionedWritesToo() {
+    loseEntries(1);
+
+    bootAt(1, A, at(A, 1));
+
+    assertThat(group(0).versionedEpoch()).isEqualTo(group(0).epoch()).isGreaterThan(1L << 40);
+  }
+
+  @Test
   void aLaterEraNeverLowersTheViewsThatTheClockGave() {
     loseEntries(1);
     bootAt(2_000_000_000_000L, A, at(A, 1));
