@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.DoubleAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.Http;
-import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 
 class ColdRelayTest {
@@ -50,17 +49,7 @@ class ColdRelayTest {
       cluster.stop("n4");
       cluster.set("n4", "roles", "relay");
 
-      // With one core it warms up for 12 s.
-      Program.run(
-              "env",
-              "QUILLSTONE_JAVA_OPTS=-XX:ActiveProcessorCount=1",
-              Program.HOME.resolve("bin/quillstone"),
-              "cluster",
-              "start-node",
-              "--dir",
-              folder,
-              "n4")
-          .expectSuccess();
+      cluster.launchWithLongWarmUp("n4");
 
       await()
           .atMost(PATIENCE)

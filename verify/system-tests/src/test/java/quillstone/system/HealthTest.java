@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.Http;
-import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 
 /** Green and ready rest on positive answers, and not on heartbeats. */
@@ -79,17 +78,7 @@ class HealthTest {
     cluster.kill("n1");
     awaitHealth("yellow", "are away: n1");
 
-    // With one core it warms up for 12 s, and its replicas start long before that.
-    Program.run(
-            "env",
-            "QUILLSTONE_JAVA_OPTS=-XX:ActiveProcessorCount=1",
-            Program.HOME.resolve("bin/quillstone"),
-            "cluster",
-            "start-node",
-            "--dir",
-            folder,
-            "n1")
-        .expectSuccess();
+    cluster.launchWithLongWarmUp("n1");
     cluster.awaitGreen("n3");
 
     assertThat(cluster.http("n1").get("/metrics").text())

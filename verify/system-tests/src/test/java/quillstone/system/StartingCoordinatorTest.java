@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 
 /** A coordinator that holds no replica joins its cluster seconds before it takes requests. */
@@ -30,17 +29,7 @@ class StartingCoordinatorTest {
       cluster.kill("n4");
       cluster.set("n4", "roles", "coordinator");
 
-      // With one core it warms up for 12 s.
-      Program.run(
-              "env",
-              "QUILLSTONE_JAVA_OPTS=-XX:ActiveProcessorCount=1",
-              Program.HOME.resolve("bin/quillstone"),
-              "cluster",
-              "start-node",
-              "--dir",
-              folder,
-              "n4")
-          .expectSuccess();
+      cluster.launchWithLongWarmUp("n4");
       await()
           .atMost(PATIENCE)
           .until(

@@ -120,7 +120,7 @@ final class BulkRun {
   }
 
   private long leftNanos() {
-    return terms.timeoutNanos() - (terms.patient() ? 0 : clock.getAsLong() - startNanos);
+    return terms.nanosLeftAfter(clock.getAsLong() - startNanos);
   }
 
   private Sendable sendable(int place) {

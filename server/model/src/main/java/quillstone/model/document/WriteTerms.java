@@ -20,6 +20,11 @@ public record WriteTerms(long timeoutNanos, boolean patient, Requester requester
     return new WriteTerms(timeoutNanos, patient, other);
   }
 
+  /** The time for a next step, after so much has been spent. A patient one has it all again. */
+  public long nanosLeftAfter(long spentNanos) {
+    return patient ? timeoutNanos : timeoutNanos - spentNanos;
+  }
+
   public WriteTerms withTimeout(long nanos) {
     return new WriteTerms(nanos, patient, requester);
   }

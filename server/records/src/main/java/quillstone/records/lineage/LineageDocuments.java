@@ -90,8 +90,7 @@ record LineageDocuments(
       if (next == null || places.isEmpty()) {
         return completedFuture(outcomes);
       }
-      long leftNanos =
-          terms.timeoutNanos() - (terms.patient() ? 0 : nanos.getAsLong() - startNanos);
+      long leftNanos = terms.nanosLeftAfter(nanos.getAsLong() - startNanos);
       if (leftNanos <= 0) {
         return giveUp(places, unreached(next));
       }

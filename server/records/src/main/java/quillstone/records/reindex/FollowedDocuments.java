@@ -63,8 +63,7 @@ public final class FollowedDocuments implements ForwardingDocuments {
               }
               var retries =
                   new Retries(
-                      terms.timeoutNanos() - (terms.patient() ? 0 : System.nanoTime() - startNanos),
-                      terms.patient());
+                      terms.nanosLeftAfter(System.nanoTime() - startNanos), terms.patient());
               return CompletableFuture.supplyAsync(
                   () -> {
                     var confirmed = new ArrayList<>(outcomes);

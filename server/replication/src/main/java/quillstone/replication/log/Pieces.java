@@ -76,7 +76,7 @@ public final class Pieces {
     return true;
   }
 
-  /** The shards that the whole log remembers as {@linkplain Knowledge.Lost lost}. */
+  /** The shards that the whole log remembers as {@linkplain CopyClaims.Lost lost}. */
   public ShardSet lost() {
     return latest.lost;
   }

@@ -124,6 +124,20 @@ public final class RunningCluster implements AutoCloseable {
     quillstone("cluster", "start-node", "--dir", folder, node).expectSuccess();
   }
 
+  /** The node sees one core, so it warms up for 12 s, and its replicas start long before that. */
+  public void launchWithLongWarmUp(String node) {
+    Program.run(
+            "env",
+            "QUILLSTONE_JAVA_OPTS=-XX:ActiveProcessorCount=1",
+            Program.HOME.resolve("bin/quillstone"),
+            "cluster",
+            "start-node",
+            "--dir",
+            folder,
+            node)
+        .expectSuccess();
+  }
+
   public void awaitGreen(String askedNode) {
     await()
         .atMost(PATIENCE)
