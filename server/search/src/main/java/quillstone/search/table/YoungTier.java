@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -36,7 +37,14 @@ public final class YoungTier implements IndexFollower {
   /** A search appends for about a millisecond at most. */
   private static final int WORDS_PER_SEARCH = 1 << 13;
 
-  private static final double FILL_TO_REBUILD = 0.95;
+  private static final double MOST_FILL = 0.95;
+
+  /**
+   * A table is replaced with up to this share of its room unused, by chance. Replicas get the same
+   * writes, and would otherwise all be building, and slow, at the same time.
+   */
+  private static final double MOST_UNUSED_SHARE = 0.5;
+
   private static final int NEGLIGIBLE_DOCS = 1 << 12;
   private static final long RETRY_NANOS = SECONDS.toNanos(10);
   private static final int MAX_DOUBLINGS = 5;
@@ -57,10 +65,12 @@ public final class YoungTier implements IndexFollower {
 
   // Owned by the feed's thread.
   private final TablePayoff payoff = new TablePayoff();
+  private final SplittableRandom random;
   private long nextBuildNanos;
   private int failures;
   private long builtNanos;
   private long builtAfterRemovals;
+  private double fillToRebuild = MOST_FILL;
 
   /** How many documents the memory had room for at the last build. */
   private long affordableDocs;
@@ -71,6 +81,7 @@ public final class YoungTier implements IndexFollower {
     this.feed = feed;
     this.clock = clock;
     nextBuildNanos = clock.getAsLong();
+    random = new SplittableRandom(nextBuildNanos);
     reviewedNanos = nextBuildNanos - TablePayoff.WINDOW_NANOS;
   }
 
@@ -172,6 +183,8 @@ public final class YoungTier implements IndexFollower {
     long removals = feed.removalCount();
     try {
       TableFollower next = build();
+      double room = Math.max(0, MOST_FILL - next.fill());
+      fillToRebuild = MOST_FILL - random.nextDouble(MOST_UNUSED_SHARE) * room;
       try {
         var _ = catchUp(next);
       } finally {
@@ -214,7 +227,7 @@ public final class YoungTier implements IndexFollower {
       return follower != null
           && follower.table.fieldCount() == mapping.fields().size()
           && appendLacking(follower)
-          && follower.fill() < FILL_TO_REBUILD;
+          && follower.fill() < fillToRebuild;
     } catch (TableFullException | BlockUnavailableException | CancellationException _) {
       return false;
     }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -88,6 +89,21 @@ class YoungTierTest {
       pass(1, 200, 0);
       assertThat(uncovered()).isEmpty();
     }
+  }
+
+  @Test
+  void tablesOfOneSizeAreReplacedAfterDifferentNumbersOfWrites() {
+    pass(2, 200, 0);
+    var lives = new HashSet<Integer>();
+    for (int tables = 0; tables < 8; tables++) {
+      int updates = 0;
+      for (YoungTable old = table(); table().equals(old); updates += 20) {
+        pass(1, 200, 20);
+      }
+      lives.add(updates);
+    }
+
+    assertThat(lives).hasSizeGreaterThan(4).allMatch(updates -> updates > 500);
   }
 
   @Test
