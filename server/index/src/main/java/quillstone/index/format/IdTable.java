@@ -91,6 +91,12 @@ final class IdTable implements IdOrder {
     return docsByRank.getInt(rank);
   }
 
+  @Override
+  public int touchId(int doc, int step) {
+    long start = idStarts.get(doc);
+    return step == 0 ? (int) start : section.getByte(idsOffset + start);
+  }
+
   /** About the heap that sorting and writing its ids takes. */
   long writerBytes(int documents) {
     return 64L * documents + idStarts.get(documents);

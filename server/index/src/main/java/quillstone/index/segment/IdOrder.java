@@ -12,6 +12,9 @@ public interface IdOrder {
 
   int doc(int rank);
 
+  /** Loads what reading a document's id will in one of two steps, and returns some number. */
+  int touchId(int doc, int step);
+
   /**
    * Keeps the documents whose rank is from one up to another. It goes through those ranks or
    * through the window, whichever is quicker.

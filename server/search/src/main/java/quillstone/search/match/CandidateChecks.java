@@ -30,9 +30,14 @@ final class CandidateChecks {
     long order() {
       return role == Role.MUST
           ? clause.checkOrder()
-          : role == Role.SHOULD ? 4 * clause.checkOrder() : 1L << 40;
+          : role == Role.SHOULD ? 4 * clause.checkOrder() + RARE_MATCHES : 1L << 40;
     }
   }
+
+  /**
+   * A required clause with fewer matches drops most candidates, and an optional one may drop none.
+   */
+  private static final int RARE_MATCHES = 20_000;
 
   private Check[] checks = new Check[4];
   private int size;

@@ -8,6 +8,7 @@ import quillstone.index.segment.Segment;
 /** Scores the live candidates of one segment exactly, and offers each at most once. */
 final class CandidateScorer {
   private static final int MAX_REMEMBERED = 4096;
+  private static final int MANY_TIES = 16;
 
   private final Matcher root;
   private final Segment segment;
@@ -45,12 +46,24 @@ final class CandidateScorer {
 
   /** Takes candidates with their bounds. The best raise the bar for the others. */
   void offerBestFirst(DocBatch batch, TopScores top) {
+    var _ = offerUnlessTied(batch, top, DocBatch.CAPACITY);
+  }
+
+  /** The same, but it gives up and returns false if over so many of them seem to tie. */
+  boolean offerUnlessTied(DocBatch batch, TopScores top, double mostTies) {
     batch.removeAll(dead, scope.offered);
     for (long count = top.limit() + 4L; batch.size > 2 * count; count *= 3) {
-      offerOnce(batch.takeBest((int) count), top);
+      int before = top.ties();
+      DocBatch best = batch.takeBest((int) count);
+      int tried = best.size;
+      offerOnce(best, top);
       batch.retainFrom(root.needOf(top.barScore()));
+      if (top.ties() - before > MANY_TIES && tried + batch.size > mostTies) {
+        return false;
+      }
     }
     offerOnce(batch, top);
+    return true;
   }
 
   private void offerOnce(DocBatch batch, TopScores top) {

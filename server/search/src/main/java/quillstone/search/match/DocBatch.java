@@ -187,7 +187,7 @@ final class DocBatch extends PostingBatch {
     size = kept;
   }
 
-  /** Moves to another batch the documents with the highest scores: so many or a few more. */
+  /** Moves to another batch the documents with the highest scores: so many, or up to twice that. */
   DocBatch takeBest(int count) {
     double least = scoreOfBest(count);
     if (best == null) {
@@ -196,7 +196,7 @@ final class DocBatch extends PostingBatch {
     int kept = 0;
     int taken = 0;
     for (int i = 0; i < size; i++) {
-      int isBest = oneIfAtLeast(scores[i], least);
+      int isBest = oneIfAtLeast(scores[i], least) & (taken - 2 * count) >>> 31;
       best.docs[taken] = docs[i];
       docs[kept] = docs[i];
       scores[kept] = scores[i];

@@ -1,5 +1,7 @@
 package quillstone.search.match;
 
+import org.jspecify.annotations.Nullable;
+
 /** A leaf in one segment from which a {@link Pass} can take its candidates. */
 abstract class DrivingMatcher extends Matcher {
   DrivingMatcher(float maxScore, long estimate, boolean narrowsExactly) {
@@ -17,4 +19,7 @@ abstract class DrivingMatcher extends Matcher {
 
   /** Takes postings of that list, and leaves those that may match, each with its bound. */
   abstract void nominate(DocBatch batch);
+
+  /** Promises that, until it is given null, it is asked only about documents of this source. */
+  void lookUpIn(@Nullable Tier tier) {}
 }

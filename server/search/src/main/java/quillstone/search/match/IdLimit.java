@@ -56,7 +56,10 @@ final class IdLimit {
     return rank < low;
   }
 
-  void retain(DocWindow window) {
+  void retain(DocWindow window, @Nullable LowestIds lowest) {
+    if (lowest != null && !admits(requireNonNull(order).doc(lowest.count()))) {
+      window.retainAll(window.spareCopyOf(lowest.docs()));
+    }
     asked += low < high ? window.count() : 0;
     if (order == null || (low < high && asked < FEW_DOCS)) {
       window.retainIf(this::admits);

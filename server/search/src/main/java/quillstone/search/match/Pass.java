@@ -1,8 +1,12 @@
 package quillstone.search.match;
 
+import com.carrotsearch.hppc.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Prefetcher;
+import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.IdOrder;
 import quillstone.index.segment.ImpactScale;
+import quillstone.index.segment.ListPostings;
 import quillstone.index.segment.PostingBatch;
 import quillstone.index.segment.Postings;
 import quillstone.index.segment.Segment;
@@ -18,6 +22,16 @@ final class Pass {
 
   private static final int MAX_PREFETCHED_EDGES = 32;
 
+  /** Windows drop more ties than this sooner than a pass scores them. */
+  private static final int MAX_TIES = 1200;
+
+  /** So many ties for each hit should be among the lowest ids. */
+  private static final double SPARE_WINNERS = 1.8;
+
+  /** It does not pay to list the lowest ids of more documents than one in so many. */
+  private static final int LOWEST_ONE_IN = 16;
+
+  private final Workspace space;
   private final Matcher root;
   private final SegmentGroup group;
   private final ShardSet shards;
@@ -38,14 +52,19 @@ final class Pass {
   private int range;
   private int nextDoc;
 
+  /** Whether it has given up among ties, which windows drop without scoring them. */
+  boolean isTied;
+
   /** With a tier of the driver's lead it reads about that, and otherwise all that may be hits. */
   Pass(
+      Workspace space,
       Matcher root,
       SegmentGroup group,
       ShardSet shards,
       GroupMatcher driver,
       @Nullable Tier tier,
       double need) {
+    this.space = space;
     this.root = root;
     this.group = group;
     this.shards = shards;
@@ -99,10 +118,14 @@ final class Pass {
     for (; scope < drivers.length; scope++, range = 0, nextDoc = 0) {
       DrivingMatcher clause = driverIn(scope, need);
       while (clause != null && range < group.scopes[scope].ranges.length) {
-        read(clause, minImpact(clause, need - others[scope]), batch);
+        int from = Math.max(nextDoc, group.scopes[scope].from());
+        Tier source = read(clause, minImpact(clause, need - others[scope]), batch);
         int candidates = batch.size;
         if (candidates > 0) {
-          rank(clause, batch, need, top);
+          check(clause, batch, need);
+          if (batch.size > 0) {
+            offer(clause, source, from, batch, top);
+          }
           return candidates;
         }
       }
@@ -121,7 +144,61 @@ final class Pass {
     return below < own || below < 0 ? clause.minImpact(own) : clause.firstImpactAbove(below);
   }
 
-  private void rank(DrivingMatcher clause, DocBatch batch, double need, TopScores top) {
+  /**
+   * Takes what is left of the source's candidates from one document up to where reading goes on.
+   */
+  private void offer(DrivingMatcher clause, Tier source, int from, DocBatch batch, TopScores top) {
+    Scope searched = group.scopes[scope];
+    double covered = nextDoc - from;
+    double likeThese = batch.size * ((searched.to() - searched.from()) / covered);
+    clause.lookUpIn(source);
+    isTied =
+        !new CandidateScorer(root, searched)
+            .offerUnlessTied(batch, top, MAX_TIES * covered / (searched.to() - from));
+    clause.lookUpIn(null);
+    if (isTied) {
+      offerLowestIds(clause, batch, top, SPARE_WINNERS * top.limit() / likeThese);
+    }
+  }
+
+  /**
+   * Ranks the candidates among this share of the scope's ids. They will win most of the ties, so
+   * that windows need neither the scores nor the ranks of the others.
+   */
+  private void offerLowestIds(DrivingMatcher clause, DocBatch batch, TopScores top, double share) {
+    Scope searched = group.scopes[scope];
+    Segment segment = searched.segment();
+    IdOrder order = segment.idOrder();
+    int count = (int) (share * segment.size());
+    if (order == null || count > searched.docs / LOWEST_ONE_IN) {
+      return;
+    }
+    space.chargeMatchers(DocWindow.bytesOf(segment.size()));
+    var lowest = LowestIds.of(order, count, segment.size());
+    searched.lowestIds = lowest;
+    double need = root.needOf(top.barScore());
+    var winners = new IntArrayList();
+    for (range = 0, nextDoc = 0; range < searched.ranges.length; ) {
+      read(clause, minImpact(clause, need - others[scope]), batch);
+      for (int i = 0; i < batch.size; i++) {
+        if (lowest.docs().contains(batch.docs[i])) {
+          winners.add(ListPostings.entryOf(batch.docs[i], batch.impacts[i]));
+        }
+      }
+    }
+    batch.size = Math.min(winners.size(), DocBatch.CAPACITY);
+    for (int i = 0; i < batch.size; i++) {
+      batch.docs[i] = ListPostings.docOf(winners.get(i));
+      batch.impacts[i] = ListPostings.impactOf(winners.get(i));
+    }
+    if (batch.size > 0) {
+      check(clause, batch, need);
+      new CandidateScorer(root, searched).offerBestFirst(batch, top);
+    }
+  }
+
+  /** Leaves the candidates that may be hits, with their bounds. */
+  private void check(DrivingMatcher clause, DocBatch batch, double need) {
     if (driver.bound < clause.maxScore) {
       // An earlier pass has had those above the bound.
       batch.retainImpactsBelow(clause.firstImpactAbove(driver.bound));
@@ -134,14 +211,10 @@ final class Pass {
       group.current = scope;
       checks.apply(batch, need);
     }
-    if (batch.size > 0) {
-      Scope searched = group.scopes[scope];
-
-      new CandidateScorer(root, searched).offerBestFirst(batch, top);
-    }
   }
 
-  private void read(DrivingMatcher clause, int minImpact, DocBatch batch) {
+  /** Returns the list that it has read from. */
+  private Tier read(DrivingMatcher clause, int minImpact, DocBatch batch) {
     Tier tier = clause.source(minImpact, group.scopes[scope]);
     Postings source = tier.postings;
     Scope searched = group.scopes[scope];
@@ -167,6 +240,7 @@ final class Pass {
     if (!segment.hasExactRanges()) {
       batch.removeIf(doc -> !shards.contains(segment.shard(doc)));
     }
+    return tier;
   }
 
   private static boolean readsAcrossGaps(Tier source, int minImpact, int[] ranges) {

@@ -25,11 +25,6 @@ public final class PassRanker {
   /** The same for starting on windows at all. */
   private static final int WINDOWS_COST = 1500;
 
-  /** Scoring a document that ties costs so many lookups. Windows drop ties unscored. */
-  private static final int TIE_COST = 40;
-
-  private static final int MANY_TIES = 16;
-
   private static final int MAX_OVERRUN = 3;
 
   /** A step ends after so many batches, or sooner if they have a full one's candidates. */
@@ -156,7 +151,7 @@ public final class PassRanker {
       return false;
     }
     budget -= chooser.work / 2;
-    pass = new Pass(query, segments, shards, chooser.driver, chooser.tier, need);
+    pass = new Pass(plan.space, query, segments, shards, chooser.driver, chooser.tier, need);
     pass.prefetch(plan.prefetcher);
     allowed =
         chooser.tier == null && !chooser.driver.isCrowded
@@ -167,11 +162,8 @@ public final class PassRanker {
 
   /** Returns how many candidates it read. */
   private int goOn(Pass current, DocBatch batch) {
-    int ties = top.ties();
     int candidates = current.rankBatch(batch, top);
-    if (top.ties() - ties > MANY_TIES && candidates > DocBatch.CAPACITY - Long.SIZE) {
-      budget -= TIE_COST * (top.ties() - ties);
-    }
+    budget = current.isTied ? -1 : budget;
     allowed -= candidates;
     if (allowed < 0) {
       requireNonNull(chooser.driver).isCrowded = true;

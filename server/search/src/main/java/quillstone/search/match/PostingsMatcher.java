@@ -25,6 +25,9 @@ abstract class PostingsMatcher extends DrivingMatcher {
 
   private @Nullable Tier tiers;
 
+  /** The rarest part, or a tier that has all the documents at hand. */
+  private Postings first;
+
   PostingsMatcher(
       Workspace space,
       Postings[] rarestFirst,
@@ -35,6 +38,7 @@ abstract class PostingsMatcher extends DrivingMatcher {
     super(maxScore, rarestFirst[0].size(), exact);
     this.space = space;
     parts = rarestFirst;
+    first = parts[0];
     this.addsParts = addsParts;
     this.bm25 = bm25;
   }
@@ -91,6 +95,11 @@ abstract class PostingsMatcher extends DrivingMatcher {
   @Override
   final int firstImpactAbove(float score) {
     return bm25.firstImpactAbove(score);
+  }
+
+  @Override
+  final void lookUpIn(@Nullable Tier tier) {
+    first = tier == null ? parts[0] : tier.postings;
   }
 
   private Tier tiers() {
@@ -183,8 +192,8 @@ abstract class PostingsMatcher extends DrivingMatcher {
   /** Lists the indexes and impacts of the documents with all parts, and returns their number. */
   final int find(DocBatch batch) {
     space.account.poll((long) batch.size * parts.length);
-    int present = parts[0].find(batch.docs, batch.size, batch.indexes, batch.impacts);
-    toImpacts(parts[0], batch.impacts, present);
+    int present = first.find(batch.docs, batch.size, batch.indexes, batch.impacts);
+    toImpacts(first, batch.impacts, present);
     return findInOtherParts(batch, present);
   }
 

@@ -46,7 +46,7 @@ public final class QueryPlan {
   private final Statistics statistics;
   private final StoredPassages.Documents documents;
   private final SearchAccount account;
-  private final Workspace space;
+  final Workspace space;
   private final BooleanSupplier turnIsOver;
   private final QueryTerms lookups = new QueryTerms();
   private final Clause root;

@@ -21,6 +21,9 @@ final class Scope extends Binding {
   /** The documents that passes have offered, which a later pass or a window may find again. */
   @Nullable IntHashSet offered;
 
+  /** Known once a pass has met many ties here. */
+  @Nullable LowestIds lowestIds;
+
   /** Whether filters have narrowed the ranges, so that their matches crowd there. */
   final boolean isFiltered;
 

@@ -1,7 +1,9 @@
 package quillstone.search.match;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.IdOrder;
 import quillstone.index.segment.Segment;
 
@@ -34,6 +36,28 @@ public final class ScoredDoc {
         : a.segment == b.segment && (a.rank | b.rank) >= 0
             ? a.rank - b.rank
             : Arrays.compareUnsigned(a.id(), b.id());
+  }
+
+  /** Loads the ids of neighbours that tie. In loops of their own, the cache misses overlap. */
+  static void touchIdsOfTies(List<ScoredDoc> byScore) {
+    var tied = new ScoredDoc[byScore.size()];
+    int count = 0;
+    for (int i = 0; i < tied.length; i++) {
+      ScoredDoc hit = byScore.get(i);
+      tied[count] = hit;
+      boolean ties =
+          (i > 0 && byScore.get(i - 1).score == hit.score)
+              || (i + 1 < tied.length && byScore.get(i + 1).score == hit.score);
+      count += ties && hit.id == null ? 1 : 0;
+    }
+    int loaded = 0;
+    for (int step = 0; step < 2; step++) {
+      for (int i = 0; i < count; i++) {
+        IdOrder order = tied[i].segment.idOrder();
+        loaded += order == null ? 0 : order.touchId(tied[i].doc, step);
+      }
+    }
+    Prefetcher.keep(loaded);
   }
 
   /** The documents of a segment that win a tie with it. */

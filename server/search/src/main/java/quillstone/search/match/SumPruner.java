@@ -33,6 +33,9 @@ final class SumPruner {
 
   private static final int MAX_SURVIVORS = 3000;
 
+  /** So many scores show what ties look like, and the others need none. */
+  private static final int MAX_AMONG_TIES = 24;
+
   /** So many survivors for each hit are looked up first. */
   private static final int FIRST_PER_HIT = 4;
 
@@ -98,7 +101,8 @@ final class SumPruner {
   private void refineOrKeep(DocWindow window, @Nullable ScoreSums sums, Bar bar) {
     boolean waits = !plan.areConstant && bar.awaits(this);
     DocBatch batch = DocBatch.ofThread();
-    for (batch.start(); batch.takeNext(window); ) {
+    batch.start();
+    while (batch.takeNext(window, waits && bar.meetsTies() ? MAX_AMONG_TIES : DocBatch.CAPACITY)) {
       setBounds(batch, sums);
       if (!waits) {
         plan.refine(batch, bar.need());
@@ -106,7 +110,7 @@ final class SumPruner {
         continue;
       }
       survivors.addAll(batch);
-      int most = bar.meetsTies() ? firstBatch(bar) : MAX_SURVIVORS;
+      int most = bar.meetsTies() ? MAX_AMONG_TIES : MAX_SURVIVORS;
       if (survivors.size() > most) {
         offerUntil(most / 2, bar);
         bar.removeTies(window);

@@ -12,7 +12,7 @@ import quillstone.index.segment.DocWindow;
  */
 final class TiePruner {
   /** Fewer candidates are scored sooner than they are compared with a model. */
-  static final int MIN_CANDIDATES = 96;
+  static final int MIN_CANDIDATES = 40;
 
   /** So many equal scores in a batch, and a share of it, make one of them a model. */
   private static final int MIN_TIES = 8;

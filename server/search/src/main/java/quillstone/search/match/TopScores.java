@@ -100,14 +100,15 @@ public final class TopScores {
   }
 
   /** Keeps the window's documents that would be wanted with exactly the bar's score. */
-  void retainTieWinners(Segment segment, DocWindow window) {
+  void retainTieWinners(Scope scope, DocWindow window) {
+    Segment segment = scope.segment();
     enter(segment);
     if (waiting.size() - limit >= Math.max(0, (limit - PROMPT_HITS) / 4)) {
       settleWaiting();
     }
     IdLimit winners = tieWinners(segment);
     if (winners != null) {
-      winners.retain(window);
+      winners.retain(window, scope.lowestIds);
     }
   }
 

@@ -113,6 +113,7 @@ final class WaitingHits {
       }
     }
     if (segmentsTie) {
+      ScoredDoc.touchIdsOfTies(hits);
       hits.sort(ScoredDoc::compare);
     }
     return hits;

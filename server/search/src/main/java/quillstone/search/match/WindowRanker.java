@@ -25,6 +25,7 @@ final class WindowRanker {
   private static final int FIRST_BATCH = 48;
 
   private final Matcher root;
+  private final Scope scope;
   private final Segment segment;
   private final ShardSet shards;
   private final CandidateScorer scorer;
@@ -37,6 +38,7 @@ final class WindowRanker {
 
   WindowRanker(Matcher root, Scope scope, ShardSet shards) {
     this.root = root;
+    this.scope = scope;
     this.shards = shards;
     segment = scope.segment();
     ties = new TiePruner(root);
@@ -160,7 +162,7 @@ final class WindowRanker {
 
     @Override
     public void retainWinners(DocWindow window) {
-      top.retainTieWinners(segment, window);
+      top.retainTieWinners(scope, window);
     }
 
     @Override

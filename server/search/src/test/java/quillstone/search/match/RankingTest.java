@@ -148,6 +148,36 @@ class RankingTest {
     }
   }
 
+  /** A pass meets the copies of a form, ranks those with the lowest ids, and leaves the rest. */
+  @Test
+  void thousandsOfCopiesOfAForm() {
+    start(7, Mapping.DEFAULT);
+    shardSpacing = 1;
+    var documents = new ArrayList<Change>();
+    for (int i = 0; i < 9000; i++) {
+      String form =
+          random.nextInt(900) == 0 ? "notice of appeal" : "notice of appeal " + letters(1);
+      String body = random.nextInt(6) == 0 ? form : "of " + letters(3);
+      byte[] source = "{\"body\":\"%s\"}".formatted(body).getBytes(UTF_8);
+      documents.add(new Change(Key.of("d" + i, shardCount), Version.NONE, source));
+    }
+    segments.apply(documents.subList(0, 8600));
+    segments.flush(0);
+    segments.apply(documents.subList(8600, 9000));
+    segments.flush(0);
+    segments.apply(documents.subList(1000, 1060));
+    for (int i = 0; i < 36; i++) {
+      List<Query> words = List.of(new Query.Term("body", "notice"), new Query.Term("body", "of"));
+      Query query =
+          switch (i % 3) {
+            case 0 -> new Query.Bool(words, List.of(), List.of(), List.of(), 0);
+            case 1 -> new Query.Bool(List.of(), words, List.of(), List.of(), 1);
+            default -> new Query.Phrase("body", List.of("notice", "appeal"), List.of(0, 2), 0);
+          };
+      check(query, segments.views(), documents);
+    }
+  }
+
   private Query someDays() {
     long first = DAYS.toMillis(random.nextInt(-21, 21) * 17L);
     return new Query.Range("published", first, first + DAYS.toMillis(random.nextInt(20) * 17L));
