@@ -1,6 +1,6 @@
 # A number that a document repeats was summed once
 
-**Open for documents of earlier releases, and fixed for all others. Found by** the comparison with brute force.
+**Found by** the comparison with brute force.
 
 **What users saw.** For `{"fees": [5, 5, 7]}`, `sum` gave 12, and `avg` and `stats` went by two values. OpenSearch gives 17.
 
@@ -9,7 +9,8 @@
 **Fix.** It keeps every copy, in ascending order. We had guessed that this needs another format of columns. It does not: a column is a list of ordinals for each document, and those may repeat.
 Three of the four counters of buckets already joined neighbours, for histograms. `OrdinalCounter` now does so for `terms` too, and `collapse` takes copies of one number for one value.
 
-**What remains.** A rewrite goes by the old columns, so a document that an earlier release indexed has its copies only once it is written again. The changelog has that step.
-Reading every source in the migration would mend those too, and was not tried.
+**Documents of earlier releases.** A rewrite went by the old columns, and so kept the fault for good. Now any rewrite of a segment of version 4 first counts the copies in its sources (`LostRepeats`):
+the background migration, a merge and an erasure alike. It only adds copies of numbers that the column has, so no other answer can change. Analyzing the documents afresh would have cost as much as loading them.
+A sum is short until the migration has reached its segments. No earlier release had sums.
 
-**Tests.** `RepeatedNumbersTest`, which has the open case as a `@KnownBug`. Brute force counts each copy again.
+**Tests.** `RepeatedNumbersTest`, with a segment that `6880e6d3` wrote. Brute force counts each copy again.

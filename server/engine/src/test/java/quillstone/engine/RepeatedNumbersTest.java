@@ -24,7 +24,6 @@ import quillstone.model.search.Query;
 import quillstone.model.search.Refinement;
 import quillstone.model.search.Search;
 import quillstone.model.search.Value;
-import quillstone.testkit.KnownBug;
 
 /** A number that one document has several times. */
 class RepeatedNumbersTest {
@@ -58,7 +57,6 @@ class RepeatedNumbersTest {
 
   /** 6880e6d3 made the sample, whose one document is {@code {"fees":[5,5,7]}}. */
   @Test
-  @KnownBug("a-repeated-number-is-summed-once")
   void isSummedEachTimeInADocumentOfAnEarlierRelease() throws IOException {
     try (var files = Files.newDirectoryStream(Path.of("src/test/resources/6880e6d3-repeats"))) {
       for (Path file : files) {

@@ -41,16 +41,20 @@ final class ColumnWriter {
     ordinals[ends[doc]++] = ordinal;
   }
 
-  void addNumbers(DocOrder order, @Nullable FieldIndex[] sources) {
+  void addNumbers(DocOrder order, @Nullable FieldIndex[] sources, NumberCopies copies, int field) {
     long[] values = new long[ordinals.length];
     for (int doc = 0; doc < order.size(); doc++) {
       FieldIndex source = sources[order.source(doc)];
       if (source != null) {
         Column column = source.column();
+        int[] counts = copies.of(order.source(doc), field);
         for (int i = starts[doc], from = column.start(order.oldDoc(doc));
             i < starts[doc + 1];
-            i++) {
-          values[i] = column.number(column.ordinal(from++));
+            from++) {
+          long value = column.number(column.ordinal(from));
+          for (int left = counts == null ? 1 : counts[from]; left > 0; left--) {
+            values[i++] = value;
+          }
         }
       }
     }

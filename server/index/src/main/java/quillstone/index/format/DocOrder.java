@@ -180,7 +180,7 @@ public final class DocOrder {
     return size() / Math.max(1, shardEnds.length);
   }
 
-  List<Segment> segments() {
+  public List<Segment> segments() {
     return segments;
   }
 

@@ -19,6 +19,7 @@ final class FieldWriter {
   private final Mapping.Type type;
   private final int field;
   private final DocOrder order;
+  private final NumberCopies copies;
   private final SectionOutput out;
   private final @Nullable FieldIndex[] sources;
   private final int[] lengths;
@@ -38,7 +39,8 @@ final class FieldWriter {
   /** The one source, if its lists need only be renumbered. */
   private final @Nullable WrittenField carried;
 
-  FieldWriter(Mapping mapping, int field, DocOrder order, SectionOutput out) {
+  FieldWriter(Mapping mapping, int field, DocOrder order, NumberCopies copies, SectionOutput out) {
+    this.copies = copies;
     this.field = field;
     this.order = order;
     this.out = out;
@@ -49,7 +51,7 @@ final class FieldWriter {
     norms = new byte[order.size()];
     for (int doc = 0; doc < lengths.length; doc++) {
       FieldIndex source = sources[order.source(doc)];
-      lengths[doc] = source == null ? FieldIndex.ABSENT : source.length(order.oldDoc(doc));
+      lengths[doc] = source == null ? FieldIndex.ABSENT : lengthOf(doc, source);
       norms[doc] = (byte) ImpactScale.norm(type, lengths[doc]);
     }
     double averageLength = Arrays.stream(lengths).filter(n -> n > 0).average().orElse(1);
@@ -94,7 +96,7 @@ final class FieldWriter {
     terms.write(out, directory);
     pairs.writeCosts(directory);
     if (!type.isTextual()) {
-      column.addNumbers(order, sources);
+      column.addNumbers(order, sources, copies, field);
     }
 
     if (order.isSortedBy(field)) {
@@ -103,6 +105,14 @@ final class FieldWriter {
     OptionalParts.finish(directory);
     column.write(out, directory);
     directory.writeVLong(out.position());
+  }
+
+  private int lengthOf(int doc, FieldIndex source) {
+    int old = order.oldDoc(doc);
+    int[] counts = copies.of(order.source(doc), field);
+    return counts == null || source.length(old) <= 0
+        ? source.length(old)
+        : Arrays.stream(counts, source.column().start(old), source.column().start(old + 1)).sum();
   }
 
   private TermSource mergedTerms() {

@@ -18,6 +18,13 @@ public final class SegmentWriter {
   /** The stream is left open. It gets 128 KB at a time, so it may pace the work or stop it. */
   public static void write(Mapping mapping, DocOrder order, OutputStream stream)
       throws IOException {
+    write(mapping, order, NumberCopies.ONE_EACH, stream);
+  }
+
+  /** The same, with more copies of some numbers than the sources have. */
+  public static void write(
+      Mapping mapping, DocOrder order, NumberCopies copies, OutputStream stream)
+      throws IOException {
     var out = new SectionOutput(stream);
     var directory = new ByteBuffersDataOutput();
     directory.writeVInt(WrittenSegment.VERSION);
@@ -25,7 +32,7 @@ public final class SegmentWriter {
     directory.writeVInt(mapping.fields().size());
     for (int field = 0; field < mapping.fields().size(); field++) {
       directory.writeString(mapping.fields().get(field).name());
-      new FieldWriter(mapping, field, order, out).write(directory);
+      new FieldWriter(mapping, field, order, copies, out).write(directory);
     }
     long idsOffset = out.position();
     IdTable.write(order, out, directory);

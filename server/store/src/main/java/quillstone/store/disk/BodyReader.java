@@ -8,15 +8,16 @@ import quillstone.index.io.SectionFile;
  * Reads the bodies of one file in the order in which they lie, many with each system call. Owned by
  * one thread.
  */
-final class BodyReader {
+public final class BodyReader {
   private static final int AHEAD_BYTES = 32 << 10;
 
   private byte[] ahead = new byte[0];
   private long start;
 
-  byte[] body(VersionTable.InFile content) {
-    BodyPlace place = content.place();
-    return place.length() == 0 ? new byte[0] : place.unpack(stored(content), content.dictionary());
+  public byte[] body(StoredVersion.Content content) {
+    return content instanceof VersionTable.InFile old && old.place().length() > 0
+        ? old.place().unpack(stored(old), old.dictionary())
+        : content.bodyBytes() == 0 ? new byte[0] : content.body();
   }
 
   /** A body as the file has it. */

@@ -19,6 +19,7 @@ import quillstone.index.format.SegmentWriter;
 import quillstone.index.io.SectionOutput;
 import quillstone.model.schema.Mapping;
 import quillstone.store.SummaryPacker;
+import quillstone.store.legacy.LostRepeats;
 
 /**
  * Writes a {@link SegmentFile}: the index of its documents if it has any, a section of versions,
@@ -49,7 +50,8 @@ public final class SegmentFileWriter {
         row -> sources.get(order.source(row)).document(order.oldDoc(row));
     return (stream, identity) -> {
       var counted = new CountingStream(stream);
-      SegmentWriter.write(mapping, numbering, counted);
+      SegmentWriter.write(
+          mapping, numbering, LostRepeats.find(mapping, order, sources, stream), counted);
       var out = new SectionOutput(stream);
       int sampled = Math.min(MAX_SAMPLE, order.size() / SAMPLED_ONE_IN);
       List<byte[]> sample =

@@ -126,8 +126,7 @@ final class SourceWriter {
           stored = Bodies.pack(content.body());
           packedSizes[doc] = stored.length;
         } else {
-          byte[] body =
-              content instanceof VersionTable.InFile old ? reader.body(old) : content.body();
+          byte[] body = reader.body(content);
           byte[] packed = packer.pack(body);
           stored = packed == null ? body : packed;
           packedSizes[doc] = packed == null ? 0 : packed.length;
