@@ -81,6 +81,18 @@ class ConnectorsTest {
           archive => "neglig! was found" => d1 negligence was found
           archive => yahoo! => d2 Yahoo d3 Yahoos
           archive => light /2 9/11 => d2 light 9 11
+          archive => city /s city => ``
+          archive => driver /s driver => ``
+          archive => driver /p driver => d0 driver driver
+          archive => neglig! /p negligence => ``
+          archive => dr! /s driver => ``
+          archive => dr! /p driver => d0 driver driver
+          archive => "red light" /s light => ``
+          archive => (car OR truck) /s truck => ``
+          archive => truck /2 driver /s driver => ``
+          archive => truck /5 truck /5 driver => ``
+          archive => truck /2 ran /s driver => d2 truck driver ran
+          archive => negligent /2 city /2 not /s was => ``
           letters => smith +s neglig! => d1 Smith negligence
           letters => city /s neglig! => ``
           stemmed => "drivers was neglig!" => d0 driver negligent

@@ -1,8 +1,7 @@
 package quillstone.api.query;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import quillstone.model.search.ProximityRule.Passage;
+import quillstone.model.search.ProximityRule.Connector;
 
 /** Words that the connectors of legal research join, as in {@code (car OR auto!) /5 accident}. */
 sealed interface ConnectorChain {
@@ -14,7 +13,4 @@ sealed interface ConnectorChain {
   /** Operands with a connector between each two. Those are all of one passage, or of none. */
   record Joined(List<ConnectorChain> operands, List<Connector> connectors)
       implements ConnectorChain {}
-
-  /** Its operands are at most so many words apart, which is 1 for neighbours. */
-  record Connector(boolean ordered, int distance, @Nullable Passage passage) {}
 }

@@ -9,11 +9,11 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import quillstone.api.query.ConnectorChain.Connector;
 import quillstone.api.query.ConnectorChain.Either;
 import quillstone.api.query.ConnectorChain.Joined;
 import quillstone.api.query.ConnectorChain.Words;
 import quillstone.http.ApiException;
+import quillstone.model.search.ProximityRule.Connector;
 import quillstone.model.search.ProximityRule.Passage;
 
 /**

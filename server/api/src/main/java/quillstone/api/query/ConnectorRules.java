@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import quillstone.api.query.ConnectorChain.Connector;
 import quillstone.api.query.ConnectorChain.Either;
 import quillstone.api.query.ConnectorChain.Joined;
 import quillstone.api.query.ConnectorChain.Words;
@@ -15,18 +15,14 @@ import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.ProximityRule;
-import quillstone.model.search.ProximityRule.Filtered;
-import quillstone.model.search.ProximityRule.Near;
+import quillstone.model.search.ProximityRule.Chain;
+import quillstone.model.search.ProximityRule.Connector;
 import quillstone.model.search.ProximityRule.Order;
-import quillstone.model.search.ProximityRule.Passage;
-import quillstone.model.search.ProximityRule.Relation;
-import quillstone.model.search.ProximityRule.Widened;
-import quillstone.model.search.ProximityRule.Within;
 import quillstone.model.search.Query;
 
 /**
- * Makes intervals of a {@link ConnectorChain} for one field. A rule is null where its words are
- * left out, as stop words are.
+ * Makes a rule of a {@link ConnectorChain} for one field. A rule is null where its words are left
+ * out, as stop words are.
  *
  * @param searched all the fields in which the chain is looked for
  */
@@ -34,6 +30,9 @@ record ConnectorRules(Context context, Fields searched, Field field) {
   /** A truncated word, or one with a wildcard between its letters. */
   private static final Pattern PATTERN =
       SearchBox.pattern("(?<!\\S)(?:(\\w++(?:[*?]++\\w++)++\\*?)|\\S*\\w\\*)(?!\\S)");
+
+  /** A search thread's stack holds a few frames for each word of a match. */
+  private static final int MAX_MATCH_WORDS = 256;
 
   static @Nullable Query query(
       Context context, Fields fields, float tieBreaker, ConnectorChain chain) {
@@ -47,8 +46,28 @@ record ConnectorRules(Context context, Fields searched, Field field) {
         field -> {
           ProximityRule rule =
               isText(field) ? new ConnectorRules(context, fields, field).rule(chain) : null;
-          return rule == null ? null : ProximityRules.intervals(field, rule);
+          return rule == null ? null : queryOf(field, rule);
         });
+  }
+
+  private static Query queryOf(Field field, ProximityRule rule) {
+    if (!ProximityRule.hasChain(rule)) {
+      return ProximityRules.intervals(field, rule);
+    }
+    if (mostWords(rule) > MAX_MATCH_WORDS) {
+      throw ApiException.badRequest(
+          "connectors may join at most " + MAX_MATCH_WORDS + " words, not counting alternatives");
+    }
+    return new Query.Proximity(field.name(), rule, /* spans= */ false, 0);
+  }
+
+  private static int mostWords(ProximityRule rule) {
+    IntStream parts = ProximityRule.partsOf(rule).stream().mapToInt(ConnectorRules::mostWords);
+    return switch (rule) {
+      case ProximityRule.Word _ -> 1;
+      case ProximityRule.AnyOf _ -> parts.max().orElse(0);
+      default -> parts.sum();
+    };
   }
 
   private static boolean isText(Field field) {
@@ -124,53 +143,6 @@ record ConnectorRules(Context context, Fields searched, Field field) {
     if (connectors.isEmpty()) {
       return parts.isEmpty() ? null : parts.getFirst();
     }
-    Passage passage = connectors.getFirst().passage();
-    return passage == null
-        ? eachNearTheNext(parts, connectors)
-        : new Within(together(parts, connectors), passage);
-  }
-
-  /**
-   * In {@code a /5 b /5 c}, c is measured from any b that is near an a. Intervals within intervals
-   * would try only the b that is nearest.
-   */
-  private static ProximityRule eachNearTheNext(
-      List<ProximityRule> parts, List<Connector> connectors) {
-    ProximityRule reached = parts.getFirst();
-    for (int i = 1; i < connectors.size(); i++) {
-      Connector by = connectors.get(i - 1);
-      reached =
-          new Filtered(
-              parts.get(i),
-              Relation.OVERLAPPING,
-              new Widened(reached, by.ordered() ? 0 : by.distance(), by.distance()));
-    }
-    Connector last = connectors.getLast();
-    Order order =
-        last.ordered()
-            ? Order.ORDERED
-            : isLoose(reached) || isLoose(parts.getLast())
-                ? Order.UNORDERED
-                : Order.UNORDERED_NO_OVERLAP;
-    return new Near(List.of(reached, parts.getLast()), order, last.distance() - 1);
-  }
-
-  /** Whether a match may have room for another operand between its own words. */
-  private static boolean isLoose(ProximityRule rule) {
-    return (rule instanceof Near near && near.maxGaps() > 0)
-        || ProximityRule.partsOf(rule).stream().anyMatch(ConnectorRules::isLoose);
-  }
-
-  /** Each run of ordered connectors is one part of the whole. */
-  private static ProximityRule together(List<ProximityRule> parts, List<Connector> connectors) {
-    int gaps = connectors.getFirst().distance() - 1;
-    var runs = new ArrayList<ProximityRule>();
-    for (int start = 0, end = 1; end <= parts.size(); end++) {
-      if (end == parts.size() || !connectors.get(end - 1).ordered()) {
-        runs.add(ProximityRules.near(List.copyOf(parts.subList(start, end)), Order.ORDERED, gaps));
-        start = end;
-      }
-    }
-    return ProximityRules.near(runs, Order.UNORDERED, gaps);
+    return new Chain(parts, connectors);
   }
 }

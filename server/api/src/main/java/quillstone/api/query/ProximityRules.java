@@ -27,9 +27,7 @@ final class ProximityRules {
     List<Query> words = ProximityRule.wordsOf(rule);
     try {
       var _ =
-          new LuceneIntervals(
-                  word -> Intervals.term(Integer.toString(words.indexOf(word))),
-                  (source, _) -> source)
+          new LuceneIntervals(word -> Intervals.term(Integer.toString(words.indexOf(word))))
               .of(rule);
     } catch (IllegalArgumentException | IndexSearcher.TooManyClauses _) {
       throw new ApiException(

@@ -1,7 +1,6 @@
 package quillstone.model.search;
 
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.lucene.queries.intervals.Intervals;
@@ -10,13 +9,12 @@ import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.QueryVisitor;
 import quillstone.model.search.ProximityRule.AnyOf;
+import quillstone.model.search.ProximityRule.Chain;
 import quillstone.model.search.ProximityRule.Filtered;
 import quillstone.model.search.ProximityRule.First;
 import quillstone.model.search.ProximityRule.Near;
-import quillstone.model.search.ProximityRule.Passage;
 import quillstone.model.search.ProximityRule.Relation;
 import quillstone.model.search.ProximityRule.Widened;
-import quillstone.model.search.ProximityRule.Within;
 import quillstone.model.search.ProximityRule.Word;
 
 /** Builds Lucene's intervals from a rule as OpenSearch does, around leaves of the caller's. */
@@ -25,13 +23,9 @@ public final class LuceneIntervals {
   private static final int MAX_LEAVES = 4096;
 
   private final Function<Query, IntervalsSource> words;
-  private final BiFunction<IntervalsSource, Passage, IntervalsSource> passages;
 
-  public LuceneIntervals(
-      Function<Query, IntervalsSource> words,
-      BiFunction<IntervalsSource, Passage, IntervalsSource> passages) {
+  public LuceneIntervals(Function<Query, IntervalsSource> words) {
     this.words = words;
-    this.passages = passages;
   }
 
   /**
@@ -46,7 +40,7 @@ public final class LuceneIntervals {
           case AnyOf any -> Intervals.or(allOf(any.parts()));
           case Widened wide -> Intervals.extend(of(wide.rule()), wide.before(), wide.after());
           case Filtered both -> filtered(of(both.rule()), both.relation(), of(both.other()));
-          case Within within -> passages.apply(of(within.rule()), within.passage());
+          case Chain _ -> throw new IllegalArgumentException("Lucene has no chains");
           case First _ -> throw new IllegalArgumentException("only spans have a first part");
         });
   }

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.wire.Tag;
 
 /**
@@ -37,9 +38,21 @@ public sealed interface ProximityRule {
   @Tag(6)
   record First(ProximityRule rule, int end) implements ProximityRule {}
 
-  /** The matches that lie in one sentence or paragraph. Only intervals have it. */
-  @Tag(7)
-  record Within(ProximityRule rule, Passage passage) implements ProximityRule {}
+  /**
+   * Parts with a connector between each two, all of one passage or of none. No word of the text
+   * serves a chain twice. Only intervals have it, and only among words, phrases, alternatives and
+   * other chains.
+   */
+  @Tag(8)
+  record Chain(List<ProximityRule> parts, List<Connector> connectors) implements ProximityRule {
+    /** What the whole of a match must lie in. */
+    public @Nullable Passage passage() {
+      return connectors.getFirst().passage();
+    }
+  }
+
+  /** Its two sides are at most so many words apart, which is 1 for neighbours. */
+  record Connector(boolean ordered, int distance, @Nullable Passage passage) {}
 
   /** How the parts of a {@link Near} stand. */
   enum Order {
@@ -94,8 +107,12 @@ public sealed interface ProximityRule {
       case Widened widened -> List.of(widened.rule);
       case Filtered filtered -> List.of(filtered.rule, filtered.other);
       case First first -> List.of(first.rule);
-      case Within within -> List.of(within.rule);
+      case Chain chain -> chain.parts;
     };
+  }
+
+  static boolean hasChain(ProximityRule rule) {
+    return rule instanceof Chain || partsOf(rule).stream().anyMatch(ProximityRule::hasChain);
   }
 
   /** The queries of its different words, those that it excludes too. */
@@ -123,7 +140,7 @@ public sealed interface ProximityRule {
       case Widened widened -> new Widened(parts.getFirst(), widened.before, widened.after);
       case Filtered filtered -> new Filtered(parts.getFirst(), filtered.relation, parts.getLast());
       case First first -> new First(parts.getFirst(), first.end);
-      case Within within -> new Within(parts.getFirst(), within.passage);
+      case Chain chain -> new Chain(parts, chain.connectors);
     };
   }
 }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Bisection;
 import quillstone.model.search.ProximityRule;
 import quillstone.model.search.ProximityRule.AnyOf;
+import quillstone.model.search.ProximityRule.Chain;
+import quillstone.model.search.ProximityRule.Connector;
 import quillstone.model.search.ProximityRule.Filtered;
 import quillstone.model.search.ProximityRule.First;
 import quillstone.model.search.ProximityRule.Near;
@@ -25,15 +27,15 @@ import quillstone.search.proximity.WordPositions;
 
 /** A rule of proximity that a query has. It marks only the words that are in one of its matches. */
 final class SoughtRule {
-  /** A word or a phrase of the rule, which is marked within so many positions of a match. */
-  private record Target(RuleFinder finder, long before, long after) {}
-
   private final int clause;
   private final SearchAccount account;
   private final Query.Proximity query;
   private final RuleFinder finder;
   private final List<TermPattern> words;
-  private final List<Target> targets = new ArrayList<>();
+
+  /** Its words and phrases, which are marked where they lie within a match. */
+  private final List<RuleFinder> targets = new ArrayList<>();
+
   private final long reach;
 
   SoughtRule(Query.Proximity query, int clause, SearchAccount account) {
@@ -43,7 +45,7 @@ final class SoughtRule {
     finder = RuleFinder.of(query, account);
     words = finder.shape().words().stream().map(word -> TermPattern.of(word, account)).toList();
     reach = reachOf(query.rule());
-    addTargets(query.rule(), 0, 0);
+    addTargets(query.rule());
   }
 
   int clause() {
@@ -64,29 +66,28 @@ final class SoughtRule {
         switch (rule) {
           case Near near -> Math.max(0, near.maxGaps());
           case Widened wide -> (long) wide.before() + wide.after();
+          case Chain chain -> chain.connectors().stream().mapToLong(Connector::distance).sum();
           case First first -> first.end();
           default -> 1;
         };
     return own + ProximityRule.partsOf(rule).stream().mapToLong(SoughtRule::reachOf).sum();
   }
 
-  private void addTargets(ProximityRule rule, long before, long after) {
+  private void addTargets(ProximityRule rule) {
     boolean isPhrase =
         rule instanceof Near near
             && near.maxGaps() == 0
             && near.parts().stream().allMatch(SoughtRule::isWord);
     if (rule instanceof ProximityRule.Word || isPhrase) {
       var part = new Query.Proximity(query.field(), rule, query.spans(), 0);
-      targets.add(new Target(RuleFinder.of(part, account), before, after));
+      targets.add(RuleFinder.of(part, account));
     } else if (rule instanceof Filtered(var own, Relation relation, var other)) {
-      addTargets(own, before, after);
-      if (relation == Relation.OVERLAPPING && other instanceof Widened around) {
-        addTargets(other, before + reachOf(around), after + reachOf(around));
-      } else if (relation == Relation.CONTAINING) {
-        addTargets(other, before, after);
+      addTargets(own);
+      if (relation == Relation.CONTAINING) {
+        addTargets(other);
       }
     } else {
-      ProximityRule.partsOf(rule).forEach(part -> addTargets(part, before, after));
+      ProximityRule.partsOf(rule).forEach(this::addTargets);
     }
   }
 
@@ -141,17 +142,15 @@ final class SoughtRule {
       return matches.count();
     }
 
-    private void mark(Target target, Extents matches, Consumer<Word> action) {
-      Extents own = find(target.finder);
+    private void mark(RuleFinder target, Extents matches, Consumer<Word> action) {
+      Extents own = find(target);
       long coveredUpTo = -1;
       for (int i = 0, next = 0; i < own.count(); i++) {
-        for (;
-            next < matches.count() && matches.start(next) - target.before <= own.start(i);
-            next++) {
-          coveredUpTo = Math.max(coveredUpTo, matches.end(next) + target.after);
+        for (; next < matches.count() && matches.start(next) <= own.start(i); next++) {
+          coveredUpTo = Math.max(coveredUpTo, matches.end(next));
         }
         if (own.end(i) <= coveredUpTo) {
-          for (Query word : target.finder.shape().words()) {
+          for (Query word : target.shape().words()) {
             between(byWord.getOrDefault(word, List.of()), own.start(i), own.end(i)).forEach(action);
           }
         }

@@ -4,14 +4,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.queries.intervals.FilteredIntervalsSource;
 import org.apache.lucene.queries.intervals.IntervalIterator;
 import org.apache.lucene.queries.intervals.IntervalsSource;
 import quillstone.model.search.LuceneIntervals;
 import quillstone.model.search.ProximityRule;
 import quillstone.model.search.ProximityRule.Near;
 import quillstone.model.search.ProximityRule.Order;
-import quillstone.model.search.ProximityRule.Passage;
 import quillstone.model.search.ProximityRule.Word;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
@@ -27,14 +25,13 @@ final class IntervalFinder extends RuleFinder {
   private final IntervalIterator intervals;
   private final int minLength;
   private final Extents found;
-  private RuleFinder.Passages passages = (_, _, _) -> true;
   private int text;
 
   @SuppressWarnings("NullAway") // No word reads a context.
   IntervalFinder(Query.Proximity query, SearchAccount account) {
     super(new RuleShape(query), account);
     found = new Extents(account);
-    IntervalsSource source = new LuceneIntervals(this::sourceOf, this::within).of(query.rule());
+    IntervalsSource source = new LuceneIntervals(this::sourceOf).of(query.rule());
     account.charge((long) PART_BYTES * LuceneIntervals.countLeaves(source));
     account.poll();
     minLength = source.minExtent();
@@ -47,7 +44,7 @@ final class IntervalFinder extends RuleFinder {
   }
 
   @Override
-  public Extents find(RuleFinder.Passages ofText, boolean firstOnly) {
+  public Extents find(RuleFinder.Passages unused, boolean firstOnly) {
     found.clear();
     for (int i = 0; i < pairs.size(); i++) {
       Pair pair = pairs.get(i);
@@ -56,7 +53,6 @@ final class IntervalFinder extends RuleFinder {
         return found;
       }
     }
-    passages = ofText;
     text += WordSource.DOCS_PER_TEXT;
     try {
       boolean goesOn = intervals.advance(text) == text;
@@ -76,15 +72,6 @@ final class IntervalFinder extends RuleFinder {
     // To OpenSearch, text with only stop words has no length, and so lowers its rivals' scores.
     int length = terms instanceof Query.Terms any && any.texts().isEmpty() ? 0 : 1;
     return new WordSource(number, length, word(number), account);
-  }
-
-  private IntervalsSource within(IntervalsSource source, Passage passage) {
-    return new FilteredIntervalsSource(passage.name(), source) {
-      @Override
-      protected boolean accept(IntervalIterator match) {
-        return passages.joins(passage, match.start(), match.end());
-      }
-    };
   }
 
   private void addPairs(ProximityRule rule) {

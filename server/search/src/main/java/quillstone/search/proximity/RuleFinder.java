@@ -3,6 +3,7 @@ package quillstone.search.proximity;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import quillstone.model.search.ProximityRule;
 import quillstone.model.search.ProximityRule.Passage;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
@@ -31,7 +32,12 @@ public abstract class RuleFinder {
   }
 
   public static RuleFinder of(Query.Proximity query, SearchAccount account) {
-    return query.spans() ? new SpanFinder(query, account) : new IntervalFinder(query, account);
+    if (query.spans()) {
+      return new SpanFinder(query, account);
+    }
+    return ProximityRule.hasChain(query.rule())
+        ? new ChainFinder(query, account)
+        : new IntervalFinder(query, account);
   }
 
   public final RuleShape shape() {

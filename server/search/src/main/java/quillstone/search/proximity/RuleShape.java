@@ -8,12 +8,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.search.ProximityRule;
 import quillstone.model.search.ProximityRule.AnyOf;
+import quillstone.model.search.ProximityRule.Chain;
+import quillstone.model.search.ProximityRule.Connector;
 import quillstone.model.search.ProximityRule.Filtered;
 import quillstone.model.search.ProximityRule.First;
 import quillstone.model.search.ProximityRule.Near;
 import quillstone.model.search.ProximityRule.Order;
 import quillstone.model.search.ProximityRule.Widened;
-import quillstone.model.search.ProximityRule.Within;
 import quillstone.model.search.ProximityRule.Word;
 import quillstone.model.search.Query;
 
@@ -56,13 +57,28 @@ public final class RuleShape {
     words.forEach(word -> numbers.put(word, numbers.size()));
     spans = query.spans();
     need = needOf(query.rule());
-    endsInPassage = query.rule() instanceof Within within && !hasPassage(within.rule());
+    endsInPassage =
+        query.rule() instanceof Chain chain
+            && chain.passage() != null
+            && chain.parts().stream().noneMatch(RuleShape::hasPassage);
     flat =
-        unfiltered(query.rule()) instanceof Near near
+        pairAsNear(unfiltered(query.rule())) instanceof Near near
                 && near.parts().stream().allMatch(RuleShape::isOneWord)
             ? near
             : null;
     flatNeed = flat == null ? need : needOf(flat);
+  }
+
+  /** A longer chain can have more matches with one position in common than it has parts. */
+  private static ProximityRule pairAsNear(ProximityRule rule) {
+    if (!(rule instanceof Chain chain) || chain.connectors().size() > 1) {
+      return rule;
+    }
+    Connector by = chain.connectors().getFirst();
+    return new Near(
+        chain.parts(),
+        by.ordered() ? Order.ORDERED : Order.UNORDERED_NO_OVERLAP,
+        by.distance() - 1);
   }
 
   public List<Query> words() {
@@ -101,7 +117,7 @@ public final class RuleShape {
   }
 
   private static boolean hasPassage(ProximityRule rule) {
-    return rule instanceof Within
+    return (rule instanceof Chain chain && chain.passage() != null)
         || ProximityRule.partsOf(rule).stream().anyMatch(RuleShape::hasPassage);
   }
 
@@ -111,7 +127,7 @@ public final class RuleShape {
 
   /** The rule whose matches include this one's. */
   static ProximityRule unfiltered(ProximityRule rule) {
-    return rule instanceof Filtered || rule instanceof First || rule instanceof Within
+    return rule instanceof Filtered || rule instanceof First
         ? unfiltered(ProximityRule.partsOf(rule).getFirst())
         : rule;
   }
@@ -126,7 +142,10 @@ public final class RuleShape {
               + near.parts().stream().mapToLong(RuleShape::maxLength).sum();
       case AnyOf any -> any.parts().stream().mapToLong(RuleShape::maxLength).max().orElse(0);
       case Widened wide -> maxLength(wide.rule()) + wide.before() + wide.after();
-      case Filtered _, First _, Within _ -> maxLength(unfiltered(rule));
+      case Chain chain ->
+          chain.connectors().stream().mapToLong(by -> by.distance() - 1).sum()
+              + chain.parts().stream().mapToLong(RuleShape::maxLength).sum();
+      case Filtered _, First _ -> maxLength(unfiltered(rule));
     };
   }
 

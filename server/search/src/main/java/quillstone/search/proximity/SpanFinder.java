@@ -4,13 +4,13 @@ import java.util.function.Predicate;
 import org.apache.lucene.util.PriorityQueue;
 import quillstone.model.search.ProximityRule;
 import quillstone.model.search.ProximityRule.AnyOf;
+import quillstone.model.search.ProximityRule.Chain;
 import quillstone.model.search.ProximityRule.Filtered;
 import quillstone.model.search.ProximityRule.First;
 import quillstone.model.search.ProximityRule.Near;
 import quillstone.model.search.ProximityRule.Order;
 import quillstone.model.search.ProximityRule.Relation;
 import quillstone.model.search.ProximityRule.Widened;
-import quillstone.model.search.ProximityRule.Within;
 import quillstone.model.search.ProximityRule.Word;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
@@ -73,7 +73,7 @@ final class SpanFinder extends RuleFinder {
         case Widened wide -> widen(parts[0], wide);
         case First first -> keepIf(part -> part.end() <= first.end());
         case Filtered filtered -> keepIf(part -> part.stands(filtered.relation(), parts[1]));
-        case Within _ -> throw new IllegalArgumentException("only intervals have passages");
+        case Chain _ -> throw new IllegalArgumentException("only intervals have chains");
       }
     }
 

@@ -6,6 +6,8 @@ import quillstone.search.account.SearchAccount;
 
 /** Where one word of a rule stands in the text at hand, in ascending order. */
 public final class WordPositions {
+  static final int NONE = Integer.MAX_VALUE;
+
   /** See {@link Positions#read}. */
   private static final int SLACK = 16;
 
@@ -13,6 +15,9 @@ public final class WordPositions {
   int count;
 
   private final SearchAccount account;
+
+  /** What {@link #indexFrom} gave last. The next answer is seldom far from it. */
+  private int lastIndex;
 
   WordPositions(SearchAccount account) {
     this.account = account;
@@ -37,6 +42,25 @@ public final class WordPositions {
 
   public void sort() {
     Arrays.sort(positions, 0, count);
+  }
+
+  /** The index of its first position that is at least this one, or else its count. */
+  int indexFrom(int position) {
+    int index = Math.min(lastIndex, count);
+    while (index > 0 && positions[index - 1] >= position) {
+      index--;
+    }
+    while (index < count && positions[index] < position) {
+      index++;
+    }
+    lastIndex = index;
+    return index;
+  }
+
+  /** Its first position that is at least this one, or else {@link #NONE}. */
+  int firstFrom(int position) {
+    int index = indexFrom(position);
+    return index < count ? positions[index] : NONE;
   }
 
   /** Whether one of its positions is followed by the other's at a distance in this range. */

@@ -20,13 +20,13 @@ import org.apache.lucene.queries.spans.SpanWithinQuery;
 import quillstone.model.search.LuceneIntervals;
 import quillstone.model.search.ProximityRule;
 import quillstone.model.search.ProximityRule.AnyOf;
+import quillstone.model.search.ProximityRule.Chain;
 import quillstone.model.search.ProximityRule.Filtered;
 import quillstone.model.search.ProximityRule.First;
 import quillstone.model.search.ProximityRule.Near;
 import quillstone.model.search.ProximityRule.Order;
 import quillstone.model.search.ProximityRule.Relation;
 import quillstone.model.search.ProximityRule.Widened;
-import quillstone.model.search.ProximityRule.Within;
 import quillstone.model.search.ProximityRule.Word;
 import quillstone.model.search.Query;
 
@@ -68,13 +68,7 @@ final class Proximities {
   }
 
   private float countIntervals(ProximityRule rule, MemoryIndex index) {
-    var source =
-        new LuceneIntervals(
-                word -> Intervals.term(termOf(word)),
-                (_, _) -> {
-                  throw new IllegalArgumentException("Lucene knows no passages");
-                })
-            .of(rule);
+    var source = new LuceneIntervals(word -> Intervals.term(termOf(word))).of(rule);
     try {
       var matches =
           source.intervals(field, index.createSearcher().getIndexReader().leaves().getFirst());
@@ -105,7 +99,7 @@ final class Proximities {
           relation == Relation.CONTAINING
               ? new SpanContainingQuery(spans(own), spans(other))
               : new SpanWithinQuery(spans(other), spans(own));
-      case Widened _, Within _ -> throw new IllegalArgumentException("no span query: " + rule);
+      case Widened _, Chain _ -> throw new IllegalArgumentException("no span query: " + rule);
     };
   }
 
