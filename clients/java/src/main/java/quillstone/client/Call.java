@@ -2,13 +2,13 @@ package quillstone.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +34,13 @@ final class Call {
   private final CompletableFuture<Response> result;
   private final Router router;
   private final @Nullable Throttle throttle;
-  private final List<ConnectionPool> pools;
-  private final ScheduledExecutorService timers;
+  private final List<? extends Transport> pools;
+  private final EventExecutor timers;
   private final BitSet tried;
   private final List<Attempt> out = new ArrayList<>(2);
   private long deadlineNanos;
   private boolean timesOnlySilence;
+  private boolean isProbe;
   private UnaryOperator<Response> reading = UnaryOperator.identity();
   private int delivered;
   private boolean givenUp;
@@ -56,8 +57,8 @@ final class Call {
       CompletableFuture<Response> result,
       Router router,
       @Nullable Throttle throttle,
-      List<ConnectionPool> pools,
-      ScheduledExecutorService timers) {
+      List<? extends Transport> pools,
+      EventExecutor timers) {
     this.request = request;
     this.tried = excluded;
     this.result = result;
@@ -65,7 +66,7 @@ final class Call {
     this.throttle = throttle;
     this.pools = pools;
     this.timers = timers;
-    this.deadlineNanos = System.nanoTime() + request.timeout().toNanos();
+    this.deadlineNanos = nowNanos() + request.timeout().toNanos();
   }
 
   /** Has the timeout start again whenever bytes leave or come. Called before the start. */
@@ -79,7 +80,7 @@ final class Call {
   }
 
   void start() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = nowNanos();
     Response held = throttle == null ? null : throttle.hold(nowNanos);
     if (held != null) {
       result.complete(held);
@@ -115,6 +116,11 @@ final class Call {
     }
   }
 
+  /** {@link System#nanoTime}, unless the timers run on simulated time. */
+  private long nowNanos() {
+    return timers.ticker().initialNanoTime() + timers.ticker().nanoTime();
+  }
+
   private boolean isRead() {
     return request.kind() == Request.Kind.READ;
   }
@@ -143,7 +149,9 @@ final class Call {
     for (Attempt attempt : List.copyOf(out)) {
       if (router.startProbe(attempt.coordinator, nowNanos)) {
         BitSet others = allBut(attempt.coordinator, pools.size());
-        new Call(PROBE, others, new CompletableFuture<>(), router, null, pools, timers).start();
+        var probe = new Call(PROBE, others, new CompletableFuture<>(), router, null, pools, timers);
+        probe.isProbe = true;
+        probe.start();
       }
     }
   }
@@ -168,9 +176,9 @@ final class Call {
     watchUntil(nowNanos + waitNanos, nowNanos);
   }
 
-  /** The timer goes off sooner if the first attempt's coordinator stalls. */
+  /** The timer goes off sooner if all its attempts are stranded. */
   private void watchUntil(long dueNanos, long nowNanos) {
-    long lookNanos = untilStalledNanos(nowNanos);
+    long lookNanos = untilStrandedNanos(nowNanos);
     timer =
         lookNanos > 0 && lookNanos < dueNanos - nowNanos
             ? timers.schedule(() -> lookForStall(dueNanos), lookNanos, NANOSECONDS)
@@ -178,22 +186,23 @@ final class Call {
   }
 
   private void lookForStall(long dueNanos) {
-    long nowNanos = System.nanoTime();
-    if (untilStalledNanos(nowNanos) <= 0) {
+    long nowNanos = nowNanos();
+    if (untilStrandedNanos(nowNanos) <= 0) {
       onTimer();
     } else {
       watchUntil(dueNanos, nowNanos);
     }
   }
 
-  private long untilStalledNanos(long nowNanos) {
-    if (!hasAlternative() || out.size() > 1) {
+  private long untilStrandedNanos(long nowNanos) {
+    if (!hasAlternative()) {
       return Long.MAX_VALUE;
     }
-    long leastNanos = Router.MIN_DELAY_NANOS - elapsedNanos(nowNanos);
-    return out.isEmpty()
-        ? leastNanos
-        : Math.max(leastNanos, router.untilStalledNanos(out.getFirst().coordinator, nowNanos));
+    long untilNanos = Router.MIN_DELAY_NANOS - elapsedNanos(nowNanos);
+    for (Attempt attempt : out) {
+      untilNanos = Math.max(untilNanos, attempt.untilStrandedNanos(nowNanos));
+    }
+    return untilNanos;
   }
 
   /** In overload, the time until a search is refused here rather than answered late. */
@@ -209,7 +218,7 @@ final class Call {
   }
 
   private void onTimer() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = nowNanos();
     if (nowNanos - deadlineNanos >= 0) {
       // The losers of a hedge are left until now, as closing them would cost a connection each.
       abandonAttempts("no answer within " + timeoutText());
@@ -274,7 +283,8 @@ final class Call {
   private void complete(Response response) {
     for (int i = out.size() - 1; i >= 0; i--) {
       if (pools.get(out.get(i).coordinator).withdraw(out.get(i))) {
-        router.withdrawn(out.remove(i).coordinator);
+        Attempt withdrawn = out.remove(i);
+        router.withdrawn(withdrawn.coordinator, withdrawn.startNanos);
       }
     }
     stopTimerIfIdle();
@@ -298,6 +308,16 @@ final class Call {
       this.startNanos = startNanos;
     }
 
+    /** Silence strands a read that is slow already, and a younger one if several calls show it. */
+    long untilStrandedNanos(long nowNanos) {
+      long untilSlowNanos = router.hedgeDelayNanos() - Call.this.elapsedNanos(nowNanos);
+      long untilNanos =
+          Math.min(
+              Math.max(untilSlowNanos, router.untilSilentNanos(coordinator, nowNanos)),
+              router.untilStalledNanos(coordinator, nowNanos));
+      return Math.max(untilNanos, Router.MIN_DELAY_NANOS - (nowNanos - startNanos));
+    }
+
     @Override
     public Request request() {
       return request;
@@ -311,7 +331,7 @@ final class Call {
     @Override
     public void moved() {
       if (timesOnlySilence) {
-        deadlineNanos = System.nanoTime() + request.timeout().toNanos();
+        deadlineNanos = nowNanos() + request.timeout().toNanos();
       }
     }
 
@@ -329,13 +349,10 @@ final class Call {
         failed("status " + response.status() + " came from something other than the cluster", true);
         return;
       }
-      long nowNanos = System.nanoTime();
+      long nowNanos = nowNanos();
       out.remove(this);
       delivered++;
-      router.answered(coordinator, nowNanos);
-      if (isRead() && response.ok()) {
-        router.readTook(coordinator, nowNanos - startNanos);
-      }
+      tellRouter(response, nowNanos);
       boolean waiting = false;
       if (response.status() == UNAVAILABLE || response.status() == TOO_MANY_REQUESTS) {
         // A 429 is never retried, since that would feed the overload, but it does not beat an
@@ -351,6 +368,17 @@ final class Call {
       }
     }
 
+    private void tellRouter(Response response, long nowNanos) {
+      if (isProbe) {
+        router.heardFrom(coordinator, startNanos);
+        return;
+      }
+      router.answered(coordinator, startNanos, nowNanos);
+      if (isRead() && response.ok()) {
+        router.readTook(coordinator, nowNanos - startNanos);
+      }
+    }
+
     /**
      * Whether a search has spent the cluster's deadline on its shards, so that another attempt
      * would repeat their work and be late. A coordinator that is cut off refuses sooner.
@@ -363,10 +391,10 @@ final class Call {
 
     @Override
     public void failed(String reason, boolean sent) {
-      long nowNanos = System.nanoTime();
+      long nowNanos = nowNanos();
       out.remove(this);
       delivered += sent ? 1 : 0;
-      router.failed(coordinator, nowNanos);
+      router.failed(coordinator, startNanos, nowNanos);
       // Such a write may yet take effect. Sending it again could apply it twice, and an earlier
       // refusal no longer describes the call.
       boolean inDoubt = sent && !isRead();

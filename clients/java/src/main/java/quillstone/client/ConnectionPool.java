@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * The keep-alive connections to one coordinator. Each carries one request at a time, so that a slow
  * answer delays no other. Owned by the client's thread.
  */
-final class ConnectionPool {
+final class ConnectionPool implements Transport {
   /**
    * A TLS handshake costs each end as much as ten searches. If every request that met a delay began
    * one, they would make the delay last.
@@ -91,7 +91,8 @@ final class ConnectionPool {
     this.authorization = options.apiKey() == null ? null : "ApiKey " + options.apiKey();
   }
 
-  URI address() {
+  @Override
+  public URI address() {
     return address;
   }
 
@@ -100,7 +101,8 @@ final class ConnectionPool {
     return waiting.size();
   }
 
-  void send(Exchange exchange) {
+  @Override
+  public void send(Exchange exchange) {
     Connection connection = idle.pollLast();
     if (connection != null) {
       connection.take(exchange);
@@ -114,8 +116,8 @@ final class ConnectionPool {
     }
   }
 
-  /** Fails the exchange now, and makes sure that it is not sent later. */
-  void abandon(Exchange exchange, String reason) {
+  @Override
+  public void abandon(Exchange exchange, String reason) {
     Connection connection = busy.get(exchange);
     if (connection != null) {
       connection.fail(reason);
@@ -124,8 +126,8 @@ final class ConnectionPool {
     }
   }
 
-  /** Drops the exchange if it still waits for a connection, and then never calls it back. */
-  boolean withdraw(Exchange exchange) {
+  @Override
+  public boolean withdraw(Exchange exchange) {
     return waiting.remove(exchange);
   }
 

@@ -1,7 +1,9 @@
 package quillstone.client;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
@@ -26,8 +28,16 @@ final class Router {
   /** Fewer unanswered calls than this may all just be slow ones. */
   static final int CALLS_TO_SHOW_A_STALL = 4;
 
+  /**
+   * Answers are overdue once the oldest few calls are past the median by this many medians in all:
+   * one call at 1.75 times the median, or three at 1.25. See journal/chance-silence.md.
+   */
+  private static final double OVERDUE_MEDIANS = 0.75;
+
   private static final class Coordinator {
-    int outstanding;
+    /** When each unanswered attempt was sent, oldest first. */
+    final ArrayDeque<Long> sentNanos = new ArrayDeque<>();
+
     long quietSinceNanos;
 
     /** The place of its last answer among all coordinators' answers, or 0 if it has given none. */
@@ -99,7 +109,7 @@ final class Router {
     if (target == NONE) {
       return NONE;
     }
-    boolean stranded = tried.stream().allMatch(i -> isSilent(coordinators[i], nowNanos));
+    boolean stranded = tried.stream().allMatch(i -> isSilent(i, nowNanos));
     // Where the target's reads are slow too, the queue is the cluster's, and a hedge lengthens it.
     boolean futile = !stranded && coordinators[target].readNanos > hedgeDelayNanos() / 2;
     if (futile || !(stranded ? forSilence : forSlowReads).trySpend()) {
@@ -110,14 +120,36 @@ final class Router {
   }
 
   /**
+   * The time until the coordinator counts as <i>silent</i>: it has answered nothing for a while,
+   * and an answer is overdue. A gap alone comes by chance where calls take longer than the gap. It
+   * is at most 0 if it does, and {@link Long#MAX_VALUE} if it owes nothing.
+   */
+  long untilSilentNanos(int index, long nowNanos) {
+    Coordinator coordinator = coordinators[index];
+    return Math.max(
+        hedgeDelayNanos() / 2 - (nowNanos - coordinator.quietSinceNanos),
+        untilOverdueNanos(coordinator, nowNanos));
+  }
+
+  private long untilOverdueNanos(Coordinator coordinator, long nowNanos) {
+    double owedNanos = OVERDUE_MEDIANS * medianNanos;
+    long soonestNanos = Long.MAX_VALUE;
+    Iterator<Long> sent = coordinator.sentNanos.iterator();
+    for (int calls = 1; calls <= CALLS_TO_SHOW_A_STALL && sent.hasNext(); calls++) {
+      owedNanos += medianNanos - (nowNanos - sent.next());
+      soonestNanos = Math.min(soonestNanos, (long) Math.ceil(owedNanos / calls));
+    }
+    return soonestNanos;
+  }
+
+  /**
    * The time until the coordinator counts as <i>stalled</i>, for being silent while it owes several
    * answers. It is at most 0 if it does, and {@link Long#MAX_VALUE} if it owes too few.
    */
   long untilStalledNanos(int index, long nowNanos) {
-    Coordinator coordinator = coordinators[index];
-    return coordinator.outstanding < CALLS_TO_SHOW_A_STALL
+    return coordinators[index].sentNanos.size() < CALLS_TO_SHOW_A_STALL
         ? Long.MAX_VALUE
-        : untilSilentNanos(coordinator, nowNanos);
+        : untilSilentNanos(index, nowNanos);
   }
 
   /**
@@ -126,7 +158,7 @@ final class Router {
    */
   boolean startProbe(int index, long nowNanos) {
     Coordinator coordinator = coordinators[index];
-    if (coordinator.probed || !isSilent(coordinator, nowNanos)) {
+    if (coordinator.probed || !isSilent(index, nowNanos)) {
       return false;
     }
     coordinator.probed = true;
@@ -148,27 +180,33 @@ final class Router {
 
   void sent(int index, long nowNanos) {
     Coordinator coordinator = coordinators[index];
-    if (coordinator.outstanding++ == 0) {
+    if (coordinator.sentNanos.isEmpty()) {
       coordinator.quietSinceNanos = nowNanos;
     }
+    coordinator.sentNanos.add(nowNanos);
   }
 
-  void answered(int index, long nowNanos) {
+  void answered(int index, long sentNanos, long nowNanos) {
+    heardFrom(index, sentNanos);
+    coordinators[index].quietSinceNanos = nowNanos;
+  }
+
+  /** All that an answer to a probe shows: it is not stopped, though it may still be silent. */
+  void heardFrom(int index, long sentNanos) {
     Coordinator coordinator = coordinators[index];
-    coordinator.outstanding--;
-    coordinator.quietSinceNanos = nowNanos;
+    coordinator.sentNanos.remove(sentNanos);
     coordinator.lastAnswer = ++answers;
     coordinator.failed = false;
     coordinator.probed = false;
   }
 
-  void withdrawn(int index) {
-    coordinators[index].outstanding--;
+  void withdrawn(int index, long sentNanos) {
+    coordinators[index].sentNanos.remove(sentNanos);
   }
 
-  void failed(int index, long nowNanos) {
+  void failed(int index, long sentNanos, long nowNanos) {
     Coordinator coordinator = coordinators[index];
-    coordinator.outstanding--;
+    coordinator.sentNanos.remove(sentNanos);
     coordinator.failed = true;
     coordinator.failedAtNanos = nowNanos;
     coordinator.probed = false;
@@ -187,7 +225,7 @@ final class Router {
     int first = NONE;
     for (int step = 0; step < coordinators.length; step++) {
       int i = (start + step) % coordinators.length;
-      if (!tried.get(i) && !isSilent(coordinators[i], nowNanos)) {
+      if (!tried.get(i) && !isSilent(i, nowNanos)) {
         if (first != NONE) {
           return lessBusy(first, i);
         }
@@ -198,7 +236,7 @@ final class Router {
   }
 
   private int lessBusy(int a, int b) {
-    return coordinators[b].outstanding < coordinators[a].outstanding ? b : a;
+    return coordinators[b].sentNanos.size() < coordinators[a].sentNanos.size() ? b : a;
   }
 
   private int laterHeard(int a, int b) {
@@ -208,12 +246,9 @@ final class Router {
     return coordinators[b].lastAnswer == coordinators[a].lastAnswer ? lessBusy(a, b) : a;
   }
 
-  private boolean isSilent(Coordinator coordinator, long nowNanos) {
+  private boolean isSilent(int index, long nowNanos) {
+    Coordinator coordinator = coordinators[index];
     return (coordinator.failed && nowNanos - coordinator.failedAtNanos < SHUN_NANOS)
-        || (coordinator.outstanding > 0 && untilSilentNanos(coordinator, nowNanos) <= 0);
-  }
-
-  private long untilSilentNanos(Coordinator coordinator, long nowNanos) {
-    return hedgeDelayNanos() / 2 - (nowNanos - coordinator.quietSinceNanos);
+        || untilSilentNanos(index, nowNanos) <= 0;
   }
 }

@@ -132,13 +132,14 @@ class CallTest {
       var hedges = new CompletableFuture<Long>();
       loop.execute(
           () -> {
-            two.sent(1, System.nanoTime());
+            long earlierNanos = System.nanoTime() - SECONDS.toNanos(1);
+            two.sent(1, earlierNanos);
             read(two, pools);
-            two.withdrawn(1);
+            two.withdrawn(1, earlierNanos);
             for (int i = 0; i < Router.CALLS_TO_SHOW_A_STALL; i++) {
-              two.sent(0, System.nanoTime());
+              two.sent(0, earlierNanos);
             }
-            two.answered(0, System.nanoTime() - SECONDS.toNanos(1));
+            two.answered(0, earlierNanos, earlierNanos);
             // Timers run in the order in which they are due, however late.
             var _ =
                 loop.schedule(

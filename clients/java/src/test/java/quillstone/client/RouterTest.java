@@ -19,7 +19,7 @@ class RouterTest {
     }
     assertThat(picks(Router.MAX_DELAY_NANOS)).as("though it is the least busy").doesNotContain(0);
 
-    router.answered(0, Router.MAX_DELAY_NANOS);
+    router.answered(0, 0, Router.MAX_DELAY_NANOS);
 
     assertThat(picks(Router.MAX_DELAY_NANOS)).contains(0);
   }
@@ -34,14 +34,43 @@ class RouterTest {
     router.sent(0, 0);
     assertThat(router.untilStalledNanos(0, silenceNanos)).isZero();
 
-    router.answered(0, silenceNanos);
+    router.answered(0, 0, silenceNanos);
     assertThat(router.untilStalledNanos(0, silenceNanos)).isEqualTo(silenceNanos);
+  }
+
+  @Test
+  void aGapIsSilenceOnlyOnceAnswersAreOverdue() {
+    long medianNanos = 80_000_000;
+    IntStream.range(0, 200).forEach(read -> router.readTook(read % 3, medianNanos));
+    for (int i = 0; i <= Router.CALLS_TO_SHOW_A_STALL; i++) {
+      router.sent(0, 0);
+      router.sent(1, -medianNanos);
+    }
+    router.answered(0, 0, 0);
+    router.answered(1, -medianNanos, 0);
+
+    long gapNanos = router.hedgeDelayNanos() / 2;
+    assertThat(router.untilSilentNanos(0, gapNanos)).as("young calls").isPositive();
+    assertThat(router.untilSilentNanos(1, gapNanos)).as("calls due as the gap began").isZero();
+  }
+
+  @Test
+  void aCoordinatorThatAnswersOnlyProbesStaysSilent() {
+    long silent = Router.MAX_DELAY_NANOS;
+    router.sent(0, 0);
+    assertThat(router.startProbe(0, silent)).isTrue();
+    router.sent(0, silent);
+
+    router.heardFrom(0, silent);
+
+    assertThat(router.untilStoppedNanos(0, 100 * silent)).isPositive();
+    assertThat(picks(silent)).doesNotContain(0);
   }
 
   @Test
   void aFailedCoordinatorIsTriedAgainLater() {
     router.sent(0, 0);
-    router.failed(0, 0);
+    router.failed(0, 0, 0);
 
     assertThat(picks(Router.SHUN_NANOS - 1)).doesNotContain(0);
     assertThat(picks(Router.SHUN_NANOS)).contains(0);
@@ -79,7 +108,7 @@ class RouterTest {
 
     router.sent(0, 0);
     assertThat(router.pickHedge(tried(0), Router.MAX_DELAY_NANOS)).as("stranded").isIn(1, 2);
-    router.answered(0, 0);
+    router.answered(0, 0, 0);
 
     IntStream.range(0, 30).forEach(read -> router.readTook(1 + read % 2, 1_000_000));
     assertThat(router.pickHedge(tried(0), 0)).isIn(1, 2);
@@ -96,7 +125,7 @@ class RouterTest {
   @Test
   void whenAllAreSilentTheOneLastHeardFromIsPickedThoughItIsTheBusiest() {
     IntStream.of(0, 2, 1, 1, 1).forEach(coordinator -> router.sent(coordinator, 0));
-    router.answered(1, 0);
+    router.answered(1, 0, 0);
 
     assertThat(picks(Router.MAX_DELAY_NANOS)).containsOnly(1);
   }
@@ -113,7 +142,7 @@ class RouterTest {
     assertThat(router.untilStoppedNanos(0, silent + Router.PROBE_NANOS - 1)).isPositive();
     assertThat(router.untilStoppedNanos(0, silent + Router.PROBE_NANOS)).isZero();
 
-    router.answered(0, 100 * silent);
+    router.answered(0, 0, 100 * silent);
     assertThat(router.untilStoppedNanos(0, 100 * silent)).isPositive();
   }
 

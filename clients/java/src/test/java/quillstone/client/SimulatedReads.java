@@ -1,0 +1,147 @@
+package quillstone.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.concurrent.MockTicker;
+import io.netty.util.concurrent.Ticker;
+import java.net.URI;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * One client thread's calls and router on simulated time. Searches arrive as a Poisson process and
+ * take a log-normal time, of which the 99th percentile is 1.8 times the median.
+ */
+final class SimulatedReads {
+  static final int SEARCHES = 100_000;
+
+  private static final long MILLIS = 1_000_000;
+  private static final long DEADLINE_NANOS = 250 * MILLIS;
+  private static final long PAUSE_NANOS = 400 * MILLIS;
+  private static final long PAUSE_EVERY_NANOS = 2_000 * MILLIS;
+  private static final Request SEARCH = Request.read("/_search");
+  private static final Response ANSWER = new Response(200, new byte[0]);
+
+  /** What befalls a coordinator for 400 ms in every 2 s. */
+  enum Fault {
+    NONE,
+    PAUSE,
+    /** A second one pauses up to 100 ms after the first, perhaps with its hedges. */
+    TWO_PAUSES,
+    ANSWERS_ONLY_PROBES
+  }
+
+  /** The attempts after each search's first, and the answers that took over 250 ms. */
+  record Outcome(int repeats, int late) {}
+
+  private final MockTicker clock = Ticker.newMockTicker();
+  private final EmbeddedChannel timers = EmbeddedChannel.builder().ticker(clock).build();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final SplittableRandom arrivals = random.split();
+  private final SplittableRandom faults = random.split();
+  private final List<Coordinator> coordinators;
+  private final Router router;
+  private final double gapNanos;
+  private final long medianNanos;
+  private final Fault fault;
+  private int started;
+  private int attempts;
+  private int answered;
+  private int late;
+
+  private SimulatedReads(int count, int ratePerCoordinator, int medianMillis, Fault fault) {
+    this.coordinators = Stream.generate(Coordinator::new).limit(count).toList();
+    this.router = new Router(count, true, random.split());
+    this.gapNanos = 1e9 / count / ratePerCoordinator;
+    this.medianNanos = medianMillis * MILLIS;
+    this.fault = fault;
+  }
+
+  static Outcome run(int coordinators, int ratePerCoordinator, int medianMillis, Fault fault) {
+    return new SimulatedReads(coordinators, ratePerCoordinator, medianMillis, fault).run();
+  }
+
+  private Outcome run() {
+    search();
+    if (fault != Fault.NONE) {
+      after(PAUSE_EVERY_NANOS, this::pause);
+    }
+    while (answered < SEARCHES) {
+      clock.advance(Math.max(0, timers.runScheduledPendingTasks()), NANOSECONDS);
+    }
+    return new Outcome(attempts - SEARCHES, late);
+  }
+
+  private void search() {
+    long startNanos = clock.nanoTime();
+    var result = new CompletableFuture<Response>();
+    var _ =
+        result.whenComplete(
+            (_, failure) -> {
+              answered++;
+              late += failure != null || clock.nanoTime() - startNanos > DEADLINE_NANOS ? 1 : 0;
+            });
+    new Call(SEARCH, new BitSet(), result, router, null, coordinators, timers.eventLoop()).start();
+    if (++started < SEARCHES) {
+      after((long) (arrivals.nextExponential() * gapNanos), this::search);
+    }
+  }
+
+  private void pause() {
+    int first = faults.nextInt(coordinators.size());
+    coordinators.get(first).pause();
+    if (fault == Fault.TWO_PAUSES) {
+      Coordinator second = coordinators.get((first + 1) % coordinators.size());
+      after(faults.nextLong(100 * MILLIS), second::pause);
+    }
+    after(PAUSE_EVERY_NANOS, this::pause);
+  }
+
+  private void after(long nanos, Runnable task) {
+    var _ = timers.eventLoop().schedule(task, nanos, NANOSECONDS);
+  }
+
+  private final class Coordinator implements Transport {
+    private long wakesNanos;
+
+    void pause() {
+      wakesNanos = clock.nanoTime() + PAUSE_NANOS;
+    }
+
+    @Override
+    public void send(Exchange exchange) {
+      if (exchange.request().equals(SEARCH)) {
+        attempts++;
+        long nanos = (long) (medianNanos * Math.exp(0.25 * random.nextGaussian()));
+        after(nanos, () -> answerOnceAwake(exchange));
+      } else if (fault == Fault.ANSWERS_ONLY_PROBES) {
+        after(MILLIS, () -> exchange.answered(ANSWER));
+      } else {
+        after(MILLIS, () -> answerOnceAwake(exchange));
+      }
+    }
+
+    private void answerOnceAwake(Exchange exchange) {
+      after(wakesNanos - clock.nanoTime(), () -> exchange.answered(ANSWER));
+    }
+
+    @Override
+    public URI address() {
+      return URI.create("http://simulated");
+    }
+
+    @Override
+    public void abandon(Exchange exchange, String reason) {
+      exchange.failed(reason, true);
+    }
+
+    @Override
+    public boolean withdraw(Exchange exchange) {
+      return false;
+    }
+  }
+}
