@@ -2,14 +2,14 @@ package quillstone.search;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import quillstone.model.runtime.HeapShare;
 import quillstone.search.facet.BucketTables;
 import quillstone.search.remember.RankingMemory;
 
 /** The threads and the caches that the searches of all of a node's collections share. */
 public final class SearchThreads implements AutoCloseable {
-  /** About 100,000 rankings of 20 hits, or a 128th of a heap under 4 GB. */
-  private static final int RANKING_BYTES =
-      (int) Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 128);
+  /** About 100,000 rankings of 20 hits, or fewer in a heap under 4 GB. */
+  private static final int RANKING_BYTES = (int) Math.min(32 << 20, HeapShare.RANKINGS.bytes());
 
   final SearchScheduler scheduler;
   final RankingMemory rankings;

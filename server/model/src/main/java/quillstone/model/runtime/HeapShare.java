@@ -23,7 +23,9 @@ public enum HeapShare {
   /** Text, hits and buckets of the running searches of the index. */
   SEARCHES(5),
   /** The cache of each document's bucket. */
-  BUCKET_TABLES(3),
+  BUCKET_TABLES(2),
+  /** The remembered rankings of repeated queries. */
+  RANKINGS(1),
 
   CONTROL_LINKS(1),
   SEARCH_LINKS(3),
