@@ -1,10 +1,13 @@
 package quillstone.api.status;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +16,15 @@ import quillstone.api.status.ClusterStatus.Snapshot;
 
 /** The cluster's health as meters. It costs nothing between scrapes. Thread-safe. */
 public final class ClusterMetrics {
+  private static final long RETRY_MILLIS = 50;
+
   private final ClusterStatus status;
   private final MeterRegistry meters;
   private final MultiGauge absent;
   private volatile @Nullable Health latest;
+
+  /** The last snapshot, if no controller had a part in it. */
+  private volatile @Nullable Snapshot unanswered;
 
   public ClusterMetrics(ClusterStatus status, MeterRegistry meters) {
     this.status = status;
@@ -34,9 +42,25 @@ public final class ClusterMetrics {
     gauge("shards.without.majority", Tags.empty(), ifKnown(Health::shardsWithoutMajority));
   }
 
-  /** Call it before a scrape. It waits for the controllers, for a second at most. */
+  /**
+   * Call it before a scrape. It waits for the controllers for a second at most, and only briefly if
+   * they were silent the last time.
+   */
   public void refresh() {
-    Snapshot snapshot = status.snapshot().join();
+    Snapshot silence = unanswered;
+    CompletableFuture<Snapshot> asked =
+        status
+            .snapshot()
+            .thenApply(
+                answer -> {
+                  unanswered = answer.nodes().isEmpty() ? answer : null;
+                  return answer;
+                });
+    Snapshot snapshot =
+        (silence == null
+                ? asked
+                : asked.copy().completeOnTimeout(silence, RETRY_MILLIS, MILLISECONDS))
+            .join();
     latest = new Health(snapshot, snapshot.catalog().entries());
     // Only for those that are down: every node's on every coordinator would be a million series.
     absent.register(
