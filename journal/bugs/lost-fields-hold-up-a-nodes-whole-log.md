@@ -15,6 +15,8 @@ A node whose mapping continues the controllers' gives it back to them (`LostFiel
 
 Writing the definitions to the log would have been a new kind of frame and a new question between peers, and the controllers would still have lacked them.
 
-**Limit.** A put that was logged and indexed nowhere when the controllers lost their logs, and so was never acknowledged, still waits. Health names the index, the number of fields and the remedy.
+**What that left.** A put that was logged and indexed nowhere when the controllers lost their logs, and so was never acknowledged, still held up the log.
+So the manifest is now written before the put is *logged* (`PutScreen`), and a node declines a put whose fields it has not heard of, from a peer too. Any log that has a put then lies beside its fields.
+The put waits for the same write as before, only earlier. Dropping it at the replay was rejected: a node cannot tell lost fields from those that it has yet to hear of.
 
-**Test.** `IndexRouterTest.aPutIsReplayedAfterTheControllersHaveLostItsFields`.
+**Tests.** `IndexRouterTest.aPutIsReplayedAfterTheControllersHaveLostItsFields` and `PutScreenTest.aPutPassesOnlyOnceItsFieldsAreSaved`.

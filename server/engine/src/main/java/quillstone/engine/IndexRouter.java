@@ -37,6 +37,7 @@ import quillstone.model.store.ShardStore;
 import quillstone.model.store.StoreSize;
 import quillstone.store.PoolStatus;
 import quillstone.store.SegmentStore;
+import quillstone.store.state.FieldsUnknownException;
 import quillstone.store.state.NotHeldException;
 
 /**
@@ -179,6 +180,25 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
   @Override
   public CompletableFuture<Void> apply(List<Change> changes) {
     return apply(changes, SegmentStore::apply);
+  }
+
+  @Override
+  public CompletableFuture<Void> saveFieldsOf(List<Change> changes) {
+    return routed(
+        changes,
+        change -> change.key().shard(),
+        parts ->
+            allOf(
+                parts.entrySet().stream()
+                    .map(part -> saveFields(part.getKey().store(), part.getValue()))
+                    .toList()));
+  }
+
+  private static CompletableFuture<Void> saveFields(SegmentStore store, List<Change> changes) {
+    int known = store.mapping().added().size();
+    return changes.stream().anyMatch(change -> change.version().fields() > known)
+        ? failedFuture(new FieldsUnknownException())
+        : store.saveMapping();
   }
 
   @Override

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Stamp;
@@ -143,8 +145,9 @@ class IndexRouterTest {
     assertThat(hits(again, LATE)).isEmpty();
   }
 
-  @Test
-  void aPutIsReplayedAfterTheControllersHaveLostItsFields() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPutIsReplayedAfterTheControllersHaveLostItsFields(boolean wasIndexed) throws IOException {
     List<Change> logged =
         List.of(
             new Change(
@@ -154,8 +157,9 @@ class IndexRouterTest {
     catalog = catalogWith();
     IndexRouter index = start();
     index.checkpoint().join();
+    assertThat(index.saveFieldsOf(logged)).isCompletedExceptionally();
     catalog = catalogWith("a");
-    index.apply(logged).join();
+    (wasIndexed ? index.apply(logged) : index.saveFieldsOf(logged)).join();
 
     catalog = catalogWith();
 

@@ -77,7 +77,18 @@ public interface ShardStore {
    */
   CompletableFuture<Void> apply(List<Change> changes);
 
-  /** The same for a load or a copy, which may yield to searches and to the writes of clients. */
+  /**
+   * Completes once the definitions of the fields that index these changes are durable here, and
+   * fails if they are not known yet.
+   */
+  default CompletableFuture<Void> saveFieldsOf(List<Change> changes) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * As {@link #apply}, for a load or a copy, which may yield to searches and to the writes of
+   * clients.
+   */
   CompletableFuture<Void> applyInBulk(List<Change> changes);
 
   /** The head of each key, in order: {@link Head#absent} for an id never written. */

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
@@ -21,6 +23,9 @@ import quillstone.model.store.ShardStore;
  *
  * <p>A look-up that finds no takedown holds until the next erasure begins, since that erasure trims
  * the log. So the one that a write's version round makes serves for its put too.
+ *
+ * <p>Nor does a put pass before this node has saved its fields. It only counts those, and if the
+ * controllers lost them it could never be indexed, and would hold up the whole log.
  */
 public final class PutScreen {
   /** Several bulks' worth. A put whose id has been forgotten is looked up again. */
@@ -69,6 +74,23 @@ public final class PutScreen {
    * the others are under {@link Intake#ticketOfAllShown}.
    */
   public void screen(List<Change> changes, Consumer<List<Change>> then, Runnable onFailure) {
+    var withAddedFields = new ArrayList<Change>();
+    for (Change change : changes) {
+      if (change.version().fields() > 0 && isPut(change)) {
+        withAddedFields.add(change);
+      }
+    }
+    CompletableFuture<Void> saved =
+        withAddedFields.isEmpty() ? null : store.saveFieldsOf(withAddedFields);
+    if (saved == null || saved.state() == Future.State.SUCCESS) {
+      dropTakenDown(changes, then, onFailure);
+    } else {
+      loop.when(saved, _ -> dropTakenDown(changes, then, onFailure), _ -> onFailure.run());
+    }
+  }
+
+  private void dropTakenDown(
+      List<Change> changes, Consumer<List<Change>> then, Runnable onFailure) {
     var keys = new ArrayList<Key>();
     for (Change change : changes) {
       if (isPut(change) && !passed.remove(change.key())) {
@@ -87,7 +109,7 @@ public final class PutScreen {
             then.accept(withoutTakenDown(changes, heads));
           } else {
             // These heads may be from before a takedown that the erasure covers.
-            screen(changes, then, onFailure);
+            dropTakenDown(changes, then, onFailure);
           }
         },
         _ -> onFailure.run());

@@ -49,6 +49,26 @@ class PutScreenTest {
   }
 
   @Test
+  void aPutPassesOnlyOnceItsFieldsAreSaved() {
+    var version = new Version(false, 0, 0, new Stamp(1, 1, 1), null, /* fields= */ 1);
+    var put = new Change(new Key(0, "filing"), version, new byte[] {'{', '}'});
+    node.store().preload(ShardSet.of(0));
+    node.store().setFieldsSaved(CompletableFuture.failedFuture(new IllegalStateException()));
+    var refused = new CompletableFuture<Boolean>();
+    screen.screen(List.of(put), _ -> refused.complete(false), () -> refused.complete(true));
+    assertThat(world.await(refused)).isTrue();
+
+    var saved = new CompletableFuture<Void>();
+    node.store().setFieldsSaved(saved);
+    CompletableFuture<List<Change>> kept = screen(put);
+    world.runFor(SECONDS);
+    assertThat(kept).isNotDone();
+    saved.complete(null);
+
+    assertThat(world.await(kept)).containsExactly(put);
+  }
+
+  @Test
   void aSurveyThatFindsATakedownLetsNoPutPass() {
     node.store().preload(ShardSet.of(0));
     node.store().preload(change("sealed", true));

@@ -23,6 +23,7 @@ import quillstone.model.store.ShardStore;
 public final class MemoryStore implements ShardStore {
   private final Drive drive;
   private final SimLoop background;
+  private CompletableFuture<Void> fieldsSaved = CompletableFuture.completedFuture(null);
   private Delay latency = Delay.between(10 * Delay.MICROS, 200 * Delay.MICROS);
   private Delay checkpointLatency = Delay.between(Delay.MILLIS, 20 * Delay.MILLIS);
   private long erasureBytes;
@@ -39,6 +40,16 @@ public final class MemoryStore implements ShardStore {
   /** Drawn once before a call takes effect and once after. It is 0.01 to 0.2 ms at first. */
   public void setLatency(Delay latency) {
     this.latency = latency;
+  }
+
+  /** What {@link #saveFieldsOf} gives from now on. */
+  public void setFieldsSaved(CompletableFuture<Void> saved) {
+    fieldsSaved = saved;
+  }
+
+  @Override
+  public CompletableFuture<Void> saveFieldsOf(List<Change> changes) {
+    return fieldsSaved;
   }
 
   /** It is 1 to 20 ms at first. */
