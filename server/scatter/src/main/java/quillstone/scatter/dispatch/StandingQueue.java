@@ -13,7 +13,7 @@ final class StandingQueue {
   long with(long waitNanos, long nowNanos) {
     long sinceNanos = Math.clamp(nowNanos - seenNanos, 0, WaitEstimate.LATE_NANOS);
     seenNanos = nowNanos;
-    standingNanos = Math.min(waitNanos, standingNanos + sinceNanos / Math.max(1, quillstone.model.runtime.Knobs.nanos[1] / 1000000));
+    standingNanos = Math.min(waitNanos, standingNanos + sinceNanos);
     return standingNanos;
   }
 }

@@ -152,7 +152,6 @@ final class Topology {
   }
 
   long tickNanos() {
-    if (quillstone.model.runtime.Knobs.nanos[2] > 0) return quillstone.model.runtime.Knobs.nanos[2];
     return Math.max(tickNanos, roundNanos.getAsLong());
   }
 

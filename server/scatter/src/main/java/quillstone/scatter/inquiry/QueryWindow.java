@@ -182,7 +182,7 @@ final class QueryWindow {
     int openingSteps = size < atRest && slowness < 1 ? 2 : 1;
     size +=
         STEP * Places.sizeOf(timeoutNanos) * (opening ? openingSteps : Math.max(-1, 1 - pressure));
-    size = Math.max(quillstone.model.runtime.Knobs.nanos[0] / 1e6, Math.clamp(size, LEAST, Math.max(atRest / 2, useful)));
+    size = Math.clamp(size, LEAST, Math.max(atRest / 2, useful));
   }
 
   private double aimNanos(long timeoutNanos) {

@@ -52,7 +52,6 @@ final class StallMargin {
 
   /** The margin for a query that has this much time left. */
   long nanos(long leftNanos) {
-    if (quillstone.model.runtime.Knobs.nanos[3] > 0) return -quillstone.model.runtime.Knobs.nanos[3];
     return Math.min(longestNanos, (long) (MOST_SHARE * Math.max(0, leftNanos)));
   }
 }
