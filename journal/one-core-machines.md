@@ -93,3 +93,29 @@ Every leaf gets every query, so all meet a rare branch together: once, 273 of th
 **The question.** The window now aims at a query's time without a queue and 55 ms more, so a burst of writes should no longer close it. That was tuned in a model whose bursts we made up, and one machine has neither a hundred copysets nor their dear messages.
 Are the leaves still idle while queries are refused? Which rate holds for the whole three minutes? And do the four rows without pauses hold at 25,000, where no leaf is left alone with the whole rate until the last?
 We do not expect 25,000 with pauses: a lone survivor would need 1.2 cores.
+
+`e0c97ec2`, with 30 relays. **14,000 held all five rows at 99.9%, and 25,000 was 84% good, as before the mend.** [The record](runs/separate-machines.md#300-machines-of-one-core-again) has every step.
+
+**The idle leaves had misled us.** The mean leaf was 55% busy at 25,000. But some thirty machines were far slower than the rest, and the missing shards kept naming the copysets that had two of those.
+Their leaves were 71 to 75% busy with all three up, and full whenever one was paused or a burst of writes came. Every query needs every copyset, so the slowest of a hundred sets the rate.
+
+To see whether the window refuses too much, the commit "Try windows, ticks and margins that change while askers run" went through six settings three times, for 8 s each, at 25,000.
+
+| | good, in each turn |
+| --- | --- |
+| As it is | 86%, 81%, 59% |
+| A queue must stand eight times as long to count | 87%, 79%, 61% |
+| The window never narrows below 400 | 79%, 65%, 27% |
+| and ticks of 15 ms | 26%, 63%, 1% |
+| and ticks of 5 ms in their place | 31%, 6%, 1% |
+| and the usual ticks, with 25 ms more until the cutoff | 52%, 6%, 2% |
+
+Without the window the cluster collapses within seconds and mostly stays so, and each later row inherits that. So the last three rows say nothing of ticks or margins, and the first row's third turn is a recovery, which took 4 s.
+**The refusals are for want of capacity, and our reading of the second run was wrong.**
+
+Two things came to light that one machine had not shown.
+
+- **All leaves replaced their young tables together,** six minutes' writes after building them, since all get writes at one rate. For 16 s that took a tenth of each core, and about 200 of the 300 were full. It fell in the third turn above.
+  Each table now ends at a random point in the second half of its room. That makes a third more builds, and was not timed by itself.
+- **Cold leaves miss what warm ones hold.** With 11,000 offered from a minute after the load, the slow machines gave a third of their core to the compiler and took over a minute to build their first table.
+  That step was 90% good. This is not mended.
