@@ -118,4 +118,10 @@ Two things came to light that one machine had not shown.
 - **All leaves replaced their young tables together,** six minutes' writes after building them, since all get writes at one rate. For 16 s that took a tenth of each core, and about 200 of the 300 were full. It fell in the third turn above.
   Each table now ends at a random point in the second half of its room. That makes a third more builds, and was not timed by itself.
 - **Cold leaves miss what warm ones hold.** With 11,000 offered from a minute after the load, the slow machines gave a third of their core to the compiler and took over a minute to build their first table.
-  That step was 90% good. This is not mended.
+  That step was 90% good. **This is not mended.** In `perf/scripts/leaf --cold` at 10,000 a second, just after its load, the first build got 4% of the core. At the searches' priority it got 12%, and above it 24%.
+  All three completed under 31% of the queries after 48 s, in one or two runs each: a cold build takes 10 s where a warm one takes 3, while the compiler is busy with the searches. Building before any search comes would cost every idle collection its memory.
+
+## Three hundred of two cores
+
+**The question.** The slowest leaves are the limit, so nothing has yet shown whether coordinators, relays, controllers and the writes' path carry 25,000 and 6,000 a second at 99.9%.
+With two cores a lone survivor has room. Fewer machines would not do: what is in doubt is the tail of a hundred copysets and their relays. We run the five rows once, and stop.

@@ -90,6 +90,33 @@ The other faults were last run at `634736a7` with the routing of `6a8e5744`, wit
 
 The stopped rack added 5% to the shard searches. No answer was wrong, and 120 were audited.
 
+## 300 machines of one core, again
+
+`e0c97ec2`, in the same layout but with 30 relays: 471 cores in all. It loaded 114,000 documents a second. The hosts took 2% of a leaf's time on average, and up to 44% of a relay's.
+These steps of 25 s had slow shards and pauses. The first began 100 s after the load, and the last two came a minute after the others.
+
+| queries a second | complete in time | p50 and p99, ms | slowest, ms | write p99, ms |
+| --- | --- | --- | --- | --- |
+| 11,000 | **89.6%** | 63, 206 | **500** | 103 |
+| 14,000 | **93.9%** | 67, 206 | **532** | 97 |
+| 17,000 | **96.9%** | 67, 205 | **492** | 99 |
+| 21,000 | **91.7%** | 76, 214 | **510** | 153 |
+| 25,000 | **81.8%** | 82, 213 | **578** | 172 |
+| 17,000 | **99.67%** | 63, 156 | **436** | 102 |
+| 25,000 | **84.1%** | 77, 213 | **463** | 201 |
+
+The rows of `bench faults` followed at 14,000 a second. Coordinators and relays still had the build of [a trial](../one-core-machines.md#three-hundred-with-the-mended-window), with its settings off.
+
+| fault | seconds | complete in time | p50 and p99, ms | slowest, ms | write p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| slow shards and pauses | 180 | 99.92% | 56, 138 | **461** | 94 |
+| rack | 30 | 100% | 41, 101 | 236 | 87 |
+| lag | 42 | 100% | 42, 93 | 181 | 77 |
+| stalls and cuts | 60 | 99.999% | 43, 99 | 237 | 71 |
+| two killed | 60 | 99.99% | 44, 107 | 240 | 94 |
+
+With the rack stopped, the busiest second had **11%** more shard searches, and **1.3%** of the writes were refused. 9.3 million answers were checked and 120 audited, and none was wrong.
+
 ## A tenth of the archive
 
 200 million documents in 100 shards, on 102 machines of 4 cores and 16 GB, with `--copysets 1`, in 10 racks and without TLS.
