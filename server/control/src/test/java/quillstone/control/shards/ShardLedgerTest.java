@@ -269,6 +269,19 @@ class ShardLedgerTest {
   }
 
   @Test
+  void theClockOrdersTwoLossesThatWereAcceptedFromOneCopy() {
+    loseEntries(1);
+    ShardLedger copy = ledger;
+    bootAt(2_000_000_000_000L, A, at(A, 1));
+    long first = view(0);
+
+    ledger = copy;
+    bootAt(2_000_000_060_000L, B, at(B, 1));
+
+    assertThat(group(0).epoch()).as("though B remembers nothing of the first").isGreaterThan(first);
+  }
+
+  @Test
   void aLaterEraNeverLowersTheViewsThatTheClockGave() {
     loseEntries(1);
     bootAt(2_000_000_000_000L, A, at(A, 1));
