@@ -5,15 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.engine.SmallHeapLoad.Shape;
+import quillstone.testkit.HangWatch;
 
 /** Whatever its documents look like, the index keeps within the heap, under a node's options. */
 class SmallHeapTest {
@@ -78,7 +79,9 @@ class SmallHeapTest {
             Boolean.toString(read));
     Process process = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
     try {
-      assertThat(process.waitFor(5, TimeUnit.MINUTES)).as("%s ends", log).isTrue();
+      assertThat(HangWatch.endsWithin(Duration.ofMinutes(5), process.toHandle(), process.onExit()))
+          .as("%s ends", log)
+          .isTrue();
       assertThat(process.exitValue()).as("%s: %s", log, Files.readString(log)).isZero();
       return null;
     } finally {

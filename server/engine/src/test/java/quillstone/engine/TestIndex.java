@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import quillstone.index.io.BlockPool;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -30,6 +30,7 @@ import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.store.ShardStore;
 import quillstone.store.StoreSettings;
+import quillstone.testkit.HangWatch;
 import quillstone.testkit.search.BruteForce;
 
 /** An index in a folder, with calls that wait for their results. It uses a {@link ChurningPool}. */
@@ -78,7 +79,10 @@ final class TestIndex implements Closeable {
   }
 
   static <T> T await(CompletableFuture<T> future) {
-    return future.orTimeout(2, TimeUnit.MINUTES).join();
+    if (!HangWatch.endsWithin(Duration.ofMinutes(2), ProcessHandle.current(), future)) {
+      future.completeExceptionally(new TimeoutException());
+    }
+    return future.join();
   }
 
   ShardStore store() {
