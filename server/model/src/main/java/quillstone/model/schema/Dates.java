@@ -31,11 +31,6 @@ public final class Dates {
 
   private Dates() {}
 
-  /** A date in epoch milliseconds. */
-  public static long parse(String text) {
-    return parse(text, ZoneOffset.UTC, false).toEpochMilli();
-  }
-
   /**
    * The moment that a date stands for.
    *

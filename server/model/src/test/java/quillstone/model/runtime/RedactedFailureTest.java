@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.ZoneOffset;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,7 @@ class RedactedFailureTest {
     return Stream.of(
         catchThrowable(() -> Json.FACTORY.createParser("Marlowe").nextToken()),
         catchThrowable(() -> Long.parseLong("Marlowe")),
-        catchThrowable(() -> Dates.parse("Marlowe")));
+        catchThrowable(() -> Dates.parse("Marlowe", ZoneOffset.UTC, false)));
   }
 
   @ParameterizedTest

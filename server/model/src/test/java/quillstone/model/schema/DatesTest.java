@@ -45,7 +45,8 @@ class DatesTest {
       assertThat(Dates.parse(text, UTC, false)).isEqualTo(Dates.parseIso(text, UTC, false));
       assertThat(Dates.parse(text, UTC, true)).isEqualTo(Dates.parseIso(text, UTC, true));
     }
-    assertThat(Dates.parse("2024003001")).isEqualTo(2024003001L);
-    assertThatThrownBy(() -> Dates.parse("2023-02-29")).hasMessageContaining("not a leap year");
+    assertThat(Dates.parse("2024003001", UTC, false).toEpochMilli()).isEqualTo(2024003001L);
+    assertThatThrownBy(() -> Dates.parse("2023-02-29", UTC, false))
+        .hasMessageContaining("not a leap year");
   }
 }
