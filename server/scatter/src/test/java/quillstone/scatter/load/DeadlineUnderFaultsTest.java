@@ -7,6 +7,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import quillstone.testkit.KnownBug;
 
 /** Simulated time only: the outcome does not depend on the machine that runs it. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -35,6 +36,17 @@ class DeadlineUnderFaultsTest {
   @EnumSource(Scenario.class)
   void relaysHoldTheDeadlineAtTheHigherRateOfCheapSearches(Scenario scenario) {
     check(CHEAP, CHEAP_GOODPUT, scenario);
+  }
+
+  @Test
+  @KnownBug("a-burst-of-huge-queries-makes-others-partial")
+  void hugeQueriesSpareTheOthersHoweverTheyBunch() {
+    Scenario huge = Scenario.HUGE_QUERIES;
+    for (long seed = 3; seed <= 12; seed++) {
+      assertThat(Trial.run(RELAYED, huge, Trial.LOAD * RELAYED_GOODPUT, huge.seconds, seed).good())
+          .as("seed %d", seed)
+          .isGreaterThanOrEqualTo(huge.mustBeGood);
+    }
   }
 
   @Test
