@@ -11,7 +11,16 @@ A coordinator that was cut off, or met an election, had not heard of a new index
 **Fix.** Such names are now *unconfirmed*. What it knows of still works, since queries must go on without the controllers. An answer that rests on a name's absence, or on a pattern that fits nothing, is a 503.
 The controllers had 150 ms, which would have made that a common answer on a busy machine. They now have 1 s, or three fifths of a search's timeout.
 
-**Limit.** A list or pattern that fits some known index is searched as the coordinator last heard of it, like an alias. Refusing that would stop every `/_search` while the controllers are down.
+**Still open.** A pattern, an alias or a list with `ignore_unavailable` that has *gained* an index is searched without it, and the answer is not partial. The indices that are searched have not changed, so their replicas cannot tell.
+Refusing all such searches would stop every `/_search` while the controllers are down. The cure is to move every index that shares a name or a pattern to a new view, and for `*` that is all of them, at each creation.
+
+## A search stayed on the old index when its alias moved
+
+A coordinator that reached the replicas but no controller went on searching the old index after a swap, and without a new filter. It showed deleted and embargoed documents for as long as the cut lasted.
+
+**Cause.** A change of aliases moves their indices to a new view, which fences writes and `GET`s. A proof by a peer needs only the two replicas to agree on the view, and said nothing of the coordinator.
+
+**Fix.** `Evidence.ByPeer` has the revision that the coordinator knows, and a replica declines a collection that has changed since. Any change counts, new fields too. A mere restart or move does not, so searches go on through those.
 
 ## A walk stayed on the old index when its alias moved
 
@@ -19,4 +28,4 @@ A scroll or a point in time went on under the index's own name, on purpose. But 
 
 **Fix.** It keeps the alias, and so ends with the 404 that a replaced index gets. Following the alias would suit a copy in `_doc` order, but an alias may move to unrelated documents, and the walk would then pass for whole.
 
-**Tests.** `ChangingNamesTest`.
+**Tests.** `ChangingNamesTest`, and `AliasRulesTest` in the simulation.

@@ -24,6 +24,7 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 import quillstone.model.store.CollectionAccess;
+import quillstone.testkit.KnownBug;
 
 /** Names that change during a walk, or of which a coordinator has not heard. */
 class ChangingNamesTest {
@@ -75,6 +76,18 @@ class ChangingNamesTest {
     assertThat(client.call("GET /live/_count").at("/count").asInt()).isOne();
     assertThat(client.call("GET /live/_mapping").status()).isEqualTo(200);
     assertThat(client.call("GET /live/_doc/1").status()).isEqualTo(404);
+  }
+
+  /** The controllers have acknowledged the creation of the copy, which the pattern fits too. */
+  @Test
+  @KnownBug("a-coordinator-goes-by-outdated-names")
+  void aPatternDoesNotPassForWholeWithoutAnIndexThatItsCoordinatorHasMissed() throws IOException {
+    known = CollectionCatalog.of(Served.COLLECTION);
+    controllersAnswer = false;
+
+    var reply = client.call("GET /*/_search");
+
+    assertThat(reply.status() != 200 || reply.at("/coverage/partial").asBoolean()).isTrue();
   }
 
   /** What is deleted through the alias from then on stays in the old index. */

@@ -58,9 +58,19 @@ public sealed interface Evidence {
     }
   }
 
-  /** The controllers did not answer in time, so each replica must ask a peer. */
+  /**
+   * The controllers did not answer in time, so each replica must ask a peer.
+   *
+   * @param knownRevision the coordinator's. A collection that has changed since may no longer be
+   *     what the query's names stand for, so its replicas decline
+   */
   @Tag(2)
-  record ByPeer() implements Evidence {
+  record ByPeer(long knownRevision) implements Evidence {
+    /** For work that goes by no names. */
+    public ByPeer() {
+      this(Long.MAX_VALUE);
+    }
+
     @Override
     public Evidence about(ShardSet shards) {
       return this;

@@ -9,4 +9,9 @@ public interface EvidenceSource {
    * hedges. It always completes, within a few tens of milliseconds at worst.
    */
   CompletableFuture<Evidence> gather();
+
+  /** The evidence of queries that cannot wait for that. */
+  default Evidence withoutMarks() {
+    return new Evidence.ByPeer();
+  }
 }

@@ -84,11 +84,16 @@ public final class MarkReader implements EvidenceSource {
               }
               if (failure != null) {
                 byPeer.increment();
-                return new Evidence.ByPeer();
+                return withoutMarks();
               }
               byMarks.increment();
               return evidenceOf(read);
             });
+  }
+
+  @Override
+  public Evidence withoutMarks() {
+    return new Evidence.ByPeer(controllers.state().groups().revision());
   }
 
   private synchronized boolean takeRetry() {

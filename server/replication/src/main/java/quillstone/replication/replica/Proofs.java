@@ -135,6 +135,9 @@ final class Proofs implements Prover {
   private void judge(Waiter waiter, ShardSet proven) {
     ShardSet serving = local.serving();
     decline(waiter, waiter.shards.minus(serving));
+    if (waiter.evidence instanceof Evidence.ByPeer(long known)) {
+      decline(waiter, waiter.shards.intersect(changedSince(known)));
+    }
     ShardSet fresh = waiter.shards.intersect(proven);
     waiter.shards = waiter.shards.minus(fresh);
     if (waiter.shards.isEmpty() && waiter.timer != null) {
@@ -143,6 +146,18 @@ final class Proofs implements Prover {
     if (!fresh.isEmpty()) {
       waiter.verdict.fresh(fresh);
     }
+  }
+
+  /**
+   * The shards of the collections that have changed after a revision. A change is acknowledged only
+   * once a majority knows of it, so a replica that does not finds no peer in its view.
+   */
+  private ShardSet changedSince(long revision) {
+    return revision >= local.placement.groups().revision()
+        ? ShardSet.EMPTY
+        : ShardSet.unionOf(
+            local.placement.catalog().entries(),
+            entry -> entry.revision() > revision ? entry.shards() : ShardSet.EMPTY);
   }
 
   private void decline(Waiter waiter, ShardSet shards) {

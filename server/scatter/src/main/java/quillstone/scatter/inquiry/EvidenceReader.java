@@ -60,6 +60,10 @@ final class EvidenceReader {
     };
   }
 
+  Evidence withoutMarks() {
+    return source.withoutMarks();
+  }
+
   /** The marks last read, which prove nothing for a later query. They serve only for guesses. */
   Evidence lastKnown() {
     return marks;

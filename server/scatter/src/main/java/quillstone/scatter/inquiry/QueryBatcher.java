@@ -143,8 +143,8 @@ public final class QueryBatcher {
       var sending =
           new Once<Evidence>(evidence -> pending.complete(reader.startingWith(evidence, read)));
       // Asking a peer is always a valid proof, so a query with little time need not wait for marks.
-      sending.orAfter(loop, leastTimeLeft(queries) / 2, new Evidence.ByPeer());
-      loop.when(read.gathering(), sending, _ -> sending.accept(new Evidence.ByPeer()));
+      sending.orAfter(loop, leastTimeLeft(queries) / 2, reader.withoutMarks());
+      loop.when(read.gathering(), sending, _ -> sending.accept(reader.withoutMarks()));
       prepare(queries, pending);
     }
   }
