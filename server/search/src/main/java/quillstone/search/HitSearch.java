@@ -28,10 +28,7 @@ final class HitSearch implements SteppedTask {
     this.task = task;
     this.shards = shards;
     setting = new SearchSetting(context, task, snapshot, account, budget);
-    TableStage.count(context, task);
-    HitScan remembering = RememberingScan.of(setting, task, shards);
-    scan =
-        remembering == null ? new MatchScan(setting, task, snapshot.views(), shards) : remembering;
+    scan = HitScan.of(setting, task, shards);
   }
 
   @Override
@@ -63,18 +60,12 @@ final class HitSearch implements SteppedTask {
   }
 
   private Finding finding(List<Hit> hits) {
-    Search search = task.search();
-    boolean hasFloor = task.floor().score() > 0 || task.floor().lastId() != null;
-    boolean hitsAreAll =
-        hits.size() < search.limit()
-            && !hasFloor
-            && search.after() == null
-            && search.refinement() == null;
+    
     HitScan.Counts counts = scan.counts();
     return new Finding.Ranked(
         hits,
         Math.max(counts.total(), hits.size()),
-        counts.isExact() || hitsAreAll,
+        counts.isExact() || HitScan.areAllMatches(hits.size(), task),
         counts.facets());
   }
 }

@@ -27,8 +27,6 @@ final class MatchScan implements HitScan {
   /** A search that is split starts again. Past this share of its documents, it goes on instead. */
   private static final double MAX_SHARE_THROWN_AWAY = 0.25;
 
-  /** Counting apart from ranking pays if it will end within this share of the documents. */
-  private static final double MAX_SHARE_COUNTED_APART = 0.5;
 
   private final SearchSetting setting;
   private final Task.Rank task;
@@ -60,10 +58,7 @@ final class MatchScan implements HitScan {
   /** It counts until it has more matches than this. Negative once it need not count at all. */
   private long countLimit;
 
-  /** Whether it is only counting, and will then start again to rank. */
-  private boolean ranksLater;
 
-  private boolean countedAllApart;
 
   /** A scan of some of the snapshot's views. */
   MatchScan(SearchSetting setting, Task.Rank task, List<SegmentView> wanted, ShardSet shards) {
@@ -110,10 +105,11 @@ final class MatchScan implements HitScan {
 
   @Override
   public boolean scanSome() {
-    if (ranksLater && (!isCounting() || (open == null && nextView == views.size()))) {
-      turnToRanking();
-    } else if (open != null) {
+    if (open != null) {
       open = searchNextWindow(open) ? open : null;
+    } else if (task.search().limit() == 0 && !isCounting()) {
+      countedAll &= nextView == views.size();
+      return false;
     } else if (passes != null || nextView < views.size()) {
       advance();
     } else if (table != null) {
@@ -145,16 +141,9 @@ final class MatchScan implements HitScan {
   @Override
   public Counts counts() {
     return new Counts(
-        total, countedAll || countedAllApart, facets == null ? List.of() : facets.finish());
+        total, countedAll, facets == null ? List.of() : facets.finish());
   }
 
-  private void turnToRanking() {
-    countedAllApart = isCounting();
-    countLimit = -1;
-    ranksLater = false;
-    open = null;
-    nextView = 0;
-  }
 
   /** About how many documents of the wanted shards the first so many segments have. */
   private double wantedDocs(int count) {
@@ -199,7 +188,7 @@ final class MatchScan implements HitScan {
       open =
           new SegmentSearch(setting.plan(), view, shards, isCounting() ? 0 : collector.barScore());
       nextView++;
-      hasItsHits = collector.startSegment(view.segment(), open);
+      hasItsHits = task.search().limit() == 0 || collector.startSegment(view.segment(), open);
     }
   }
 
@@ -249,12 +238,7 @@ final class MatchScan implements HitScan {
     int count = matches.count();
     if (count > 0) {
       total += count;
-      ranksLater |=
-          total == count
-              && collector.topForPasses() != null
-              && !collector.startsEachSegment()
-              && docsToCount(segment) < MAX_SHARE_COUNTED_APART * wantedDocs(views.size());
-      if (!hasItsHits && !ranksLater) {
+      if (!hasItsHits) {
         collector.collectMatches(segment);
       }
     }

@@ -169,6 +169,25 @@ class RememberingScanTest {
   }
 
   @Test
+  void aSearchWithATotalRecallsItsHitsAndCountsAfresh() {
+    writeGraded(40);
+    remember(Statistics.NONE, ALL);
+    write("d30", "");
+    var search = new Search(COURT, 5, List.of(), null, 10_000, List.of(), Fetch.NOTHING);
+    var task = new Task.Rank(search, Statistics.NONE, ScoreFloor.NONE);
+
+    try (SearchAccount account = SearchAccount.alone()) {
+      var setting = new SearchSetting(context, task, now(), account, new CpuBudget());
+      HitScan scan = HitScan.of(setting, task, ALL);
+      while (scan.scanSome()) {}
+
+      assertThat(scan.hits()).hasSize(5);
+      assertThat(scan.counts()).isEqualTo(new HitScan.Counts(39, true, List.of()));
+    }
+    assertThat(count(Outcome.REUSED)).isEqualTo(1);
+  }
+
+  @Test
   void aHitThatHasGoneIsNeverShown() {
     writeGraded(40);
     remember(Statistics.NONE, ALL);

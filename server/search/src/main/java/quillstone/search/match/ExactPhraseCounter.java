@@ -22,6 +22,10 @@ final class ExactPhraseCounter extends PhraseCounter {
   private final int[] places = new int[PhraseWord.MAX_DOCS];
   private final int[] ends = new int[PhraseWord.MAX_DOCS];
 
+  // Documents so far. One that does not match is read twice if its first starts are tried apart.
+  private long counted;
+  private long matched;
+
   ExactPhraseCounter(Workspace space, PhraseWord[] words) {
     this.space = space;
     rarestFirst = words;
@@ -32,10 +36,12 @@ final class ExactPhraseCounter extends PhraseCounter {
   void count(int[] docs, int count, boolean firstOnly, float[] frequencies) {
     Arrays.fill(frequencies, 0, count, 0);
     rarestFirst[0].locate(docs, count);
-    if (firstOnly) {
+    boolean triesFirst = firstOnly && 2 * matched >= counted;
+    if (triesFirst) {
       countStarts(docs, count, 0, FIRST_STARTS, frequencies);
     }
-    countStarts(docs, count, firstOnly ? FIRST_STARTS : 0, Integer.MAX_VALUE, frequencies);
+    countStarts(docs, count, triesFirst ? FIRST_STARTS : 0, Integer.MAX_VALUE, frequencies);
+    counted += count;
   }
 
   /** Tries the rarest word's starts from one index up to another, where none has agreed so far. */
@@ -65,6 +71,7 @@ final class ExactPhraseCounter extends PhraseCounter {
     for (int next = 1; next < rarestFirst.length && left > 0; next++) {
       left = retainAgreeing(rarestFirst[next], left);
     }
+    matched += left;
     for (int i = 0; i < left; i++) {
       frequencies[places[i]] = ends[i] - (i == 0 ? 0 : ends[i - 1]);
     }

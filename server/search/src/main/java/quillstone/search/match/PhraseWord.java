@@ -17,7 +17,7 @@ final class PhraseWord {
   static final int BYTES = 700;
 
   /** Searching for one position costs about as much as reading so many. */
-  private static final int SEARCH_COST = 48;
+  private static final int SEARCH_COST = 24;
 
   /** Room for the widest vector after the last position. */
   private static final int SLACK = 16;
