@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
-import quillstone.model.search.Search;
 import quillstone.model.search.Task;
 import quillstone.search.account.SearchAccount;
 import quillstone.store.Snapshot;
@@ -60,7 +59,7 @@ final class HitSearch implements SteppedTask {
   }
 
   private Finding finding(List<Hit> hits) {
-    
+
     HitScan.Counts counts = scan.counts();
     return new Finding.Ranked(
         hits,

@@ -27,7 +27,6 @@ final class MatchScan implements HitScan {
   /** A search that is split starts again. Past this share of its documents, it goes on instead. */
   private static final double MAX_SHARE_THROWN_AWAY = 0.25;
 
-
   private final SearchSetting setting;
   private final Task.Rank task;
   private final HitCollector collector;
@@ -57,8 +56,6 @@ final class MatchScan implements HitScan {
 
   /** It counts until it has more matches than this. Negative once it need not count at all. */
   private long countLimit;
-
-
 
   /** A scan of some of the snapshot's views. */
   MatchScan(SearchSetting setting, Task.Rank task, List<SegmentView> wanted, ShardSet shards) {
@@ -140,10 +137,8 @@ final class MatchScan implements HitScan {
 
   @Override
   public Counts counts() {
-    return new Counts(
-        total, countedAll, facets == null ? List.of() : facets.finish());
+    return new Counts(total, countedAll, facets == null ? List.of() : facets.finish());
   }
-
 
   /** About how many documents of the wanted shards the first so many segments have. */
   private double wantedDocs(int count) {

@@ -1,12 +1,12 @@
 package quillstone.search;
 
-import quillstone.model.search.Task;
-import quillstone.model.search.Fetch;
-import org.jspecify.annotations.Nullable;
-import quillstone.model.search.Search;
-import quillstone.model.search.ScoreFloor;
-import quillstone.model.cluster.ShardSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.Search;
+import quillstone.model.search.Task;
 
 /**
  * Ranks as if no total were wanted, and then counts. Counting needs windows, in which ranking costs
@@ -27,7 +27,8 @@ final class TotalScan implements HitScan {
     this.task = task;
     this.shards = shards;
     Search uncounted = task.search().trial(task.search().limit());
-    ranking = HitScan.of(setting, new Task.Rank(uncounted, task.statistics(), task.floor()), shards);
+    ranking =
+        HitScan.of(setting, new Task.Rank(uncounted, task.statistics(), task.floor()), shards);
   }
 
   /** Whether it wants the best hits by score, and of the other matches only their number. */
@@ -51,14 +52,22 @@ final class TotalScan implements HitScan {
       return false;
     }
     Search search = task.search();
-    var count = new Search(search.query(), 0, List.of(), null, search.countUpTo(), List.of(), Fetch.NOTHING).sharingCount(search.sharesCount());
-    counting = new MatchScan(setting, new Task.Rank(count, task.statistics(), ScoreFloor.NONE), setting.snapshot.views(), shards);
+    var count =
+        new Search(search.query(), 0, List.of(), null, search.countUpTo(), List.of(), Fetch.NOTHING)
+            .sharingCount(search.sharesCount());
+    counting =
+        new MatchScan(
+            setting,
+            new Task.Rank(count, task.statistics(), ScoreFloor.NONE),
+            setting.snapshot.views(),
+            shards);
     return true;
   }
 
+  /** If the ranking takes long, the count mostly takes longer. */
   @Override
   public boolean isWorthSplitting() {
-    return (counting == null ? ranking : counting).isWorthSplitting();
+    return counting == null || counting.isWorthSplitting();
   }
 
   @Override

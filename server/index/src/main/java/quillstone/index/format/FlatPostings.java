@@ -77,7 +77,7 @@ final class FlatPostings extends ImpactArrayPostings {
     }
     int loaded = 0;
     for (int i = 0; i < likely; i++) {
-      loaded += low(ranks[i]);
+      loaded += low(ranks[i]) + impact(ranks[i]);
     }
     Prefetcher.keep(loaded);
     return confirm(docs, likely, indexes, ranks);

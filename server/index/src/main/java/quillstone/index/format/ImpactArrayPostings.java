@@ -17,7 +17,7 @@ import quillstone.index.segment.PostingBatch;
 import quillstone.index.segment.Postings;
 
 /** Postings that end with their impacts, a byte for each, of which 64 are compared at once. */
-public abstract class ImpactArrayPostings implements WrittenPostings {
+public abstract class ImpactArrayPostings extends Postings implements WrittenPostings {
   /** A longer list takes longer to load whole than the few places that a search may need. */
   private static final int MAX_PREFETCHED_BYTES = 4096;
 

@@ -1,8 +1,6 @@
 package quillstone.index.format;
 
-import quillstone.index.segment.Postings;
-
 /** Postings of a {@link WrittenField}, in any layout. */
-interface WrittenPostings extends Postings {
+interface WrittenPostings {
   TermEntry term();
 }

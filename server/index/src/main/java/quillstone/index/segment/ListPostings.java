@@ -1,7 +1,7 @@
 package quillstone.index.segment;
 
 /** Postings as an ascending list of ints, each with a document above its impact. */
-public abstract class ListPostings implements Postings {
+public abstract class ListPostings extends Postings {
   private static final int IMPACT_BITS = 8;
 
   /** Searching for a document costs as much as stepping over this many entries. */

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.IdOrder;
-import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
 import quillstone.index.segment.PostingBatch;
 import quillstone.index.segment.Postings;
@@ -97,9 +96,7 @@ final class Pass {
       Tier source = clause.source(minImpact, group.scopes[i]);
       int[] ranges = group.scopes[i].ranges;
       if (source.size <= SHORT_LIST || readsAcrossGaps(source, minImpact, ranges)) {
-        if (!group.isMostlySearched() || source.minImpact > ImpactScale.MIN) {
-          source.postings.prefetch(prefetcher);
-        }
+        source.postings.prefetch(prefetcher);
         continue;
       }
       long room = (long) PostingBatch.CAPACITY * group.scopes[i].segment().size() / source.size;

@@ -47,6 +47,8 @@ public final class PassRanker {
   /** The work that passes may still take before windows would have been cheaper. */
   private double budget;
 
+  private boolean budgetHasSums;
+
   /** How many more candidates the pass may read before it is weighed again. */
   private double allowed;
 
@@ -132,14 +134,17 @@ public final class PassRanker {
   }
 
   private void renewBudget(SegmentGroup segments) {
-    long docs = 0;
-    for (int i = 0; i < segments.scopes.length; i++) {
-      docs += segments.isOpen(i) ? segments.scopes[i].docs : 0;
+    budget = WINDOWS_COST + (double) segments.openDocs() / DOCS_PER_LOOKUP;
+    budgetHasSums = false;
+  }
+
+  /** Most searches never need to know what summing their words would cost. */
+  private boolean affords(double work, Matcher query, SegmentGroup segments) {
+    if (work > budget && budget >= 0 && !budgetHasSums) {
+      budget += Matchers.costOfSumming(query, segments.openDocs()) / POSTINGS_PER_LOOKUP;
+      budgetHasSums = true;
     }
-    budget =
-        WINDOWS_COST
-            + (double) docs / DOCS_PER_LOOKUP
-            + (root == null ? 0 : Matchers.costOfSumming(root, docs) / POSTINGS_PER_LOOKUP);
+    return work <= budget;
   }
 
   private boolean startPass(Matcher query) {
@@ -147,7 +152,7 @@ public final class PassRanker {
     double need = query.needOf(top.barScore());
     chooser.reset(segments.scopes[segments.largest()].ranges.length / 2);
     query.propose(chooser, need, 1);
-    if (chooser.driver == null || chooser.work > budget || !top.wantsFew()) {
+    if (chooser.driver == null || !affords(chooser.work, query, segments) || !top.wantsFew()) {
       return false;
     }
     budget -= chooser.work / 2;

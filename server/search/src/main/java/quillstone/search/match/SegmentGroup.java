@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * GroupMatcher}s, which answer for the segment that is {@link #current}.
  */
 final class SegmentGroup extends Binding {
-  private static final float MOSTLY = 0.25f;
 
   final Scope[] scopes;
 
@@ -52,9 +51,12 @@ final class SegmentGroup extends Binding {
     return shares[scope] > 0;
   }
 
-  /** Otherwise most of a short list is of no use. */
-  boolean isMostlySearched() {
-    return shares[largest()] > MOSTLY;
+  long openDocs() {
+    long docs = 0;
+    for (int i = 0; i < scopes.length; i++) {
+      docs += isOpen(i) ? scopes[i].docs : 0;
+    }
+    return docs;
   }
 
   /** The open scope with the most documents. */
