@@ -32,13 +32,14 @@ public final class AnswerCheck {
   public List<Violation> check(SearchAnswer answer, Page page, long sentNanos) {
     var found = new ArrayList<Violation>(0);
     List<Hit> hits = answer.hits();
+    BitSet wrongTitles = titles.wrongAmong(hits);
     for (int i = 0; i < hits.size(); i++) {
       Hit hit = hits.get(i);
       Kind kind =
-          hit.number() < 0 || hit.revision() < 0
-              ? Kind.UNWRITTEN_HIT
-              : ledger.judge(hit.number(), hit.revision(), sentNanos);
-      if (kind == null && !titles.isRight(hit.number(), hit.revision(), hit.title())) {
+          hit.namesRevision()
+              ? ledger.judge(hit.number(), hit.revision(), sentNanos)
+              : Kind.UNWRITTEN_HIT;
+      if (kind == null && wrongTitles.get(i)) {
         kind = Kind.WRONG_TITLE;
       }
       if (kind == null && !isInPlace(hits, i, page)) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import quillstone.bench.workload.Share;
 
@@ -23,6 +24,9 @@ public final class Ledger {
 
   /** Growing the table would stall the writer in the middle of a step. */
   private static final int EXPECTED_DOCUMENTS = 3_000_000;
+
+  /** 2 MB, of which a million documents use 125 KB. */
+  private static final int FILTER_WORDS = 1 << 18;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -89,6 +93,13 @@ public final class Ledger {
   private final long loadedNanos;
   private final Share share;
   private final Map<Long, Entry> newest = new ConcurrentHashMap<>(EXPECTED_DOCUMENTS);
+
+  /**
+   * A bit for each document in {@link #newest}, which distant numbers share. It stays in the
+   * processor's cache, and the map does not.
+   */
+  private final AtomicLongArray mayBeWritten = new AtomicLongArray(FILTER_WORDS);
+
   private final ArrayDeque<Entry> recentlyAcknowledged = new ArrayDeque<>();
   private long firstUnused;
   private long writesBegun;
@@ -168,7 +179,9 @@ public final class Ledger {
     if (!share.owns(number)) {
       return null;
     }
-    for (Entry entry = newest.get(number); entry != null; entry = entry.previous) {
+    Entry last =
+        (mayBeWritten.get(wordOf(number)) & (1L << number)) == 0 ? null : newest.get(number);
+    for (Entry entry = last; entry != null; entry = entry.previous) {
       if (entry.revision <= revision) {
         boolean written = entry.liveRevision() == revision && entry.status != Status.REFUSED;
         return written ? null : Violation.Kind.UNWRITTEN_HIT;
@@ -227,8 +240,13 @@ public final class Ledger {
   synchronized Entry add(long number, int revision, Action action) {
     var entry = new Entry(number, revision, action, writesBegun++, newest.get(number));
     newest.put(number, entry);
+    mayBeWritten.set(wordOf(number), mayBeWritten.get(wordOf(number)) | (1L << number));
     firstUnused = Math.max(firstUnused, number + 1);
     return entry;
+  }
+
+  private static int wordOf(long number) {
+    return (int) (number >>> 6) & (FILTER_WORDS - 1);
   }
 
   private int loadedRevision(long number) {

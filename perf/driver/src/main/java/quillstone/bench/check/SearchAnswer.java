@@ -39,6 +39,10 @@ public final class SearchAnswer {
     /** What a document with no date sorts as, when the newest come first. */
     static final long UNDATED = Long.MIN_VALUE;
 
+    boolean namesRevision() {
+      return number >= 0 && revision >= 0;
+    }
+
     static long sortValueOf(@Nullable Integer publishedDay) {
       return publishedDay == null ? UNDATED : TimeUnit.DAYS.toMillis(publishedDay);
     }

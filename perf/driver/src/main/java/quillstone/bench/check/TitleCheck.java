@@ -1,6 +1,9 @@
 package quillstone.bench.check;
 
+import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import quillstone.bench.check.SearchAnswer.Hit;
 import quillstone.bench.workload.Corpus;
 
 /**
@@ -20,20 +23,39 @@ final class TitleCheck {
     this.corpus = corpus;
   }
 
-  boolean isRight(long number, int revision, String title) {
-    long digest = mix(mix(ODD, number), revision);
-    for (int i = 0; i < title.length(); i++) {
-      digest = mix(digest, title.charAt(i));
+  /** The places of the hits whose titles are wrong, or that are no revision of any document. */
+  BitSet wrongAmong(List<Hit> hits) {
+    // Each read misses the processor's cache. In a loop of their own, the misses overlap.
+    long[] known = new long[hits.size()];
+    for (int i = 0; i < known.length; i++) {
+      known[i] = digests.getOpaque(slotOf(hits.get(i)));
     }
-    int slot = (int) (number % SLOTS);
-    if (digests.getOpaque(slot) == digest) {
-      return true;
+    var wrong = new BitSet();
+    for (int i = 0; i < known.length; i++) {
+      Hit hit = hits.get(i);
+      long digest = digestOf(hit);
+      if (digest == known[i]) {
+        continue;
+      }
+      if (hit.namesRevision() && hit.title().equals(corpus.title(hit.number(), hit.revision()))) {
+        digests.setOpaque(slotOf(hit), digest);
+      } else {
+        wrong.set(i);
+      }
     }
-    boolean right = title.equals(corpus.title(number, revision));
-    if (right) {
-      digests.setOpaque(slot, digest);
+    return wrong;
+  }
+
+  private static int slotOf(Hit hit) {
+    return (int) hit.number() & (SLOTS - 1);
+  }
+
+  private static long digestOf(Hit hit) {
+    long digest = mix(mix(ODD, hit.number()), hit.revision());
+    for (int i = 0; i < hit.title().length(); i++) {
+      digest = mix(digest, hit.title().charAt(i));
     }
-    return right;
+    return digest;
   }
 
   private static long mix(long digest, long value) {

@@ -30,6 +30,18 @@ class LedgerTest {
   }
 
   @Test
+  void aWriteCountsAgainstItsOwnDocumentOnlyHoweverHighTheNumber() {
+    var vast = new Ledger(Long.MAX_VALUE, 0, Share.ALL);
+    for (int bit = 0; bit < 62; bit += 2) {
+      vast.end(vast.begin(1L << bit, DELETE), ACKNOWLEDGED, 100);
+    }
+
+    for (int bit = 0; bit < 62; bit++) {
+      assertThat(vast.judge(1L << bit, 0, 101)).isEqualTo(bit % 2 == 0 ? Kind.DELETED_HIT : null);
+    }
+  }
+
+  @Test
   void aLaterWriteDoesNotHideAnAcknowledgedDelete() {
     ledger.end(ledger.begin(3, DELETE), ACKNOWLEDGED, 100);
     ledger.end(ledger.begin(3, PUT), UNKNOWN, 200);
