@@ -10,24 +10,20 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.ByteArrayOutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -66,8 +62,7 @@ final class ConnectionPool implements Transport {
   private final URI address;
   private final Host host;
   private final @Nullable SslContext tls;
-  private final @Nullable String authorization;
-  private final @Nullable String cluster;
+  private final RequestHeads heads;
   private final int maxConnections;
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private final Map<Exchange, Connection> busy = new HashMap<>();
@@ -84,11 +79,10 @@ final class ConnectionPool implements Transport {
         sockets.clone().option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
     this.address = address;
     this.host = host;
-    this.cluster = options.cluster();
+    this.heads = new RequestHeads(address, options);
     this.maxConnections = options.connections();
     this.tls =
         secure ? Objects.requireNonNullElseGet(options.tls(), ConnectionPool::systemTls) : null;
-    this.authorization = options.apiKey() == null ? null : "ApiKey " + options.apiKey();
   }
 
   @Override
@@ -145,37 +139,6 @@ final class ConnectionPool implements Transport {
     sockets.config().group().execute(task);
   }
 
-  private FullHttpRequest encode(Exchange exchange) {
-    Request request = exchange.request();
-    var message =
-        new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1,
-            HttpMethod.valueOf(request.method()),
-            request.target(),
-            Unpooled.wrappedBuffer(request.body()));
-    message
-        .headers()
-        .add(HttpHeaderNames.HOST, address.getRawAuthority())
-        .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
-    if (exchange.elapsedNanos() > 0) {
-      // Only the cluster knows its default deadline, so it works out what is left of that.
-      message.headers().add("Quillstone-Elapsed-Millis", exchange.elapsedNanos() / 1_000_000);
-    }
-    if (authorization != null) {
-      message.headers().add(HttpHeaderNames.AUTHORIZATION, authorization);
-    }
-    if (cluster != null) {
-      message.headers().add("Quillstone-Cluster", cluster);
-    }
-    String lastSegment = request.lastSegment();
-    if (lastSegment.contains("%")) {
-      // A proxy may decode and tidy the path, and so turn one id into another.
-      message.headers().add("Quillstone-Last-Segment", lastSegment);
-    }
-    return message;
-  }
-
   private static SslContext systemTls() {
     try {
       return SslContextBuilder.forClient().build();
@@ -184,10 +147,14 @@ final class ConnectionPool implements Transport {
     }
   }
 
-  private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
+  private final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable Channel channel;
     private @Nullable Exchange exchange;
     private boolean sent;
+    private @Nullable HttpResponse answer;
+
+    /** The answer's body so far, if it comes in more than one piece. */
+    private @Nullable ByteArrayOutputStream pieces;
 
     void take(Exchange next) {
       exchange = next;
@@ -226,32 +193,33 @@ final class ConnectionPool implements Transport {
     }
 
     void write() {
-      if (exchange != null && channel != null) {
-        try {
-          FullHttpRequest message = encode(exchange);
-          sent = true;
-          if (message.content().readableBytes() > PIECE_BYTES) {
-            writeInPieces(channel, exchange, message);
-          } else {
-            var _ = channel.writeAndFlush(message, channel.voidPromise());
-          }
-        } catch (IllegalArgumentException e) {
-          fail(e);
-        }
+      if (exchange == null || channel == null) {
+        return;
+      }
+      byte[] head;
+      try {
+        head = heads.of(exchange);
+      } catch (IllegalArgumentException e) {
+        fail(e);
+        return;
+      }
+      sent = true;
+      byte[] body = exchange.request().body();
+      if (body.length > PIECE_BYTES) {
+        var _ = channel.write(Unpooled.wrappedBuffer(head), channel.voidPromise());
+        writeInPieces(channel, exchange, body);
+      } else {
+        ByteBuf whole = channel.alloc().ioBuffer(head.length + body.length);
+        var _ =
+            channel.writeAndFlush(whole.writeBytes(head).writeBytes(body), channel.voidPromise());
       }
     }
 
     /** So that the exchange hears of each piece that the socket takes, through TLS too. */
-    private static void writeInPieces(Channel channel, Exchange exchange, FullHttpRequest message) {
-      var head =
-          new DefaultHttpRequest(
-              message.protocolVersion(), message.method(), message.uri(), message.headers());
-      var _ = channel.write(head, channel.voidPromise());
-      ByteBuf body = message.content();
-      while (body.isReadable()) {
-        ByteBuf piece = body.readRetainedSlice(Math.min(PIECE_BYTES, body.readableBytes()));
+    private static void writeInPieces(Channel channel, Exchange exchange, byte[] body) {
+      for (int at = 0; at < body.length; at += PIECE_BYTES) {
         channel
-            .write(new DefaultHttpContent(piece))
+            .write(Unpooled.wrappedBuffer(body, at, Math.min(PIECE_BYTES, body.length - at)))
             .addListener(
                 written -> {
                   if (written.isSuccess()) {
@@ -259,8 +227,7 @@ final class ConnectionPool implements Transport {
                   }
                 });
       }
-      body.release();
-      var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT, channel.voidPromise());
+      channel.flush();
     }
 
     @Override
@@ -280,15 +247,39 @@ final class ConnectionPool implements Transport {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse message) {
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
       if (exchange == null || message.decoderResult().isFailure()) {
         fail("the answer is not valid HTTP");
-        return;
+      } else if (message instanceof HttpResponse begun) {
+        answer = begun;
+        pieces = null;
+      } else if (answer != null && answer.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
+        byte[] body = gather((HttpContent) message);
+        if (body != null) {
+          finish(context, exchange, answer, body);
+        }
       }
-      if (message.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
-        return; // The answer follows.
+    }
+
+    /** The whole body, if this is its last piece. */
+    private byte @Nullable [] gather(HttpContent content) {
+      byte[] piece = ByteBufUtil.getBytes(content.content());
+      boolean last = content instanceof LastHttpContent;
+      if (last && pieces == null) {
+        return piece;
       }
-      Exchange done = exchange;
+      var all = pieces == null ? new ByteArrayOutputStream() : pieces;
+      if (all.size() + piece.length > MAX_RESPONSE_BYTES) {
+        throw new TooLongHttpContentException(
+            "the answer is over " + MAX_RESPONSE_BYTES + " bytes");
+      }
+      all.writeBytes(piece);
+      pieces = last ? null : all;
+      return last ? all.toByteArray() : null;
+    }
+
+    private void finish(
+        ChannelHandlerContext context, Exchange done, HttpResponse message, byte[] body) {
       exchange = null;
       busy.remove(done);
       if (HttpUtil.isKeepAlive(message)) {
@@ -297,7 +288,7 @@ final class ConnectionPool implements Transport {
         var _ = context.close();
       }
       sendNextWaiting();
-      done.answered(new Response(message.status().code(), ByteBufUtil.getBytes(message.content())));
+      done.answered(new Response(message.status().code(), body));
     }
 
     @Override
@@ -345,6 +336,22 @@ final class ConnectionPool implements Transport {
     }
   }
 
+  /** The answer to a HEAD has no body, whatever length it gives. */
+  private static final class Decoder extends HttpResponseDecoder {
+    private final Connection connection;
+
+    Decoder(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    protected boolean isContentAlwaysEmpty(HttpMessage message) {
+      Exchange asked = connection.exchange;
+      return (asked != null && asked.request().method().equals("HEAD"))
+          || super.isContentAlwaysEmpty(message);
+    }
+  }
+
   private final class Pipeline extends ChannelInitializer<Channel> {
     private final Connection connection;
 
@@ -357,9 +364,7 @@ final class ConnectionPool implements Transport {
       if (tls != null) {
         channel.pipeline().addLast(secure(tls, channel));
       }
-      channel
-          .pipeline()
-          .addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), connection);
+      channel.pipeline().addLast(new Decoder(connection), connection);
     }
 
     private SslHandler secure(SslContext context, Channel channel) {

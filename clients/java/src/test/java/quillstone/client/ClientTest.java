@@ -190,21 +190,50 @@ class ClientTest {
 
   @Test
   void anInterimResponseIsNotTheAnswer() throws IOException {
-    try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      var address = URI.create("http://127.0.0.1:" + proxy.getLocalPort());
-      client = new Client(ClientOptions.of(List.of(address)));
-      CompletableFuture<Response> put = client.put("a", SOURCE);
-      try (var connection = proxy.accept()) {
-        assertThat(connection.getInputStream().read()).isEqualTo('P');
-        String hintThenAnswer =
-            "HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n"
-                + "HTTP/1.1 400 Bad Request\r\nContent-Length: 2\r\n\r\n{}";
-        connection.getOutputStream().write(hintThenAnswer.getBytes(UTF_8));
+    String hintThenAnswer =
+        "HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n"
+            + "HTTP/1.1 400 Bad Request\r\nContent-Length: 2\r\n\r\n{}";
 
-        assertThat(put.join().status()).isEqualTo(400);
-        assertThat(put.join().text()).isEqualTo("{}");
-      }
+    Response put =
+        answeredWith(hintThenAnswer, Request.write("PUT", "/archive/_doc/a", SOURCE)).join();
+
+    assertThat(put.status()).isEqualTo(400);
+    assertThat(put.text()).isEqualTo("{}");
+  }
+
+  @Test
+  void theAnswerToAHeadHasNoBodyWhateverLengthItGives() throws IOException {
+    var head = Request.write("HEAD", "/archive", new byte[0]);
+
+    assertThat(answeredWith("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n", head).join().body())
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Content-Length: 2\r\n\r\n{}",
+        "Transfer-Encoding: chunked\r\n\r\n1\r\n{\r\n1\r\n}\r\n0\r\n\r\n"
+      })
+  void anAnswerCountsOnlyIfItIsWhole(String rest) throws IOException {
+    var put = Request.write("PUT", "/archive/_doc/a", SOURCE);
+    String whole = "HTTP/1.1 200 OK\r\n" + rest;
+
+    assertThat(answeredWith(whole, put).join().text()).isEqualTo("{}");
+    assertThat(failure(answeredWith(whole.substring(0, whole.indexOf('}')), put)).sent()).isTrue();
+  }
+
+  @Test
+  void noKeyOrMethodCanAddAHeader() throws IOException {
+    var options = ClientOptions.of(List.of(server(status(200))));
+    client = new Client(options);
+    try (var keyed = new Client(options.withApiKey("k\r\nOther: 1"))) {
+      assertThat(failure(keyed.get("a")).sent()).isFalse();
     }
+    var smuggled = Request.write("GET / HTTP/1.1\r\nOther:", "/", SOURCE);
+
+    assertThat(failure(client.send(smuggled)).sent()).isFalse();
+    assertThat(received).isEmpty();
   }
 
   @Test
@@ -479,6 +508,25 @@ class ClientTest {
     server.start();
     servers.add(server);
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  /** The finished call to a server that sends this text and no more. */
+  private static CompletableFuture<Response> answeredWith(String text, Request request)
+      throws IOException {
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var own =
+            new Client(
+                ClientOptions.of(
+                    List.of(URI.create("http://127.0.0.1:" + server.getLocalPort()))))) {
+      CompletableFuture<Response> call = own.send(request);
+      try (var connection = server.accept()) {
+        assertThat(connection.getInputStream().read()).isEqualTo(request.method().charAt(0));
+        connection.getOutputStream().write(text.getBytes(UTF_8));
+        connection.shutdownOutput();
+        call.exceptionally(_ -> null).join();
+      }
+      return call;
+    }
   }
 
   private URI stoppedServer() throws IOException {
