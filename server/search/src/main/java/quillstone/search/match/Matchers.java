@@ -10,7 +10,7 @@ final class Matchers {
    * If more of its average clauses would have to be spent, a disjunction is left to windows. Each
    * candidate would be looked up in all the others, and hardly any could be dropped early.
    */
-  private static final int MAX_PASSES = 10;
+  private static final int MAX_PASSES = 14;
 
   /** No list costs more to sum than one that has one document in so many. */
   private static final int SUMMED_ONE_IN = 32;

@@ -153,7 +153,8 @@ final class Pass {
         !new CandidateScorer(root, searched)
             .offerUnlessTied(batch, top, MAX_TIES * covered / (searched.to() - from));
     clause.lookUpIn(null);
-    if (isTied) {
+    // The id of a floor that nothing has beaten leaves few winners already.
+    if (isTied && !top.isAtFloorsId()) {
       offerLowestIds(clause, batch, top, SPARE_WINNERS * top.limit() / likeThese);
     }
   }

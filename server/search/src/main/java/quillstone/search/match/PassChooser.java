@@ -11,7 +11,7 @@ final class PassChooser {
   static final int MAX_REPEATS = 1 << 10;
 
   private static final int PASS_COST = 50;
-  private static final int SEGMENT_COST = 10;
+  private static final int SEGMENT_COST = 60;
   private static final int RANGE_COST = 15;
   private static final double GAP_COST = 0.5;
   private static final double SCAN_COST = 0.05;

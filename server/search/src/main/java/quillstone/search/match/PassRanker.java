@@ -25,6 +25,9 @@ public final class PassRanker {
   /** The same for starting on windows at all. */
   private static final int WINDOWS_COST = 1500;
 
+  /** And for starting on those of each segment. */
+  private static final int SEGMENT_WINDOWS_COST = 450;
+
   private static final int MAX_OVERRUN = 3;
 
   /** A step ends after so many batches, or sooner if they have a full one's candidates. */
@@ -134,7 +137,10 @@ public final class PassRanker {
   }
 
   private void renewBudget(SegmentGroup segments) {
-    budget = WINDOWS_COST + (double) segments.openDocs() / DOCS_PER_LOOKUP;
+    budget =
+        WINDOWS_COST
+            + SEGMENT_WINDOWS_COST * segments.open
+            + (double) segments.openDocs() / DOCS_PER_LOOKUP;
     budgetHasSums = false;
   }
 

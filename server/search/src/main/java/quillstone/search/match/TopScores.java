@@ -86,6 +86,11 @@ public final class TopScores {
     return hasFloor() && barScore == floor.score();
   }
 
+  /** Whether the floor's id decides the ties with the bar. */
+  boolean isAtFloorsId() {
+    return isAtFloor() && floor.lastId() != null;
+  }
+
   boolean hasFloor() {
     return floor.score() > 0;
   }
