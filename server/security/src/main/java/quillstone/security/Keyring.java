@@ -74,6 +74,9 @@ public final class Keyring {
       names.addAll(HostNames.in(Pem.read(earlier, X509CertificateHolder.class)));
     }
     Stream.of(hosts).map(HostNames::of).forEach(names::add);
+    if (names.contains(HostNames.of("127.0.0.1"))) {
+      names.add(HostNames.of("localhost"));
+    }
     Authority.Identity identity =
         Authority.read(authorityCertificate(), authorityKey()).issue(node, names);
     Path own = privateFolder(nodeFolder(node));

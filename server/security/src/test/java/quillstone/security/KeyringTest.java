@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.http.Caller;
@@ -37,6 +38,19 @@ class KeyringTest {
     keyring.revokeKeys(List.of("write"));
 
     assertThat(ApiKeys.read(list).revoked()).isEqualTo(hashes).hasSize(1);
+  }
+
+  @Test
+  void onlyANodeOnLoopbackIsAlsoCalledLocalhost(@TempDir Path folder) throws IOException {
+    var keyring = new Keyring(folder);
+    keyring.createIfAbsent();
+
+    for (String host : List.of("127.0.0.1", "192.0.2.1")) {
+      keyring.addNode(host, host);
+      Path issued = keyring.nodeFolder(host).resolve(NodeCredentials.CERTIFICATE);
+      var names = HostNames.in(Pem.read(issued, X509CertificateHolder.class));
+      assertThat(names.contains(HostNames.of("localhost"))).isEqualTo(host.equals("127.0.0.1"));
+    }
   }
 
   @Test
