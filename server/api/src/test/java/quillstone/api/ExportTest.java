@@ -222,6 +222,18 @@ class ExportTest {
   }
 
   @Test
+  void aPointInTimeTakesOptionsForNamesAndLeavesNothingToListOrFree() throws IOException {
+    String open = "POST /arch*,absent/_search/point_in_time?keep_alive=100m&ignore_unavailable";
+    assertThat(ok(client.call(open + "&expand_wildcards=all")).at("/pit_id").asText()).isNotEmpty();
+    assertThat(client.call(open + "&expand_wildcards=closed").status()).isEqualTo(400);
+    assertThat(client.call(open + "&preference=_shards:0").status()).isEqualTo(400);
+
+    assertThat(client.call("GET /_search/point_in_time/_all").body()).isEqualTo("{\"pits\":[]}");
+    Reply foreign = ok(client.call("DELETE /_search/point_in_time", "{'pit_id':['x']}"));
+    assertThat(foreign.at("/pits/0/successful").asText()).isEqualTo("false");
+  }
+
+  @Test
   void aScrollIsClosedInEachOfOpenSearchsWays() throws IOException {
     String id = ok(client.call(OPEN, "{}")).at("/_scroll_id").asText();
 

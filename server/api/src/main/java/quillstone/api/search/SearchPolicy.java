@@ -41,8 +41,8 @@ record SearchPolicy(
     ALL
   }
 
-  /** This policy, with whatever a URL or a header of {@code _msearch} changes in it. */
-  SearchPolicy overriddenBy(Values options) {
+  /** Takes the options that could narrow a search to some shards or indices, unless they do. */
+  static void requireEveryShard(Values options) {
     if (options.text("preference", "").startsWith("_shards")) {
       throw ApiException.badRequest("[preference] cannot choose shards");
     }
@@ -53,6 +53,11 @@ record SearchPolicy(
     if (wildcards != null && !wildcards.matches("(.*,)?(open|all)(,.*)?")) {
       throw options.invalid("expand_wildcards", "a list with open or all");
     }
+  }
+
+  /** This policy, with whatever a URL or a header of {@code _msearch} changes in it. */
+  SearchPolicy overriddenBy(Values options) {
+    requireEveryShard(options);
     boolean fresh =
         options.text("search_type") == null
             ? freshStatistics

@@ -3,6 +3,8 @@ package quillstone.api.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.IndexSelection;
@@ -18,17 +20,21 @@ import quillstone.http.Response;
 import quillstone.http.Route;
 
 /**
- * Opens a point in time, and closes that or a scroll. The cluster keeps nothing for either, so
- * closing one has nothing to free, and a reader may do it.
+ * Opens a point in time, and closes that or a scroll. The cluster keeps nothing for either, so it
+ * lists none, closing one has nothing to free, and a reader may do it.
  */
 record WalkApi(Indices indices) {
+  private static final int MAX_CLOSED = 10_000;
+
   List<Route> routes() {
     return List.of(
         route(
                 "POST",
                 "/{index}/_search/point_in_time",
                 request -> indices.withLatest(names -> completedFuture(openPit(request, names))))
-            .taking(PitId.KEEP_ALIVE + " allow_partial_pit_creation"),
+            .taking(PitId.KEEP_ALIVE + " allow_partial_pit_creation preference routing")
+            .taking(IndexSelection.PARAMETERS),
+        route("GET", "/_search/point_in_time/_all", Route.Handler.now(_ -> pits(List.of()))),
         route(
             "DELETE",
             "/_search/point_in_time /_search/point_in_time/_all",
@@ -46,6 +52,7 @@ record WalkApi(Indices indices) {
 
   private static Response openPit(Request request, IndexNames names) {
     Parameters url = request.parameters();
+    SearchPolicy.requireEveryShard(url);
     IndexSelection selection = IndexSelection.of(url);
     List<Index> chosen = names.toSearch(selection, request.caller());
     var _ = url.timeout(PitId.KEEP_ALIVE, Limits.TIMEOUT);
@@ -66,21 +73,37 @@ record WalkApi(Indices indices) {
 
   private static Response closePits(Request request) {
     Options body = Options.parse("point_in_time", request.body());
-    List<PitId> ids = body.texts("pit_id").stream().map(PitId::parse).toList();
+    List<String> ids = body.texts("pit_id");
     body.finish();
+    if (ids.size() > MAX_CLOSED) {
+      throw ApiException.badRequest("[pit_id] may list at most " + MAX_CLOSED + " ids");
+    }
+    return pits(ids).expecting(3L * request.body().length);
+  }
+
+  private static boolean isPit(String id) {
+    try {
+      var _ = PitId.parse(id);
+      return true;
+    } catch (ApiException _) {
+      return false;
+    }
+  }
+
+  private static Response pits(List<String> ids) {
+    Set<String> known = ids.stream().filter(WalkApi::isPit).collect(Collectors.toSet());
     return Response.json(
-            200,
-            json -> {
-              json.writeArrayFieldStart("pits");
-              for (PitId id : ids) {
-                json.writeStartObject();
-                json.writeBooleanField("successful", true);
-                json.writeStringField("pit_id", id.text());
-                json.writeEndObject();
-              }
-              json.writeEndArray();
-            })
-        .expecting(3L * request.body().length);
+        200,
+        json -> {
+          json.writeArrayFieldStart("pits");
+          for (String id : ids) {
+            json.writeStartObject();
+            json.writeBooleanField("successful", known.contains(id));
+            json.writeStringField("pit_id", id);
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+        });
   }
 
   private static Response closeScrolls(Request request) {
