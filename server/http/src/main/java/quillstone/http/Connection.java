@@ -258,6 +258,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void admit(Exchange exchange, HttpRequest head) {
     try {
+      exchange.originGrant = headCheck.grantToOrigin(head);
       HeadCheck.Pass pass = headCheck.admit(head);
       hasWritten |= !pass.route().isSafe();
       var upload = new Upload(head, pass, resources, this::advanceLater);
@@ -435,6 +436,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (first.headOnly) {
       response = response.replace(Unpooled.EMPTY_BUFFER);
       whole.release();
+    }
+    if (first.originGrant != null) {
+      response.headers().add(first.originGrant);
     }
     HttpUtil.setKeepAlive(response.headers(), first.version, !last);
     passedBytes += response.content().readableBytes();

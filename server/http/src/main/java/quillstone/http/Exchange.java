@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -58,6 +59,9 @@ final class Exchange {
   final HttpVersion version;
   final boolean headOnly;
   boolean keepAlive;
+
+  /** From the {@link AllowedOrigins}. */
+  @Nullable HttpHeaders originGrant;
 
   /** The client holds its body back until it is told to go on. */
   boolean awaitsContinue;

@@ -7,6 +7,7 @@ import io.netty.util.NetUtil;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from a request's head alone whether its body is worth reading. Thread-safe. */
@@ -20,6 +21,7 @@ final class HeadCheck {
   private final boolean onlyLocalNames;
   private volatile Phase phase = Phase.STARTING;
   private volatile @Nullable String cluster;
+  private volatile Supplier<AllowedOrigins> origins = () -> AllowedOrigins.NONE;
 
   enum Phase {
     STARTING,
@@ -55,6 +57,16 @@ final class HeadCheck {
 
   void belongTo(String uuid) {
     cluster = uuid;
+  }
+
+  void showAnswersTo(Supplier<AllowedOrigins> allowed) {
+    origins = allowed;
+  }
+
+  /** The headers that let a page of another site see the answer, if it may. */
+  @Nullable HttpHeaders grantToOrigin(HttpRequest head) {
+    String origin = head.headers().get(HttpHeaderNames.ORIGIN);
+    return origin == null ? null : origins.get().grantTo(origin, head);
   }
 
   boolean stopping() {

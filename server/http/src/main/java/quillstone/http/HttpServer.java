@@ -142,6 +142,11 @@ public final class HttpServer implements AutoCloseable {
     headCheck.belongTo(clusterUuid);
   }
 
+  /** It asks for them anew whenever a request has an {@code Origin}. */
+  public void showAnswersTo(Supplier<AllowedOrigins> origins) {
+    headCheck.showAnswersTo(origins);
+  }
+
   /** Opens every route to clients. */
   public void ready() {
     headCheck.enter(HeadCheck.Phase.READY);

@@ -18,8 +18,10 @@ import quillstone.control.ControlClient;
 import quillstone.control.Operator;
 import quillstone.control.state.ClusterState;
 import quillstone.engine.IndexRouter;
+import quillstone.http.AllowedOrigins;
 import quillstone.http.Authenticator;
 import quillstone.http.HttpServer;
+import quillstone.http.Parameters;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -72,6 +74,7 @@ public final class Node {
     ClusterState joined = Membership.awaitJoined(control, machine);
     protection.joined(control);
     http.belongTo(Origin.uuidOf(joined.cluster()));
+    http.showAnswersTo(() -> AllowedOrigins.of(new Parameters(control.state().settings())));
     CollectionSpec collection = joined.founding();
 
     var usages = new UsageExchange(machine, controlLoop);

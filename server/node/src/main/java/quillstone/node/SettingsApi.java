@@ -16,6 +16,7 @@ import quillstone.api.input.Options;
 import quillstone.api.search.SearchDefaults;
 import quillstone.control.Operator;
 import quillstone.http.Access;
+import quillstone.http.AllowedOrigins;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
 import quillstone.http.Response;
@@ -25,7 +26,10 @@ import quillstone.http.Route;
 record SettingsApi(Operator operator) {
   private static final String PATH = "/_cluster/settings";
   private static final List<String> NAMES =
-      Stream.concat(SearchDefaults.NAMES.stream(), Stream.of(AutoCreation.SETTING)).toList();
+      Stream.concat(
+              SearchDefaults.NAMES.stream(),
+              Stream.of(AutoCreation.SETTING, AllowedOrigins.SETTING))
+          .toList();
 
   List<Route> routes() {
     return List.of(
@@ -61,6 +65,7 @@ record SettingsApi(Operator operator) {
       }
     }
     var _ = SearchDefaults.of(given);
+    var _ = AllowedOrigins.of(given);
     return MembershipApi.answer(
         operator.onBehalfOf(MembershipApi.requester(request)).configure(values, reset),
         _ ->
@@ -77,8 +82,9 @@ record SettingsApi(Operator operator) {
     ObjectNode tree = JsonNodeFactory.instance.objectNode();
     settings.forEach(
         (name, value) -> {
-          int dot = flat ? -1 : name.indexOf('.');
-          ObjectNode parent = dot < 0 ? tree : tree.withObjectProperty(name.substring(0, dot));
+          int dot = flat ? -1 : name.lastIndexOf('.');
+          ObjectNode parent =
+              dot < 0 ? tree : tree.withObject("/" + name.substring(0, dot).replace('.', '/'));
           parent.put(name.substring(dot + 1), value);
         });
     Response.writeRawField(json, "persistent", tree.toString().getBytes(StandardCharsets.UTF_8));
