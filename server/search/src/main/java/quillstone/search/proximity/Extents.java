@@ -51,11 +51,21 @@ public final class Extents {
   }
 
   void add(int start, int end, int slack) {
-    account.poll(1);
-    values = grown(values, INTS * (count + 1), account);
+    reserve(1);
+    addReserved(start, end, slack, 1);
+  }
+
+  void reserve(int more) {
+    account.poll(more);
+    values = grown(values, INTS * (count + more), account);
+  }
+
+  /** Adds it 0 or 1 times. */
+  void addReserved(int start, int end, int slack, int times) {
     values[INTS * count] = start;
     values[INTS * count + 1] = end;
-    values[INTS * count++ + 2] = slack;
+    values[INTS * count + 2] = slack;
+    count += times;
   }
 
   void add(Extents other, int index) {

@@ -62,6 +62,10 @@ final class SpanFinder extends RuleFinder {
     void find() {
       found.clear();
       at = 0;
+      if (rule instanceof Near near && near.order() != Order.ORDERED && hasTwoWords()) {
+        findPair(word(parts[0].word), word(parts[1].word), near.maxGaps());
+        return;
+      }
       for (Part part : parts) {
         part.find();
       }
@@ -75,6 +79,10 @@ final class SpanFinder extends RuleFinder {
         case Filtered filtered -> keepIf(part -> part.stands(filtered.relation(), parts[1]));
         case Chain _ -> throw new IllegalArgumentException("only intervals have chains");
       }
+    }
+
+    private boolean hasTwoWords() {
+      return parts.length == 2 && parts[0].word >= 0 && parts[1].word >= 0;
     }
 
     private boolean hasMore() {
@@ -151,6 +159,22 @@ final class SpanFinder extends RuleFinder {
         }
         filled += first.end() - first.start();
         end = Math.max(end, first.end());
+      }
+    }
+
+    /** The same for two words, with no branch that depends on their positions. */
+    private void findPair(WordPositions one, WordPositions other, int slop) {
+      found.reserve(one.count + other.count);
+      // At one position, the word that moved last moves again, as in the queue.
+      for (int i = 0, j = 0, otherMoves = 0; i < one.count && j < other.count; ) {
+        int a = one.positions[i];
+        int b = other.positions[j];
+        int length = Math.abs(a - b) + 1;
+        int start = Math.min(a, b);
+        found.addReserved(start, start + length, length, (int) ((length - 3L - slop) >>> 63));
+        otherMoves = (b - a - otherMoves) >>> 31;
+        j += otherMoves;
+        i += 1 - otherMoves;
       }
     }
 
