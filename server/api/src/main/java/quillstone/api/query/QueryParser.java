@@ -24,6 +24,7 @@ public final class QueryParser {
   private final Context context;
   private final MatchClauses matches;
   private final ValueClauses values;
+  private final @Nullable LikenessSource likenesses;
   private final QueryLimits sideLimits = new QueryLimits();
 
   /** How many of the clauses around the one being read need not match in a hit. */
@@ -42,6 +43,7 @@ public final class QueryParser {
   private Share share = Share.WHOLE;
 
   private @Nullable Rescoring rescoring;
+  private boolean provisional;
 
   /** Starts on a request for which {@code now} is this time. */
   public QueryParser(Mapping mapping, long nowMillis) {
@@ -50,6 +52,16 @@ public final class QueryParser {
 
   /** Starts on one of a request's several searches or indices. */
   public QueryParser(Mapping mapping, long nowMillis, RegularExpressions regexps) {
+    this(mapping, nowMillis, regexps, null);
+  }
+
+  /** With a source, it takes {@code more_like_this} too. */
+  public QueryParser(
+      Mapping mapping,
+      long nowMillis,
+      RegularExpressions regexps,
+      @Nullable LikenessSource likenesses) {
+    this.likenesses = likenesses;
     this.context = new Context(mapping, nowMillis, regexps);
     this.matches = new MatchClauses(context);
     this.values = new ValueClauses(context);
@@ -107,6 +119,21 @@ public final class QueryParser {
   /** What changes the scores of the query that was read. */
   public @Nullable Rescoring rescoring() {
     return rescoring;
+  }
+
+  /** Whether a clause was left out, because its {@link LikenessSource} does not know enough. */
+  public boolean isProvisional() {
+    return provisional;
+  }
+
+  private Query moreLikeThis(Options body) {
+    if (likenesses == null) {
+      throw ApiException.badRequest(
+          "[more_like_this] is only for searches, since any write may change its terms");
+    }
+    Query query = new MoreLikeThis(context, body, likenesses).build();
+    provisional |= query == null;
+    return query == null ? NONE : query;
   }
 
   private void refuseIfNoMatch(ApiException refusal) {
@@ -191,6 +218,7 @@ public final class QueryParser {
               new Query.ConstantScore(
                   clause("filter", body.requiredNode("filter"), Share.NOTHING)));
       case "function_score" -> finished(body, functionScore(body));
+      case "more_like_this" -> finished(body, moreLikeThis(body));
       case "match_all" -> finished(body, ALL);
       case "match_none" -> finished(body, NONE);
       default -> throw ApiException.malformed("unknown or unsupported query [" + type + "]");

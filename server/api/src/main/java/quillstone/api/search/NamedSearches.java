@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
@@ -38,17 +39,24 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
       BiFunction<SearchPlan, Answer.Found, Result> present) {
     BiFunction<IndexNames, List<Index>, CompletableFuture<Result>> search =
         (names, chosen) -> {
-          var plan =
-              InnerHitSearches.addTo(
-                  SearchPlan.of(chosen, indices.gate(), parser -> reader.read(parser, chosen)),
-                  request.clock()::nanos);
-          return new SearchRunner(plan.searches(), plan.shardCount(), room)
-              .run(request, plan.request(), others, found -> present.apply(plan, found))
+          var lookups = new LikenessLookups(named -> names.toSearch(named, request.caller()));
+          Supplier<SearchPlan> parse =
+              () ->
+                  InnerHitSearches.addTo(
+                      SearchPlan.of(
+                          chosen,
+                          indices.gate(),
+                          lookups::sourceFor,
+                          parser -> reader.read(parser, chosen)),
+                      request.clock()::nanos);
+          return parseAndRun(request, parse, lookups, others, present)
               .thenApply(
                   result -> {
-                    if (!indices.known().equals(names)
-                        && !stillSelects(selection, request.caller(), chosen)) {
-                      throw Indices.changed();
+                    if (!indices.known().equals(names)) {
+                      requireSame(selection, request.caller(), chosen);
+                      lookups
+                          .named()
+                          .forEach((named, its) -> requireSame(named, request.caller(), its));
                     }
                     return result;
                   });
@@ -64,6 +72,38 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
                   latest -> search.apply(latest, latest.toSearch(selection, request.caller())))
               : search.apply(names, chosen);
         });
+  }
+
+  private CompletableFuture<Result> parseAndRun(
+      Request request,
+      Supplier<SearchPlan> parse,
+      LikenessLookups lookups,
+      CompletableFuture<Void> others,
+      BiFunction<SearchPlan, Answer.Found, Result> present) {
+    SearchPlan first = parse.get();
+    if (lookups.all().isEmpty()) {
+      return runPlan(request, first, others, found -> present.apply(first, found));
+    }
+    var rounds = new LikenessRounds(request, lookups, first.request().policy(), room);
+    return rounds.run(
+        parse,
+        plan ->
+            runPlan(request, plan, others, found -> present.apply(plan, rounds.confirm(found))));
+  }
+
+  private CompletableFuture<Result> runPlan(
+      Request request,
+      SearchPlan plan,
+      CompletableFuture<Void> others,
+      Function<Answer.Found, Result> present) {
+    return new SearchRunner(plan.searches(), plan.shardCount(), room)
+        .run(request, plan.request(), others, present);
+  }
+
+  private void requireSame(IndexSelection selection, Caller caller, List<Index> chosen) {
+    if (!stillSelects(selection, caller, chosen)) {
+      throw Indices.changed();
+    }
   }
 
   /** How long the controllers have to say whether a name exists. It leaves time to search. */

@@ -7,6 +7,7 @@ import quillstone.api.aggregation.SearchAggregations;
 import quillstone.api.input.Options;
 import quillstone.api.input.SourceChoice;
 import quillstone.api.mapping.UnmappedFields;
+import quillstone.api.query.LikenessSource;
 import quillstone.api.query.QueryParser;
 import quillstone.api.query.RegularExpressions;
 import quillstone.api.search.SearchPolicy.Partials;
@@ -26,7 +27,8 @@ import quillstone.model.search.Slice;
  *
  * @param filter the JSON of a query that every hit must match too, or empty
  */
-record SearchParser(Mapping declared, String filter, RegularExpressions regexps) {
+record SearchParser(
+    Mapping declared, String filter, RegularExpressions regexps, LikenessSource likenesses) {
   /** What {@link SearchPolicy} reads, and options that cannot change an answer. */
   static final String POLICY_PARAMETERS =
       "timeout search_type allow_partial_search_results preference routing request_cache"
@@ -57,7 +59,7 @@ record SearchParser(Mapping declared, String filter, RegularExpressions regexps)
 
   /** The same for one of a request's several searches. */
   SearchParser sharing(RegularExpressions ofRequest) {
-    return new SearchParser(declared, filter, ofRequest);
+    return new SearchParser(declared, filter, ofRequest, likenesses);
   }
 
   /** Reads a search, or one page of the scroll whose search it is. */
@@ -77,7 +79,7 @@ record SearchParser(Mapping declared, String filter, RegularExpressions regexps)
     PitId pit = PitId.of(body);
     long nowMillis = pit == null ? System.currentTimeMillis() : pit.nowMillis();
     nowMillis = scroll == null ? nowMillis : scroll.nowMillis();
-    var parser = new QueryParser(mapping, nowMillis, regexps);
+    var parser = new QueryParser(mapping, nowMillis, regexps, likenesses);
     var aggregations =
         SearchAggregations.parse(mapping, parser, nowMillis, url.flag("typed_keys", false), body);
     long countUpTo = countUpTo(url, countUpTo(body, scroll == null ? DEFAULT_COUNT : COUNT_ALL));
@@ -118,7 +120,7 @@ record SearchParser(Mapping declared, String filter, RegularExpressions regexps)
             .shownFrom(from)
             .refinedBy(refinement(parser, body, grouping))
             .within(slice(body, isWalk));
-    if (!sorting.scoreCursor().isEmpty()) {
+    if (!sorting.scoreCursor().isEmpty() && !parser.isProvisional()) {
       search = ScoreCursor.resume(search, sorting.scoreCursor());
     }
     // Every hit shows its version, asked for or not.
@@ -195,22 +197,12 @@ record SearchParser(Mapping declared, String filter, RegularExpressions regexps)
 
   /** A search that counts every match and returns none. */
   SearchRequest count(Parameters url, Options body, SearchPolicy policy) {
-    var parser = new QueryParser(mappingFor(url, body), System.currentTimeMillis(), regexps);
+    var parser =
+        new QueryParser(mappingFor(url, body), System.currentTimeMillis(), regexps, likenesses);
     Query query = limited(query(parser, url, body));
     body.finish();
     var search = new Search(query, 0, List.of(), null, COUNT_ALL, List.of(), Fetch.NOTHING);
-    return new SearchRequest(
-        search,
-        0,
-        true,
-        Sorting.NONE,
-        SearchAggregations.NONE,
-        policy,
-        parser.refusalIfNoMatch(),
-        null,
-        null,
-        null,
-        null);
+    return SearchRequest.plain(search, policy, parser.refusalIfNoMatch());
   }
 
   /** The filter goes by this node's clock, since a walk's comes from the client. */

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
 import quillstone.api.index.Index;
+import quillstone.api.query.LikenessSource;
 import quillstone.api.query.RegularExpressions;
 import quillstone.http.ApiException;
 import quillstone.model.schema.FieldRules;
@@ -31,13 +32,18 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
   private static final long MAX_QUERY_BYTES = 16 << 20;
 
   static SearchPlan of(
-      List<Index> indices, Gate gate, Function<SearchParser, SearchRequest> parse) {
+      List<Index> indices,
+      Gate gate,
+      Function<Index, LikenessSource> likenesses,
+      Function<SearchParser, SearchRequest> parse) {
     var regexps = new RegularExpressions();
     if (indices.size() == 1) {
       Index only = indices.getFirst();
       return new SearchPlan(
           indices,
-          parse.apply(new SearchParser(only.spec().mapping(), only.filter(), regexps)),
+          parse.apply(
+              new SearchParser(
+                  only.spec().mapping(), only.filter(), regexps, likenesses.apply(only))),
           only.searches());
     }
     if (indices.size() > MAX_INDICES) {
@@ -46,7 +52,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
     }
     // A field must be known to one of them, and matches nothing in the others.
     Mapping all = unionOf(indices);
-    SearchRequest whole = parse.apply(new SearchParser(all, "", regexps));
+    SearchRequest whole = parse.apply(new SearchParser(all, "", regexps, LikenessSource.NOTHING));
     if (whole.search().after() != null
         && whole.search().sort().stream().anyMatch(key -> key.field().equals(SortKey.SCORE))) {
       throw ApiException.badRequest(
@@ -57,7 +63,11 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
     for (Index index : indices) {
       SearchRequest own =
           parse.apply(
-              new SearchParser(index.spec().mapping().allowingUnmapped(), index.filter(), regexps));
+              new SearchParser(
+                  index.spec().mapping().allowingUnmapped(),
+                  index.filter(),
+                  regexps,
+                  likenesses.apply(index)));
       requireComparable(whole, all, own, index);
       parts.add(new JoinedSearches.Part(index, own.search().shownFrom(0)));
       bytes += SearchWeight.of(own.search());

@@ -24,6 +24,23 @@ record SearchRequest(
     @Nullable PitId pit,
     @Nullable Grouping grouping) {
 
+  /** One with no sort, aggregations or pages. */
+  static SearchRequest plain(
+      Search search, SearchPolicy policy, @Nullable ApiException refusalIfNoMatch) {
+    return new SearchRequest(
+        search,
+        0,
+        true,
+        Sorting.NONE,
+        SearchAggregations.NONE,
+        policy,
+        refusalIfNoMatch,
+        null,
+        null,
+        null,
+        null);
+  }
+
   /** Throws if the answer shows that the query was not read as it was meant. */
   void requireUnderstood(Answer.Found found) {
     boolean wouldShowAMatch =

@@ -7,8 +7,9 @@ import quillstone.http.ApiException;
 import quillstone.model.search.Answer;
 
 /**
- * A digest of the terms that a page chose where they reached {@code max_expansions}. Each page
- * chooses afresh, and a new term pushes another out, whose documents the walk would then skip.
+ * A digest of the terms that a page chose where they reached {@code max_expansions}, or for a
+ * {@code more_like_this}. Each page chooses afresh, and a new term pushes another out, whose
+ * documents the walk would then skip.
  *
  * <p>Invariant: a whole page after the first has the digest of the one before it, or is refused.
  */
@@ -41,9 +42,10 @@ final class TermsCursor {
       return;
     }
     throw ApiException.badRequest(
-        "a fuzzy word or an open phrase has reached [max_expansions], and may not stand for the"
-            + " same terms as on the page before, so hits could be skipped: raise that option or"
-            + " narrow the word, and start at the first page. With [search_after], end the [sort]"
+        "a [more_like_this], or a fuzzy word or open phrase that has reached [max_expansions], may"
+            + " not stand for the same terms as on the page before, so hits could be skipped: raise"
+            + " that option or narrow the word, and start at the first page."
+            + " With [search_after], end the [sort]"
             + " with [_id] and send a hit's [sort] whole");
   }
 

@@ -9,6 +9,7 @@ import quillstone.api.index.IndexSelection;
 import quillstone.api.index.Indices;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.UnmappedFields;
+import quillstone.api.query.LikenessSource;
 import quillstone.api.query.QueryParser;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
@@ -54,6 +55,7 @@ record ValidationApi(Indices indices, Supplier<SearchDefaults> defaults) {
           SearchPlan.of(
               chosen,
               indices.gate(),
+              _ -> LikenessSource.NOTHING,
               parser -> parser.count(request.parameters(), body, defaults.get().forCount()));
       return null;
     } catch (ApiException refusal) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quillstone.api.input.Options;
+import quillstone.api.query.LikenessSource;
 import quillstone.api.query.RegularExpressions;
 import quillstone.http.Parameters;
 import quillstone.model.schema.Mapping;
@@ -42,7 +43,7 @@ class SearchParserTest {
   }
 
   private static Query underEmbargo(String body, @Nullable ScrollId scroll) {
-    return new SearchParser(MAPPING, RELEASED, new RegularExpressions())
+    return new SearchParser(MAPPING, RELEASED, new RegularExpressions(), LikenessSource.NOTHING)
         .search(
             new Parameters(Map.of()),
             Options.parse("search", body.getBytes(UTF_8)),

@@ -82,6 +82,12 @@ class OpenSearchComparisonTest {
     compare(folder, generator::next, Integer.getInteger("requests", 3000));
   }
 
+  @Test
+  void soDoesMoreLikeThis(@TempDir Path folder) throws IOException {
+    var generator = new LikenessGenerator(new Random(Long.getLong("seed", 1)), documents());
+    compare(folder, generator::next, Integer.getInteger("requests", 1000));
+  }
+
   private static void compare(Path folder, Supplier<String> generator, int requests)
       throws IOException {
     List<String> lines = Stream.generate(generator).distinct().limit(requests).toList();

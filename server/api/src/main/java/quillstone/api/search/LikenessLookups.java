@@ -1,0 +1,117 @@
+package quillstone.api.search;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.index.Index;
+import quillstone.api.index.IndexSelection;
+import quillstone.api.query.LikedDocument;
+import quillstone.api.query.LikenessSource;
+import quillstone.http.ApiException;
+import quillstone.model.search.Query;
+
+/**
+ * What the {@code more_like_this} clauses of one search ask of each index, and what {@link
+ * LikenessRounds} has learned of that. Owned by one thread at a time.
+ */
+final class LikenessLookups {
+  private static final int MAX_DOCUMENTS = 256;
+  private static final int MAX_TERMS = 12_800;
+
+  /** What is asked of one collection, through one filter. */
+  static final class Lookup {
+    final Index index;
+    final Set<String> ids = new LinkedHashSet<>();
+    final Set<Query.Term> terms = new LinkedHashSet<>();
+    final Map<String, LikedDocument> documents = new HashMap<>();
+    LikenessSource.Counts counts = new LikenessSource.Counts(0, Map.of());
+
+    private Lookup(Index index) {
+      this.index = index;
+    }
+  }
+
+  private final Function<IndexSelection, List<Index>> select;
+  private final Map<IndexSelection, List<Index>> named = new LinkedHashMap<>();
+  private final Map<List<?>, Lookup> lookups = new LinkedHashMap<>();
+  private boolean counted;
+  private int documentCount;
+  private long digest;
+
+  /** The function finds indices as the search's caller may see them. */
+  LikenessLookups(Function<IndexSelection, List<Index>> select) {
+    this.select = select;
+  }
+
+  /** None, unless the search has such a clause. */
+  Collection<Lookup> all() {
+    return lookups.values();
+  }
+
+  /** What each {@code _index} was taken to stand for. */
+  Map<IndexSelection, List<Index>> named() {
+    return named;
+  }
+
+  /** That of all that the clauses came to, for a {@link TermsCursor}. */
+  long digest() {
+    return digest;
+  }
+
+  void noteCounted() {
+    counted = true;
+  }
+
+  LikenessSource sourceFor(Index searched) {
+    return new LikenessSource() {
+      @Override
+      public @Nullable LikedDocument document(@Nullable String index, String id) {
+        Lookup lookup = lookupOf(index == null ? searched : single(index));
+        if (lookup.ids.add(id) && ++documentCount > MAX_DOCUMENTS) {
+          throw ApiException.badRequest(
+              "[more_like_this] may read at most " + MAX_DOCUMENTS + " documents in one search");
+        }
+        return lookup.documents.get(id);
+      }
+
+      @Override
+      public @Nullable Counts counts(Collection<Query.Term> terms) {
+        Lookup lookup = lookupOf(searched);
+        lookup.terms.addAll(terms);
+        if (lookup.terms.size() > MAX_TERMS) {
+          throw ApiException.badRequest(
+              "[more_like_this] may choose among at most %d terms: raise [min_term_freq], or name fewer [fields]"
+                  .formatted(MAX_TERMS));
+        }
+        return counted ? lookup.counts : null;
+      }
+
+      @Override
+      public void chose(Query clause) {
+        digest += StringHelper.murmurhash3_x64_128(new BytesRef(searched.name() + clause))[0];
+      }
+    };
+  }
+
+  private Lookup lookupOf(Index index) {
+    return lookups.computeIfAbsent(
+        List.of(index.entry().id(), index.filter()), _ -> new Lookup(index));
+  }
+
+  private Index single(String name) {
+    List<Index> chosen = named.computeIfAbsent(new IndexSelection(name, false, false), select);
+    if (chosen.size() != 1) {
+      throw ApiException.badRequest(
+          "the [_index] of a liked document must stand for one index, unlike [" + name + "]");
+    }
+    return chosen.getFirst();
+  }
+}
