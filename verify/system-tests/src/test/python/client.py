@@ -56,4 +56,6 @@ client.indices.create(index=own, body={"settings": {"index": {"number_of_shards"
 client.index(index=own, id="1", body={"judge": "Learned Hand"}, refresh=True)
 by_judge = {"query": {"multi_match": {"query": "hand", "fields": ["title^2", "judge"]}}, **patient}
 assert client.search(index=own, body=by_judge)["hits"]["total"]["value"] == 1
+by_type = {"aggs": {"types": {"terms": {"field": "_type"}}}, **patient}
+assert client.search(index=own, body=by_type)["aggregations"]["types"]["buckets"] == []
 assert client.indices.delete(index=own)["acknowledged"]

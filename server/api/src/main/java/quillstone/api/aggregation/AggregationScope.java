@@ -70,6 +70,10 @@ record AggregationScope(
   Mapping.Field field(Options options, Mapping.Type ifUnmapped) {
     String name = options.required("field");
     Mapping.Field field = mapping.field(name);
+    // OpenSearch has dropped _type, which opensearch-py's example of facets still names.
+    if (name.equals("_type")) {
+      return Mapping.Field.of(name, ifUnmapped);
+    }
     if (name.startsWith("_") || (field != null && field.type() == Mapping.Type.TEXT)) {
       throw ApiException.badRequest(
           "cannot aggregate [" + name + "]: use a keyword, date or number field");

@@ -8,7 +8,12 @@ import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.StopFilter;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.de.GermanAnalyzer;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
+import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
+import org.apache.lucene.analysis.fr.FrenchAnalyzer;
+import org.apache.lucene.analysis.nl.DutchAnalyzer;
+import org.apache.lucene.analysis.tr.TurkishLowerCaseFilter;
 import quillstone.model.schema.InvalidValueException;
 
 /**
@@ -60,8 +65,31 @@ public record AnalyzerSpec(String name, String definition) {
                       settings,
                       lowercase(settings.flag("lowercase", true)),
                       stop(settings, CharArraySet.EMPTY_SET));
+              case "snowball" -> snowball(settings);
               default -> Languages.analyzer(type, settings);
             });
+  }
+
+  private static Analyzer snowball(PartSettings settings) {
+    String language = TokenFilters.language(settings, "english");
+    boolean english = language.equals("english") || language.equals("porter");
+    CharArraySet stopWords =
+        switch (language) {
+          case "english" -> EnglishAnalyzer.ENGLISH_STOP_WORDS_SET;
+          case "dutch" -> DutchAnalyzer.getDefaultStopSet();
+          case "french" -> FrenchAnalyzer.getDefaultStopSet();
+          case "german" -> GermanAnalyzer.getDefaultStopSet();
+          default -> CharArraySet.EMPTY_SET;
+        };
+    return plain(
+        "standard",
+        settings,
+        Part.of(Part.Kind.LINEAR, in -> english ? new EnglishPossessiveFilter(in) : in),
+        language.equals("turkish")
+            ? Part.of(Part.Kind.CHARS, TurkishLowerCaseFilter::new)
+            : lowercase(true),
+        stop(settings, stopWords),
+        Languages.snowball(settings, language));
   }
 
   @SafeVarargs

@@ -125,7 +125,7 @@ final class TokenFilters {
     };
   }
 
-  private static String language(PartSettings settings, String ifAbsent) {
+  static String language(PartSettings settings, String ifAbsent) {
     return settings.text("language", settings.text("name", ifAbsent)).toLowerCase(Locale.ROOT);
   }
 
