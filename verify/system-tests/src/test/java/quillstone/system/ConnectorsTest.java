@@ -158,9 +158,17 @@ class ConnectorsTest {
                       .filter(text -> hasChain(text.getValue(), first, second))
                       .map(Map.Entry::getKey)
                       .toList());
+          assertThat(best(typed, 3))
+              .as(typed)
+              .isEqualTo(best(typed, 50).stream().limit(3).toList());
         }
       }
     }
+  }
+
+  private static List<String> best(String typed, int size) {
+    String body = "{\"query\":{\"search_box\":{\"connectors\":true,\"query\":\"" + typed + "\"}}}";
+    return api.post("/archive/_search?timeout=30s&track_total_hits=false&size=" + size, body).ids();
   }
 
   /** The text has a letter for each word. */

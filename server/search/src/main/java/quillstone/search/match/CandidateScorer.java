@@ -38,6 +38,8 @@ final class CandidateScorer {
     batch.removeAll(dead, scope.offered);
     if (mayRecur) {
       offerOnce(batch, top);
+    } else if (scope.readsText && batch.size > 1) {
+      offerByBounds(batch, top);
     } else {
       score(batch, top);
       top.offer(segment, batch);
@@ -64,6 +66,18 @@ final class CandidateScorer {
     }
     offerOnce(batch, top);
     return true;
+  }
+
+  /** An exact score is so dear that each may raise the bar for the next. */
+  private void offerByBounds(DocBatch batch, TopScores top) {
+    root.score(batch, Precision.LENGTHS);
+    observer.accept(batch);
+    batch.retainFrom(0);
+    for (top.retainWanted(segment, batch); batch.size > 0; top.retainWanted(segment, batch)) {
+      DocBatch best = batch.takeBest(1);
+      root.score(best, Precision.EXACT);
+      top.offer(segment, best);
+    }
   }
 
   private void offerOnce(DocBatch batch, TopScores top) {

@@ -82,6 +82,7 @@ final class RuleClause extends LeafClause.OnField {
       sizes[i] = (double) words[i].size();
     }
     long estimate = (long) Math.min(scope.segment().size(), finder.shape().need().least(sizes));
+    scope.readsText |= estimate > 0 && finder.shape().endsInPassage();
     return estimate == 0 ? null : new RuleMatcher(this, scope.segment(), field, words, estimate);
   }
 }

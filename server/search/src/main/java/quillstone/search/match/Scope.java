@@ -24,6 +24,9 @@ final class Scope extends Binding {
   /** Known once a pass has met many ties here. */
   @Nullable LowestIds lowestIds;
 
+  /** Whether a clause that is bound here reads stored text for its exact scores. */
+  boolean readsText;
+
   /** Whether filters have narrowed the ranges, so that their matches crowd there. */
   final boolean isFiltered;
 

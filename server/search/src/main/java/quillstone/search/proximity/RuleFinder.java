@@ -1,7 +1,6 @@
 package quillstone.search.proximity;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import quillstone.model.search.ProximityRule;
 import quillstone.model.search.ProximityRule.Passage;
@@ -46,15 +45,20 @@ public abstract class RuleFinder {
 
   /** Those of all its words together, in order, and each once. */
   public final int[] positions() {
-    int[] all =
-        Stream.of(words)
-            .flatMapToInt(word -> Arrays.stream(word.positions, 0, word.count))
-            .sorted()
-            .toArray();
-    return IntStream.range(0, all.length)
-        .filter(i -> i == 0 || all[i] != all[i - 1])
-        .map(i -> all[i])
-        .toArray();
+    int[] all = new int[Stream.of(words).mapToInt(word -> word.count).sum()];
+    int count = 0;
+    for (WordPositions word : words) {
+      System.arraycopy(word.positions, 0, all, count, word.count);
+      count += word.count;
+    }
+    Arrays.sort(all);
+    int kept = 0;
+    for (int position : all) {
+      if (kept == 0 || position != all[kept - 1]) {
+        all[kept++] = position;
+      }
+    }
+    return Arrays.copyOf(all, kept);
   }
 
   /** Where the caller puts the positions of one of the {@link RuleShape#words}. */
