@@ -99,6 +99,8 @@ and [the layout](layout.md) lists those that have changed since.
 - [Counting and sending facets](counting-facets.md)
 - [Result pages: filters, metrics, groups and score functions](result-pages.md)
 - [Proximity: intervals, spans and legal connectors](proximity.md)
+- [`more_like_this`, from three plain searches](more-like-this.md)
+- [The clients' own tutorials, run unchanged](clients-tutorials.md)
 - [Choose the snippets first, and cut only those](choosing-snippets.md)
 
 ## Storage and memory

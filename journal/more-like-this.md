@@ -1,0 +1,19 @@
+# `more_like_this`, from three plain searches
+
+Archives show related cases with it, and got a 400. Unlike any other query, it needs stored documents and counts of terms before its own terms are known.
+
+## Choices
+
+Only the chosen option of each row was built.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| Where words are chosen | In the API, which parses the request again after each of two rounds. No message changes. | In each shard, as OpenSearch does: `min_doc_freq` would then depend on the number of shards. As a draft, like fuzzy words: that has no counts in a filter or an unscored search, and may have old ones. |
+| How a liked document is read | By a search for its id, through the filter of the name that was given | By a `GET`, with a check of its own for filters |
+| How terms are counted | By a search that names them and matches nothing, on fresh statistics | A new kind of task. It would spare sending the terms a second time, and is the next step. |
+| Ties between words | By the order of a `HashMap` and Lucene's queue, which gives OpenSearch's choice | By spelling. Most words tie with others, so the two could hardly be compared. |
+| Later pages | Refused once the choice has changed, by the digest that fuzzy words use | Carrying the words in the cursor, which would keep a removed document's words |
+
+## Beside OpenSearch
+
+Of 500 generated queries on real text, with 16 shards against one, 5 differed in hits or scores. All liked only texts and disliked a document, which OpenSearch then ignores. That is not copied, and the generator no longer makes one.
