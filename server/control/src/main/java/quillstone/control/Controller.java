@@ -272,7 +272,8 @@ public final class Controller {
       // Its picture is no better than one without a leader: nothing may be advised or done on it.
       leader = null;
     }
-    return new StatusReport(attendance).of(leader, ledger, waits, group.problems(leader, waits));
+    return new StatusReport(attendance)
+        .of(leader, ledger, waits, group.problems(leader, ledger != null, waits));
   }
 
   /** A few of the nodes that are silent, if they have not had their time to speak. */

@@ -333,6 +333,11 @@ class ControllerTest extends SoloCluster {
 
     assertThat(world.await(operator.trust(node(5))).isEmpty()).isTrue();
     assertThat(world.await(operator.trust(node(3))).toString()).isEqualTo("0-5");
+    assertThat(status(0).waits())
+        .singleElement()
+        .asString()
+        .contains("start or drain")
+        .doesNotContain("override trust");
   }
 
   @Test

@@ -54,8 +54,14 @@ public final class ControllerGroup {
         .toList();
   }
 
-  /** What keeps health from green. An election alone does not make it red. */
-  public List<HealthProblem> problems(@Nullable NodeId leader, List<String> waits) {
+  /**
+   * What keeps health from green. An election alone does not make it red.
+   *
+   * @param hasLedger without one, a controller counts no member's heartbeats, so all would seem
+   *     away
+   */
+  public List<HealthProblem> problems(
+      @Nullable NodeId leader, boolean hasLedger, List<String> waits) {
     var problems = new ArrayList<HealthProblem>();
     if (leader == null) {
       boolean lasting = ticksWithoutLeader * settings.heartbeatNanos() > settings.silenceNanos();
@@ -63,7 +69,7 @@ public final class ControllerGroup {
       waits.forEach(wait -> problems.add(new HealthProblem(severity, wait)));
     }
     members.stream()
-        .filter(member -> !member.equals(self) && !attendance.isAlive(member))
+        .filter(member -> hasLedger && !member.equals(self) && !attendance.isAlive(member))
         .forEach(member -> problems.add(HealthProblem.yellow(describeAbsence(member))));
     return problems;
   }

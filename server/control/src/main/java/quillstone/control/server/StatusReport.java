@@ -293,10 +293,19 @@ public final class StatusReport {
   private Advice describeWait(Group group) {
     List<String> seats =
         group.seats().stream().map(seat -> seat.node() + " " + describeSeat(seat)).toList();
+    String situation =
+        "shards %s have no majority: %s".formatted(group.shards(), String.join(", ", seats));
+    if (group.overridden() && !group.seats().stream().allMatch(this::isAwayOrIncomplete)) {
+      return new Advice(
+          situation
+              + "; the override is made, and they need a second replica: start or drain any that is away",
+          "",
+          List.of());
+    }
     boolean mayBeLost =
         group.seats().stream().filter(this::isAwayOrIncomplete).count() >= Group.MAJORITY;
     return new Advice(
-        "shards %s have no majority: %s".formatted(group.shards(), String.join(", ", seats)),
+        situation,
         mayBeLost ? "; if the others are lost for good, run `override trust NODE`" : "",
         group.members().stream().filter(node -> !attendance.isAlive(node)).toList());
   }
