@@ -41,12 +41,23 @@ final class RouteTable {
     private final Route route;
     private final String path;
     private final List<String> pattern;
+
+    /**
+     * The place of its first segment that is no variable, or -1, and that segment's hash. A request
+     * tries dozens of endpoints, and these refuse it with one miss of the cache each, not five.
+     */
+    private final int nameAt;
+
+    private final int nameHash;
     private final Map<Integer, Timer> timersByStatus = new ConcurrentHashMap<>();
 
     private Endpoint(Route route, String path) {
       this.route = route;
       this.path = path;
       this.pattern = Target.segmentsOf(path);
+      String name = pattern.stream().filter(part -> !part.startsWith("{")).findFirst().orElse("");
+      this.nameAt = pattern.indexOf(name);
+      this.nameHash = name.hashCode();
     }
 
     Route route() {
@@ -88,6 +99,9 @@ final class RouteTable {
     }
 
     private boolean fits(List<String> segments) {
+      if (nameAt >= 0 && segments.get(nameAt).hashCode() != nameHash) {
+        return false;
+      }
       for (int i = 0; i < pattern.size(); i++) {
         String segment = segments.get(i);
         boolean fits =
