@@ -20,8 +20,7 @@ public record SourceChoice(boolean wanted, List<String> includes, List<String> e
   private static final int MAX_CHARS = 65_536;
 
   public SourceChoice {
-    if (Stream.concat(includes.stream(), excludes.stream()).mapToInt(String::length).sum()
-        > MAX_CHARS) {
+    if (charsOf(includes) + charsOf(excludes) > MAX_CHARS) {
       throw ApiException.badRequest(
           "the paths of [_source] may have at most " + MAX_CHARS + " characters in all");
     }
@@ -65,6 +64,14 @@ public record SourceChoice(boolean wanted, List<String> includes, List<String> e
     var choice = new SourceChoice(true, paths(filter, "include"), paths(filter, "exclude"));
     filter.finish();
     return choice;
+  }
+
+  private static int charsOf(List<String> paths) {
+    int chars = 0;
+    for (String path : paths) {
+      chars += path.length();
+    }
+    return chars;
   }
 
   private static List<String> paths(Options filter, String key) {
