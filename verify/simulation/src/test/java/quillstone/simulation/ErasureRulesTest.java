@@ -29,10 +29,15 @@ import quillstone.control.wire.Request;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Key;
+import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
+import quillstone.model.store.CollectionAdmin;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.oracle.Filing;
 import quillstone.simulation.records.ErasureWatch;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Drive;
 import quillstone.testkit.world.Fabric;
@@ -112,6 +117,21 @@ class ErasureRulesTest {
   void aNodeThatNeverHeldTheShardHoldsUpNothing() {
     s.crash(D);
 
+    putAndTakeDown();
+
+    s.await(() -> watch.saysErased(KEY));
+  }
+
+  @Test
+  @KnownBug("deleting-an-index-while-a-node-is-away-holds-up-every-receipt")
+  void norDoesOneThatHeldOnlyADeletedIndexOfAnotherLineage() {
+    var collections = s.cluster.node(X).front().collections();
+    var terms = new CollectionAdmin.Terms(5 * SECONDS, Requester.INSIDE);
+    var dockets = new CollectionSpec("dockets", 5, Mapping.DEFAULT);
+    var _ = s.world.await(collections.create(dockets, CollectionAdmin.Purpose.PLAIN, terms));
+    s.crash(D);
+    List<Integer> ids = List.of(collections.catalog().named("dockets").id());
+    var _ = s.world.await(collections.delete(ids, /* separate= */ true, terms));
     putAndTakeDown();
 
     s.await(() -> watch.saysErased(KEY));

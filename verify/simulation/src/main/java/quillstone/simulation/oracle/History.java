@@ -57,6 +57,10 @@ final class History {
     return versions.tailMap(floorAtStart, true).values();
   }
 
+  List<Change> searchableFrom(Version floorAtStart, long began) {
+    return visibleFrom(floorAtStart).stream().filter(it -> !undoesLaterWrite(it, began)).toList();
+  }
+
   List<byte[]> texts() {
     return attempts.stream()
         .map(a -> a.write)
@@ -108,7 +112,9 @@ final class History {
     }
     raiseFloor(change.version(), began);
     succession.shown(change.head(), began);
-    checkNotUndoing(change, began);
+    if (undoesLaterWrite(change, began)) {
+      throw LINEARIZABLE_GET.broken("GET gave " + Describe.change(change) + " after " + attempts);
+    }
     List<Attempt> authors = authorsOf(change);
     if (change.action() == Action.DELETE
         && authors.size() == 1
@@ -120,14 +126,15 @@ final class History {
   }
 
   /** The floor cannot tell, since an old write gets a higher version when it is stored again. */
-  private void checkNotUndoing(Change found, long began) {
+  private boolean undoesLaterWrite(Change change, long began) {
     for (Attempt other : attempts) {
       if (other.outcome instanceof Outcome.Written written
-          && other.ended() < began
-          && isEarlierYetAbove(found, other, written.head().version())) {
-        throw LINEARIZABLE_GET.broken("GET gave " + Describe.change(found) + " after " + other);
+          && other.ended() <= began
+          && isEarlierYetAbove(change, other, written.head().version())) {
+        return true;
       }
     }
+    return false;
   }
 
   private boolean isEarlierYetAbove(Change change, Attempt other, Version ofOther) {

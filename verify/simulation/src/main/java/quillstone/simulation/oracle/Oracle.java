@@ -147,7 +147,7 @@ public final class Oracle {
         histories.forEach(
             (id, history) -> {
               if (found.coverage().covered().contains(history.key().shard())) {
-                visible.put(id, history.visibleFrom(floors.of(id)));
+                visible.put(id, history.searchableFrom(floors.of(id), floors.taken));
               }
             });
         new SearchCheck(search, visible).check(found.ranked());

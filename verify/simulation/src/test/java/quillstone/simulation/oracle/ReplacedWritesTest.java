@@ -1,6 +1,7 @@
 package quillstone.simulation.oracle;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.BeforeEach;
@@ -37,13 +38,33 @@ class ReplacedWritesTest {
 
   @Test
   void norMayAGetShowThatPutIfAnotherWriteWasTheReplacement() {
+    deleteBesideAnotherPut();
+
+    assertThatThrownBy(() -> history.found(storedAgain, history.floor(), ++moment))
+        .hasMessageContaining("LINEARIZABLE_GET");
+  }
+
+  @Test
+  void notEvenOneThatBeginsBeforeAnythingElseHappens() {
+    deleteBesideAnotherPut();
+
+    assertThatThrownBy(() -> history.found(storedAgain, history.floor(), moment))
+        .hasMessageContaining("LINEARIZABLE_GET");
+  }
+
+  @Test
+  void norMayASearch() {
+    deleteBesideAnotherPut();
+
+    assertThat(history.visibleFrom(history.floor())).contains(storedAgain);
+    assertThat(history.searchableFrom(history.floor(), moment)).doesNotContain(storedAgain);
+  }
+
+  private void deleteBesideAnotherPut() {
     Change unanswered = changeAt(3, "{\"n\":2}");
     begin(unanswered);
     history.saw(unanswered);
     acknowledge(delete, /* replaced= */ true);
-
-    assertThatThrownBy(() -> history.found(storedAgain, history.floor(), ++moment))
-        .hasMessageContaining("LINEARIZABLE_GET");
   }
 
   private Attempt begin(Change change) {
