@@ -85,5 +85,7 @@ public enum Fault {
   FAILED_READS,
   FAILED_WRITES,
   /** Renames and removals fail. */
-  FAILED_RENAMES
+  FAILED_RENAMES,
+  /** A node hears nothing from the controllers, and still reaches the other replicas. */
+  CUT_FROM_CONTROLLERS
 }

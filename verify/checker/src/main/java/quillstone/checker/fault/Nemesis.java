@@ -107,6 +107,7 @@ public final class Nemesis {
       case ISOLATE_LEADER -> strikes.inject(leader, strikes.cut(leader.getFirst(), "both"));
       case ONE_WAY_CUT ->
           strikes.inject(List.of(c), strikes.cut(c, random.nextBoolean() ? "in" : "out"));
+      case CUT_FROM_CONTROLLERS -> cutFromControllers();
       case STALL_DISK -> strikes.inject(List.of(c), Map.of("kind", "disk_stall", "reads", true));
       case STALL_LEADER -> strikes.inject(leader, Map.of("kind", "disk_stall"));
       case LAG_RACK -> strikes.inject(rack, Strikes.LAG);
@@ -311,6 +312,15 @@ public final class Nemesis {
     Thread.sleep(8000);
     strike.at(pick(pairs));
     workload.setWriting(true);
+  }
+
+  private void cutFromControllers() throws IOException, InterruptedException, StuckException {
+    List<String> controllers = cluster.names(LocalCluster.Node::isController);
+    List<String> others = cluster.names(node -> !node.isController());
+    if (!others.isEmpty()) {
+      strikes.inject(
+          List.of(pick(others)), Map.of("kind", "cut", "peers", controllers, "direction", "both"));
+    }
   }
 
   private void randomCuts() throws IOException, InterruptedException {
