@@ -1,5 +1,6 @@
 package quillstone.microbench;
 
+import java.util.stream.Stream;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -49,7 +50,6 @@ import quillstone.store.StoreSettings;
 public final class SearcherBenchmark implements Callable<Integer> {
   private static final int FEW_SHARDS = 5;
   private static final int BATCH = 1000;
-  private static final int DEFAULT_TOTAL = 10_000;
 
   @Option(names = "--dir", required = true, description = "Keeps the index between runs.")
   private Path folder = Path.of("");
@@ -71,6 +71,9 @@ public final class SearcherBenchmark implements Callable<Integer> {
 
   @Option(names = "--queries", description = "Timed queries, after as many untimed.")
   private int queries = 5000;
+
+  @Option(names = "--totals", split = ",", description = "How far to count. For the default total, half of a collection counts to 5370, and a fortieth to 345.")
+ private List<Integer> totals = List.of(10_000);
 
   @Option(names = "--slow", description = "Lists the jobs that take more microseconds than this.")
   private double slowMicros = Double.POSITIVE_INFINITY;
@@ -102,11 +105,7 @@ public final class SearcherBenchmark implements Callable<Integer> {
             kept, workload.archive(), DiskGate.OPEN, settings, new SimpleMeterRegistry())) {
       load(index, workload);
       var mix = new QueryMix(mixKind, corpus, size, 1, Share.ALL, List.of());
-      for (int i = 0; i < 2 * queries; i++) {
-        if (i == queries) {
-          micros.clear();
-        }
-        timeAll(index.searcher(), LuceneRewrite.of(mix.next().analyzed()));
+      for (int round = 0; round < 2; round++) { micros.clear(); Stream<Query> drawn = Stream.generate(() -> LuceneRewrite.of(mix.next().analyzed())); timeAll(index.searcher(), drawn.limit(queries).toList());
       }
     }
     out.printf("%-24s %8s %8s %8s %8s%n", "us of CPU", "mean", "median", "p99", "p99.9");
@@ -137,7 +136,28 @@ public final class SearcherBenchmark implements Callable<Integer> {
     index.store().apply(puts).join();
   }
 
-  private void timeAll(ShardSearcher searcher, Query query) {
+  /** Each total takes the queries from another place, so that it finds none of them in the cache. */
+  private void timeAll(ShardSearcher searcher, List<Query> drawn) {
+    for (int i = 0; i < queries; i++) {
+      timePage(searcher, drawn.get(i));
+      for (int t = 0; t < totals.size(); t++) {
+        int place = i + (t + 1) * queries / (totals.size() + 1);
+        timeTotal(searcher, drawn.get(place % queries), totals.get(t));
+      }
+    }
+  }
+
+  /** A boost keeps the query from counting as a repeat. */
+  private void timeTotal(ShardSearcher searcher, Query query, int total) {
+    ShardSet all = ShardSet.range(0, shards);
+    var boosted = new Query.Boost(query, total);
+    var search = new Search(boosted, ResultPages.HITS, List.of(), null, total, List.of(), ResultPages.TITLES);
+    var survey = new Task.Measure(List.copyOf(ScoredTerms.of(search)));
+    var measured = (Finding.Measured) TimedJob.run(searcher, survey, all).finding();
+    time("titles, total to " + total, searcher, new Task.Rank(search, measured.statistics(), 0), all);
+  }
+
+  private void timePage(ShardSearcher searcher, Query query) {
     ShardSet all = ShardSet.range(0, shards);
     ShardSet few = ShardSet.of(random.ints(FEW_SHARDS, 0, shards).toArray());
     Search titles = Search.top(query, ResultPages.HITS, ResultPages.TITLES);
@@ -145,10 +165,7 @@ public final class SearcherBenchmark implements Callable<Integer> {
     Statistics statistics = ((Finding.Measured) time("survey", searcher, survey, all)).statistics();
     var top = new Task.Rank(titles, statistics, 0);
     List<Hit> hits = ((Finding.Ranked) time("titles", searcher, top, all)).hits();
-    var counted =
-        new Search(
-            query, ResultPages.HITS, List.of(), null, DEFAULT_TOTAL, List.of(), ResultPages.TITLES);
-    time("titles and the total", searcher, new Task.Rank(counted, statistics, 0), all);
+    
     var page = new Task.Rank(ResultPages.firstRound(query, List.of()), statistics, 0);
     time("page", searcher, page, all);
     time(
