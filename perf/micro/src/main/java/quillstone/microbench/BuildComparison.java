@@ -115,7 +115,7 @@ public final class BuildComparison implements Callable<Integer> {
   private boolean agree() {
     for (int search : searches) {
       List<String> answers = builds.stream().map(build -> build.answer(search)).toList();
- // The first line is the query, which builds may spell differently.
+      // The first line is the query, which builds may spell differently.
       if (answers.stream().map(each -> each.lines().toList().getLast()).distinct().count() > 1) {
         out.printf("The builds differ:%n%s%n", String.join("\n", answers));
         return false;

@@ -1,6 +1,5 @@
 package quillstone.microbench;
 
-import java.util.stream.Stream;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -72,8 +72,12 @@ public final class SearcherBenchmark implements Callable<Integer> {
   @Option(names = "--queries", description = "Timed queries, after as many untimed.")
   private int queries = 5000;
 
-  @Option(names = "--totals", split = ",", description = "How far to count. For the default total, half of a collection counts to 5370, and a fortieth to 345.")
- private List<Integer> totals = List.of(10_000);
+  @Option(
+      names = "--totals",
+      split = ",",
+      description =
+          "How far to count. For the default total, half of a collection counts to 5370, and a fortieth to 345.")
+  private List<Integer> totals = List.of(10_000);
 
   @Option(names = "--slow", description = "Lists the jobs that take more microseconds than this.")
   private double slowMicros = Double.POSITIVE_INFINITY;
@@ -105,7 +109,10 @@ public final class SearcherBenchmark implements Callable<Integer> {
             kept, workload.archive(), DiskGate.OPEN, settings, new SimpleMeterRegistry())) {
       load(index, workload);
       var mix = new QueryMix(mixKind, corpus, size, 1, Share.ALL, List.of());
-      for (int round = 0; round < 2; round++) { micros.clear(); Stream<Query> drawn = Stream.generate(() -> LuceneRewrite.of(mix.next().analyzed())); timeAll(index.searcher(), drawn.limit(queries).toList());
+      for (int round = 0; round < 2; round++) {
+        micros.clear();
+        Stream<Query> drawn = Stream.generate(() -> LuceneRewrite.of(mix.next().analyzed()));
+        timeAll(index.searcher(), drawn.limit(queries).toList());
       }
     }
     out.printf("%-24s %8s %8s %8s %8s%n", "us of CPU", "mean", "median", "p99", "p99.9");
@@ -136,7 +143,9 @@ public final class SearcherBenchmark implements Callable<Integer> {
     index.store().apply(puts).join();
   }
 
-  /** Each total takes the queries from another place, so that it finds none of them in the cache. */
+  /**
+   * Each total takes the queries from another place, so that it finds none of them in the cache.
+   */
   private void timeAll(ShardSearcher searcher, List<Query> drawn) {
     for (int i = 0; i < queries; i++) {
       timePage(searcher, drawn.get(i));
@@ -151,10 +160,16 @@ public final class SearcherBenchmark implements Callable<Integer> {
   private void timeTotal(ShardSearcher searcher, Query query, int total) {
     ShardSet all = ShardSet.range(0, shards);
     var boosted = new Query.Boost(query, total);
-    var search = new Search(boosted, ResultPages.HITS, List.of(), null, total, List.of(), ResultPages.TITLES);
+    var search =
+        new Search(
+            boosted, ResultPages.HITS, List.of(), null, total, List.of(), ResultPages.TITLES);
     var survey = new Task.Measure(List.copyOf(ScoredTerms.of(search)));
     var measured = (Finding.Measured) TimedJob.run(searcher, survey, all).finding();
-    time("titles, total to " + total, searcher, new Task.Rank(search, measured.statistics(), 0), all);
+    time(
+        "titles, total to " + total,
+        searcher,
+        new Task.Rank(search, measured.statistics(), 0),
+        all);
   }
 
   private void timePage(ShardSearcher searcher, Query query) {
@@ -165,7 +180,7 @@ public final class SearcherBenchmark implements Callable<Integer> {
     Statistics statistics = ((Finding.Measured) time("survey", searcher, survey, all)).statistics();
     var top = new Task.Rank(titles, statistics, 0);
     List<Hit> hits = ((Finding.Ranked) time("titles", searcher, top, all)).hits();
-    
+
     var page = new Task.Rank(ResultPages.firstRound(query, List.of()), statistics, 0);
     time("page", searcher, page, all);
     time(

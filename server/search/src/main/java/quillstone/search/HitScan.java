@@ -14,7 +14,7 @@ interface HitScan {
   }
 
   static HitScan of(SearchSetting setting, Task.Rank task, ShardSet shards) {
-    if (TotalScan.suits(task.search())) {
+    if (TotalScan.suits(setting, task.search())) {
       return new TotalScan(setting, task, shards);
     }
     TableStage.count(setting.context, task);

@@ -28,7 +28,7 @@ record TableStage(
     List<SegmentView> wanted,
     ShardSet shards) {
   /** More matches that all tie are sooner read from the segments, in order of id. */
-  private static final int MAX_TIES = 1 << 9;
+  private static final int MAX_TIES = 1 << 7;
 
   /** Tells the young tier of a search, if a table could serve it. */
   static void count(SearchContext context, Task.Rank task) {

@@ -31,12 +31,17 @@ final class TotalScan implements HitScan {
         HitScan.of(setting, new Task.Rank(uncounted, task.statistics(), task.floor()), shards);
   }
 
-  /** Whether it wants the best hits by score, and of the other matches only their number. */
-  static boolean suits(Search search) {
+  /**
+   * Whether it wants the best hits by score, and of the other matches only their number. Where
+   * finding the matches is most of the work, one scan does both sooner.
+   */
+  static boolean suits(SearchSetting setting, Search search) {
     return search.countUpTo() > 0
         && search.limit() > 0
         && search.facets().isEmpty()
-        && search.trial(search.limit()).ranksOnly();
+        && search.trial(search.limit()).ranksOnly()
+        && !ConstantScores.holdFor(search.query(), setting.context.collection().mapping())
+        && !setting.plan().isDearToMatch();
   }
 
   @Override

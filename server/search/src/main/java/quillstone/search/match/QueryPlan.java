@@ -55,6 +55,7 @@ public final class QueryPlan {
   private int sets;
 
   private boolean hasPhrases;
+  private boolean hasIdsOrSlop;
 
   /** False while a deferred clause is bound, in the middle of a pass that would lose candidates. */
   private boolean mayStartAgain;
@@ -95,6 +96,11 @@ public final class QueryPlan {
   /** Whether a document may cost more than a look at its postings. */
   public boolean hasPhrases() {
     return hasPhrases;
+  }
+
+  /** Whether it joins many lists, looks ids up or reads positions that no bound can spare it. */
+  public boolean isDearToMatch() {
+    return sets > 0 || hasIdsOrSlop;
   }
 
   /** No document scores more. */
@@ -190,6 +196,7 @@ public final class QueryPlan {
     }
     Bm25.Weight weight = weight(known, boost * (float) idf);
     var phrase = PhraseTerms.of(query);
+    hasIdsOrSlop |= query.slop() > 0;
     hasPhrases = true;
     phrase.terms().forEach(text -> lookups.add(known.number, text));
     return new LeafClause.OnField(known.number, weight.weight()) {
@@ -316,6 +323,7 @@ public final class QueryPlan {
 
   private Clause ids(List<String> ids, float score) {
     account.charge((long) CLAUSE_BYTES * ids.size());
+    hasIdsOrSlop = true;
     List<Key> keys = ids.stream().distinct().map(collection::keyOf).toList();
     return new LeafClause(score) {
       @Override

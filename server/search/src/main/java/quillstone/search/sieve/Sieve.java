@@ -16,7 +16,7 @@ import quillstone.search.table.NumberField;
 /** Carries out a {@link SievePlan}, and leaves the candidates that may reach its need. */
 final class Sieve {
   /** With so many lists, a sweep pays unless a short one is required. */
-  private static final int MANY_STEPS = 24;
+  static final int MANY_STEPS = 24;
 
   private static final int SHORT_ONE_IN = 200;
 

@@ -27,7 +27,8 @@ public final class TableRanker {
    */
   private static final float[] TRIALS = {0.85f, 0.7f, 0.55f, 0.4f, 0.2f, 0};
 
-  private static final int MAX_TRIED_WORDS = 32;
+  /** With more, each trial would sweep all their lists again. */
+  private static final int MAX_TRIED_WORDS = Sieve.MANY_STEPS - 1;
 
   /** So few matches for each hit are sooner all taken. */
   private static final int FEW_MATCHES = 32;
@@ -36,6 +37,9 @@ public final class TableRanker {
 
   /** A few tenths of a millisecond. */
   private static final int MAX_WORK = 40_000;
+
+  /** If a trial leaves more, scoring them would nearly always take more than that. */
+  private static final int MAX_SURVIVORS = 8000;
 
   /** A longer query is dearer in the segments too. */
   private static final int MAX_COUNTED_NODES = 32;
@@ -84,6 +88,13 @@ public final class TableRanker {
         floor == 0 && program.words <= MAX_TRIED_WORDS && lists.count[0] > FEW_MATCHES * limit;
     for (int trial = guesses ? 0 : TRIALS.length - 1; ; trial++) {
       int tried = (int) (TRIALS[trial] * lists.bound[0]);
+      if (guesses
+          && tried == 0
+          && hits.barScore == 0
+          && lists.count[0] > MAX_SURVIVORS
+          && !hasPrefix()) {
+        return null;
+      }
       rankFrom(tried, search, leaves, hits, limit);
       if (hits.work > MAX_WORK) {
         return null;
@@ -141,6 +152,12 @@ public final class TableRanker {
       if (lists.bound[only] >= Math.max(0, need - others)) {
         sieve.plan.plan(need, only);
         sieve.sift(search);
+        if ((tried > 0 || hits.barScore == 0)
+            && sieve.candidates.size > MAX_SURVIVORS
+            && !hasPrefix()) {
+          hits.work += MAX_WORK + 1;
+          return;
+        }
         if (sieve.candidates.size > 0) {
           float ceiling = sieve.candidates.size > FEW_SURVIVORS ? ceiling(only) : Float.MAX_VALUE;
           int granted = sieve.plan.left[0];
