@@ -33,7 +33,7 @@ final class PauseWatch {
   PauseWatch(long nowNanos) {
     awakeNanos = nowNanos;
     pauseEndNanos = nowNanos - CATCH_UP_NANOS;
-    pauseStartNanos = pauseEndNanos;
+    pauseStartNanos = nowNanos;
   }
 
   /** Call it every {@link #TICK_NANOS}. */
