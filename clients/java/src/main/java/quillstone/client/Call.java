@@ -254,6 +254,18 @@ final class Call {
     }
   }
 
+  private void tryRoomier(long nowNanos) {
+    boolean wanted =
+        !result.isDone()
+            && awaited(nowNanos) == 0
+            && mayTryAgain(nowNanos)
+            && elapsedNanos(nowNanos) < SPENT_NANOS;
+    int target = wanted ? router.pickRoomier(tried, nowNanos) : Router.NONE;
+    if (target != Router.NONE) {
+      attempt(target, nowNanos);
+    }
+  }
+
   private String timeoutText() {
     return request.timeout().toMillis() + " ms";
   }
@@ -355,10 +367,14 @@ final class Call {
       tellRouter(response, nowNanos);
       boolean waiting = false;
       if (response.status() == UNAVAILABLE || response.status() == TOO_MANY_REQUESTS) {
-        // A 429 is never retried, since that would feed the overload, but it does not beat an
-        // attempt that is still awaited.
+        // Retrying a 429 would mostly feed the overload, but it does not beat an attempt that is
+        // still awaited.
         refusal = response;
         refusalStands = response.status() == TOO_MANY_REQUESTS || ranOutOfTime(response, nowNanos);
+        if (isRead() && response.status() == TOO_MANY_REQUESTS) {
+          router.refusedRead(coordinator, nowNanos);
+          tryRoomier(nowNanos);
+        }
         waiting = refusalStands ? awaited(nowNanos) > 0 : keepTrying(nowNanos);
       }
       if (!waiting) {

@@ -34,6 +34,15 @@ final class Router {
    */
   private static final double OVERDUE_MEDIANS = 0.75;
 
+  /**
+   * A refused read counts as an unanswered one that fades over this time. A full coordinator
+   * answers at once, and would otherwise seem the least busy.
+   */
+  private static final double REFUSAL_NANOS = 2e9;
+
+  /** What is left of one refusal after a second. */
+  private static final double NO_LONGER_REFUSING = 0.6;
+
   private static final class Coordinator {
     /** When each unanswered attempt was sent, oldest first. */
     final ArrayDeque<Long> sentNanos = new ArrayDeque<>();
@@ -50,6 +59,16 @@ final class Router {
     long probedAtNanos;
     boolean failed;
     long failedAtNanos;
+    double refusals;
+    long refusedAtNanos;
+
+    double refusals(long nowNanos) {
+      return refusals == 0 ? 0 : refusals * Math.exp((refusedAtNanos - nowNanos) / REFUSAL_NANOS);
+    }
+
+    long load(long nowNanos) {
+      return sentNanos.size() + Math.round(refusals(nowNanos));
+    }
   }
 
   private final Coordinator[] coordinators;
@@ -94,7 +113,7 @@ final class Router {
     // Not the least busy: calls have avoided a stopped coordinator, so it owes the fewest answers.
     int best = NONE;
     for (int i = tried.nextClearBit(0); i < coordinators.length; i = tried.nextClearBit(i + 1)) {
-      best = laterHeard(best, i);
+      best = laterHeard(best, i, nowNanos);
     }
     return best;
   }
@@ -140,6 +159,28 @@ final class Router {
       soonestNanos = Math.min(soonestNanos, (long) Math.ceil(owedNanos / calls));
     }
     return soonestNanos;
+  }
+
+  /**
+   * The coordinator for a read that was refused, or {@link #NONE}. There is one only while most are
+   * serving reads and refusing none: the want of room is then not the cluster's.
+   */
+  int pickRoomier(BitSet tried, long nowNanos) {
+    var unfit = new BitSet();
+    for (int i = 0; i < coordinators.length; i++) {
+      Coordinator each = coordinators[i];
+      unfit.set(i, each.readNanos == 0 || each.refusals(nowNanos) > NO_LONGER_REFUSING);
+    }
+    if (!hedging || 2 * unfit.cardinality() >= coordinators.length) {
+      return NONE;
+    }
+    unfit.or(tried);
+    int target = pickResponsive(unfit, nowNanos);
+    if (target == NONE || !forSlowReads.trySpend()) {
+      return NONE;
+    }
+    hedges.incrementAndGet();
+    return target;
   }
 
   /**
@@ -200,6 +241,12 @@ final class Router {
     coordinator.probed = false;
   }
 
+  void refusedRead(int index, long nowNanos) {
+    Coordinator coordinator = coordinators[index];
+    coordinator.refusals = coordinator.refusals(nowNanos) + 1;
+    coordinator.refusedAtNanos = nowNanos;
+  }
+
   void withdrawn(int index, long sentNanos) {
     coordinators[index].sentNanos.remove(sentNanos);
   }
@@ -227,7 +274,7 @@ final class Router {
       int i = (start + step) % coordinators.length;
       if (!tried.get(i) && !isSilent(i, nowNanos)) {
         if (first != NONE) {
-          return lessBusy(first, i);
+          return lessBusy(first, i, nowNanos);
         }
         first = i;
       }
@@ -235,15 +282,15 @@ final class Router {
     return first;
   }
 
-  private int lessBusy(int a, int b) {
-    return coordinators[b].sentNanos.size() < coordinators[a].sentNanos.size() ? b : a;
+  private int lessBusy(int a, int b, long nowNanos) {
+    return coordinators[b].load(nowNanos) < coordinators[a].load(nowNanos) ? b : a;
   }
 
-  private int laterHeard(int a, int b) {
+  private int laterHeard(int a, int b, long nowNanos) {
     if (a == NONE || coordinators[b].lastAnswer > coordinators[a].lastAnswer) {
       return b;
     }
-    return coordinators[b].lastAnswer == coordinators[a].lastAnswer ? lessBusy(a, b) : a;
+    return coordinators[b].lastAnswer == coordinators[a].lastAnswer ? lessBusy(a, b, nowNanos) : a;
   }
 
   private boolean isSilent(int index, long nowNanos) {

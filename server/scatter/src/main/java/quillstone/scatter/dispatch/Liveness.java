@@ -28,6 +28,10 @@ final class Liveness {
   /** Longer than a usual query lasts. A peer that is only overloaded delivers something by then. */
   private static final long STUCK_NANOS = MILLISECONDS.toNanos(300);
 
+  /** A silence fades over this time. */
+  private static final double MEMORY_NANOS = MILLISECONDS.toNanos(20_000);
+
+  private final Stopwatch sinceSilence = new Stopwatch();
   private final Stopwatch sinceHeard = new Stopwatch();
   private final Stopwatch sinceProbed = new Stopwatch();
 
@@ -42,6 +46,7 @@ final class Liveness {
 
   private long timedProbe;
   private long lastTripNanos;
+  private double silences;
 
   boolean is(State orWorse, long nowNanos) {
     return state(nowNanos).compareTo(orWorse) >= 0;
@@ -55,6 +60,11 @@ final class Liveness {
   /** Whether it takes as long over a probe as a silent peer, though older replies may come. */
   boolean lags(long nowNanos) {
     return trip.nanos(nowNanos) >= SILENT_NANOS;
+  }
+
+  /** About how often it has lately been silent, and come back. */
+  double silences(long nowNanos) {
+    return silences * StrictMath.exp(-sinceSilence.nanos(nowNanos) / MEMORY_NANOS);
   }
 
   boolean isSuspect() {
@@ -80,6 +90,10 @@ final class Liveness {
 
   /** Notes a reply to this request. */
   void heard(long id, long nowNanos) {
+    if (is(State.SILENT, nowNanos)) {
+      silences = silences(nowNanos) + 1;
+      sinceSilence.restart(nowNanos);
+    }
     sinceHeard.restart(nowNanos);
     unanswered.stop();
     if (trip.isRunning() && id >= timedProbe) {

@@ -75,6 +75,16 @@ final class Peer {
     return (double) shardNanos / Math.max(1, parallelism / 2);
   }
 
+  /**
+   * From 1 up, how much worse a choice it usually is than a prompt peer. A relay's waits are mostly
+   * its leaves', and hide one that keeps stalling. Its work is light, so its fellows can take it
+   * all.
+   */
+  double slowness(long nowNanos) {
+    double stalls = level == Level.RELAY ? Math.max(1, liveness.silences(nowNanos) - 1) : 1;
+    return stalls * (1 + (double) wait.usualNanos() / WaitEstimate.SLIGHT_NANOS);
+  }
+
   /** What a relay has lately said of its copysets. */
   Outlook outlook(long nowNanos) {
     return liveness.wasHeardWithin(RECENT_NANOS, nowNanos) ? outlook : Outlook.CLEAR;

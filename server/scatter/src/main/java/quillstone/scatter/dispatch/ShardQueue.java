@@ -152,7 +152,7 @@ final class ShardQueue {
         if (target == null) {
           target = peer;
           room = messageShards(peer);
-          turns.take(peers.indexOf(peer), peer.wait.usualNanos());
+          turns.take(peers.indexOf(peer), peer.slowness(nowNanos));
         }
         target = target.outbox.shardCount() < room ? target : null;
       }

@@ -20,8 +20,10 @@ final class Turns {
     return line[place];
   }
 
-  /** Sends the peer back, by the square of its wait. One that it has passed saves up no turns. */
-  void take(int peer, long usualWaitNanos) {
+  /**
+   * Sends the peer back, by the square of its slowness. One that it has passed saves up no turns.
+   */
+  void take(int peer, double slowness) {
     double advance = distances[peer];
     int place = 0;
     for (int other : line) {
@@ -30,7 +32,6 @@ final class Turns {
         line[place++] = other;
       }
     }
-    double slowness = 1 + (double) usualWaitNanos / WaitEstimate.SLIGHT_NANOS;
     distances[peer] = slowness * slowness;
     for (; place > 0 && distances[line[place - 1]] > distances[peer]; place--) {
       line[place] = line[place - 1];
