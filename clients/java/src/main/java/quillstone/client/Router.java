@@ -66,6 +66,10 @@ final class Router {
       return refusals == 0 ? 0 : refusals * Math.exp((refusedAtNanos - nowNanos) / REFUSAL_NANOS);
     }
 
+    boolean isRefusing(long nowNanos) {
+      return refusals(nowNanos) > NO_LONGER_REFUSING;
+    }
+
     long load(long nowNanos) {
       return sentNanos.size() + Math.round(refusals(nowNanos));
     }
@@ -169,7 +173,7 @@ final class Router {
     var unfit = new BitSet();
     for (int i = 0; i < coordinators.length; i++) {
       Coordinator each = coordinators[i];
-      unfit.set(i, each.readNanos == 0 || each.refusals(nowNanos) > NO_LONGER_REFUSING);
+      unfit.set(i, each.readNanos == 0 || each.isRefusing(nowNanos));
     }
     if (!hedging || 2 * unfit.cardinality() >= coordinators.length) {
       return NONE;
@@ -266,20 +270,21 @@ final class Router {
     medianNanos *= nanos > medianNanos ? 1.02 : 1 / 1.02;
   }
 
-  /** The less busy of two responsive coordinators, taken from a random place in the ring. */
+  /**
+   * The least busy of the responsive coordinators from a random place in the ring, up to the second
+   * that is not refusing.
+   */
   private int pickResponsive(BitSet tried, long nowNanos) {
     int start = random.nextInt(coordinators.length);
-    int first = NONE;
-    for (int step = 0; step < coordinators.length; step++) {
+    int best = NONE;
+    for (int step = 0, willing = 0; step < coordinators.length && willing < 2; step++) {
       int i = (start + step) % coordinators.length;
       if (!tried.get(i) && !isSilent(i, nowNanos)) {
-        if (first != NONE) {
-          return lessBusy(first, i, nowNanos);
-        }
-        first = i;
+        best = best == NONE ? i : lessBusy(best, i, nowNanos);
+        willing += coordinators[i].isRefusing(nowNanos) ? 0 : 1;
       }
     }
-    return first;
+    return best;
   }
 
   private int lessBusy(int a, int b, long nowNanos) {

@@ -25,6 +25,7 @@ final class SimulatedReads {
   private static final long PAUSE_EVERY_NANOS = 2_000 * MILLIS;
   private static final Request SEARCH = Request.read("/_search");
   private static final Response ANSWER = new Response(200, new byte[0]);
+  private static final Response REFUSAL = new Response(Call.TOO_MANY_REQUESTS, new byte[0]);
 
   /** What befalls a coordinator for 400 ms in every 2 s. */
   enum Fault {
@@ -35,8 +36,8 @@ final class SimulatedReads {
     ANSWERS_ONLY_PROBES
   }
 
-  /** The attempts after each search's first, and the answers that took over 250 ms. */
-  record Outcome(int repeats, int late) {}
+  /** The attempts after each search's first, and the answers that took over 250 ms or were 429. */
+  record Outcome(int repeats, int late, int refused) {}
 
   private final MockTicker clock = Ticker.newMockTicker();
   private final EmbeddedChannel timers = EmbeddedChannel.builder().ticker(clock).build();
@@ -52,6 +53,7 @@ final class SimulatedReads {
   private int attempts;
   private int answered;
   private int late;
+  private int refused;
 
   private SimulatedReads(int count, int ratePerCoordinator, int medianMillis, Fault fault) {
     this.coordinators = Stream.generate(Coordinator::new).limit(count).toList();
@@ -65,6 +67,13 @@ final class SimulatedReads {
     return new SimulatedReads(coordinators, ratePerCoordinator, medianMillis, fault).run();
   }
 
+  /** Twelve coordinators, of which so many refuse half of their searches at once. */
+  static Outcome withFull(int coordinators) {
+    var reads = new SimulatedReads(12, 65, 55, Fault.NONE);
+    reads.coordinators.subList(0, coordinators).forEach(each -> each.full = true);
+    return reads.run();
+  }
+
   private Outcome run() {
     search();
     if (fault != Fault.NONE) {
@@ -73,7 +82,7 @@ final class SimulatedReads {
     while (answered < SEARCHES) {
       clock.advance(Math.max(0, timers.runScheduledPendingTasks()), NANOSECONDS);
     }
-    return new Outcome(attempts - SEARCHES, late);
+    return new Outcome(attempts - SEARCHES, late, refused);
   }
 
   private void search() {
@@ -81,7 +90,8 @@ final class SimulatedReads {
     var result = new CompletableFuture<Response>();
     var _ =
         result.whenComplete(
-            (_, failure) -> {
+            (response, failure) -> {
+              refused += failure == null && !response.ok() ? 1 : 0;
               answered++;
               late += failure != null || clock.nanoTime() - startNanos > DEADLINE_NANOS ? 1 : 0;
             });
@@ -107,6 +117,7 @@ final class SimulatedReads {
 
   private final class Coordinator implements Transport {
     private long wakesNanos;
+    private boolean full;
 
     void pause() {
       wakesNanos = clock.nanoTime() + PAUSE_NANOS;
@@ -116,6 +127,10 @@ final class SimulatedReads {
     public void send(Exchange exchange) {
       if (exchange.request().equals(SEARCH)) {
         attempts++;
+        if (full && random.nextBoolean()) {
+          after(MILLIS, () -> exchange.answered(REFUSAL));
+          return;
+        }
         long nanos = (long) (medianNanos * Math.exp(0.25 * random.nextGaussian()));
         after(nanos, () -> answerOnceAwake(exchange));
       } else if (fault == Fault.ANSWERS_ONLY_PROBES) {

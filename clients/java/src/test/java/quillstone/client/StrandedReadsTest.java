@@ -29,7 +29,7 @@ class StrandedReadsTest {
 
   @Test
   void aFastClusterIsHedgedOnlyForPauses() {
-    assertThat(SimulatedReads.run(3, 1_000, 5, Fault.NONE)).isEqualTo(new Outcome(0, 0));
+    assertThat(SimulatedReads.run(3, 1_000, 5, Fault.NONE)).isEqualTo(new Outcome(0, 0, 0));
     assertThat(SimulatedReads.run(3, 1_000, 5, Fault.TWO_PAUSES).late()).isZero();
   }
 }

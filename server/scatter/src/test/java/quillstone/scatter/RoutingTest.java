@@ -6,8 +6,10 @@ import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -377,6 +379,43 @@ class RoutingTest {
 
     assertThat(silence.count()).isPositive();
     assertThat(relayed.count("shards.asked", "by", "relay")).isEqualTo(40);
+  }
+
+  @Test
+  void aRelayThatKeepsStallingIsSeldomAskedUntilItIsWell() {
+    var relayed = new SearchCluster(1, 12, 40, true);
+    relayed.write(relayed.corpus.add(10));
+    var asked = new ArrayList<NodeId>();
+    relayed
+        .world
+        .fabric()
+        .watch(
+            sent -> {
+              if (sent.protocol().id() == Level.RELAY.requests().id()
+                  && sent.message() instanceof ShardRequest request
+                  && !request.batches().isEmpty()) {
+                asked.add(sent.to());
+              }
+            });
+    relayed.assertExact(ALL, relayed.search(ALL));
+    NodeId starved = asked.getFirst();
+    ToDoubleFunction<Runnable> shareOfCalls =
+        eachFifthOfASecond -> {
+          asked.clear();
+          for (int i = 0; i < 1_000; i++) {
+            if (i % 20 == 0) {
+              eachFifthOfASecond.run();
+            }
+            var _ = relayed.start(ALL);
+            relayed.world.runFor(10 * MILLIS);
+          }
+          return (double) Collections.frequency(asked, starved) / asked.size();
+        };
+    Runnable stall = () -> relayed.world.machine(starved).pauseFor(80 * MILLIS);
+
+    assertThat(shareOfCalls.applyAsDouble(stall)).as("of a fair quarter").isLessThan(0.1);
+    relayed.world.runFor(60 * SECONDS);
+    assertThat(shareOfCalls.applyAsDouble(() -> {})).isGreaterThan(0.2);
   }
 
   @Test
