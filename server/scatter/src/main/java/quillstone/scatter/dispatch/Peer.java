@@ -31,6 +31,9 @@ final class Peer {
    */
   private static final int PROBE_SPACINGS = 2;
 
+  /** Such a relay still gets one turn for 25 of a fellow's, and so can show that it is well. */
+  private static final double MOST_STALLS = 5;
+
   final NodeId node;
   final Level level;
 
@@ -81,7 +84,8 @@ final class Peer {
    * all.
    */
   double slowness(long nowNanos) {
-    double stalls = level == Level.RELAY ? Math.max(1, liveness.silences(nowNanos) - 1) : 1;
+    double stalls =
+        level == Level.RELAY ? Math.clamp(liveness.silences(nowNanos) - 1, 1, MOST_STALLS) : 1;
     return stalls * (1 + (double) wait.usualNanos() / WaitEstimate.SLIGHT_NANOS);
   }
 
