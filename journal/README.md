@@ -53,6 +53,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [What slow shards cost one machine](slow-shards.md)
 - [Hedging in the client](client-hedging.md)
 - [Silence by chance](chance-silence.md)
+- [Steer around starved coordinators and relays](starved-askers.md)
 - [What a query costs the driver](cost-of-the-driver.md)
 - [Guess a floor from a twentieth of the shards](pilot.md)
 - [Guess how many hits a node holds, not the score floor](guessing-hits.md)

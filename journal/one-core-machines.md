@@ -125,3 +125,13 @@ Two things came to light that one machine had not shown.
 
 **The question.** The slowest leaves are the limit, so nothing has yet shown whether coordinators, relays, controllers and the writes' path carry 25,000 and 6,000 a second at 99.9%.
 With two cores a lone survivor has room. Fewer machines would not do: what is in doubt is the tail of a hundred copysets and their relays. We run the five rows once, and stop.
+
+**Two cores did not hold 25,000 either: 89.8% were good with slow shards and pauses, and no row was met.** Short steps gave 99.89% at 10,000 and 99.71% at 18,000. [The record](runs/separate-machines.md#300-machines-of-two-cores) has the rows.
+
+These machines were of the older generation, and their hosts busier, so the run does not compare with the last. Leaves used 0.83 of their two cores on average.
+But 13 of them lost over a fifth of their time to their hosts, as did two coordinators and a relay, and which ones changed from minute to minute.
+The partial answers mostly lacked a whole cell or a whole copyset, and the slow log named a few relays. [Steering around those](starved-askers.md) made no difference that we could see.
+So the question stays open for machines that have their cores to themselves.
+
+A query crosses one coordinator, six relays and a hundred leaves, each with one loop that every message must pass. At a median of 60 to 87 ms, two stalls of 50 ms on the way use up its time.
+What is left to try is a shorter path: no survey for rare words, which took 40 to 100 ms for one query in twenty, and asking two relays at once.

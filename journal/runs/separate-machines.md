@@ -117,6 +117,25 @@ The rows of `bench faults` followed at 14,000 a second. Coordinators and relays 
 
 With the rack stopped, the busiest second had **11%** more shard searches, and **1.3%** of the writes were refused. 9.3 million answers were checked and 120 audited, and none was wrong.
 
+## 300 machines of two cores
+
+`f2d4f319`, with 14 coordinators of 4 cores, 36 relays of 3, and the same controllers and drivers: 797 cores in all, of the older generation. It loaded 228,000 documents a second.
+The hosts took 4% of a leaf's time on average and up to 60%, 7% of a relay's and up to 63%, and 10% of a coordinator's and up to 33%.
+The first three rows are steps of 22 s. For the others, coordinators and drivers also had the change of `2dd5fd04`, and two replicas of one copyset had been restarted a minute before.
+
+| fault | queries a second | complete in time | p50 and p99, ms | slowest, ms | write p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| slow shards and pauses | 10,000 | **99.89%** | 60, 153 | **410** | 134 |
+| | 18,000 | **99.71%** | 71, 179 | **631** | 217 |
+| | 25,000 | **87.5%** | 77, 220 | **655** | 211 |
+| the same, for 180 s | 25,000 | **89.8%** | 87, 226 | **1,130** | **254** |
+| rack | 25,000 | **92.8%** | 69, 227 | **516** | **276** |
+| lag | 25,000 | **89.4%** | 71, 226 | **532** | **251** |
+| stalls and cuts | 25,000 | **99.69%** | 62, 186 | **545** | 220 |
+| two killed | 25,000 | **99.66%** | 64, 187 | **475** | 214 |
+
+In the 180 s, 9% of the writes were refused. The stopped rack added 10% to the shard searches. 11.7 million answers were checked and 116 audited, and none was wrong.
+
 ## A tenth of the archive
 
 200 million documents in 100 shards, on 102 machines of 4 cores and 16 GB, with `--copysets 1`, in 10 racks and without TLS.
