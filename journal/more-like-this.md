@@ -17,3 +17,13 @@ Only the chosen option of each row was built.
 ## Beside OpenSearch
 
 Of 500 generated queries on real text, with 16 shards against one, 5 differed in hits or scores. All liked only texts and disliked a document, which OpenSearch then ignores. That is not copied, and the generator no longer makes one.
+None of another 600 differed.
+
+Median milliseconds to like one document, of 314 requests for each cell, in [the setting of the proximity queries](proximity.md#beside-opensearch):
+
+| `min_term_freq` | small: OpenSearch | Quillstone | ratio | large: OpenSearch | Quillstone | ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 6.6 | 6.5 | 1.0 | 8.4 | 5.5 | 1.5 |
+| 2 | 5.8 | 5.7 | 1.0 | 3.6 | 5.5 | 0.6 |
+
+A short passage repeats few words, so its ranking is quick, and our three earlier searches are probably most of the wait.

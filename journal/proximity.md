@@ -50,6 +50,22 @@ Two are slower. `/s` must read at least the 20 texts that each node returns. Uno
 - A nested bucket no longer reads its column or its key when it is first met. Those steps had a tenth of all samples for a mean within 20,000 terms. That row's ratio was 0.9, on two cores.
 - The first runs put nearly every row below 1, and `match` at 0.5. Three JVMs on one core needed a quarter of an hour of requests to compile their code.
 
+## A second attempt at those two
+
+OpenSearch's time over ours, in the same setting. Each range covers several runs, and the machine was busier. Both builds gave the same hits and scores for 480 searches.
+
+| search | change | before: small, large | after: small, large |
+| --- | --- | --- | --- |
+| `span_near`, "of" and "the" | Merge two words' positions with no copies, queue or branch | 0.8 to 1.2, 1.0 to 1.3 | 2.0 to 3.4, 1.3 to 1.8 |
+| `span_near`, a word and "the" | The same | 0.6 to 1.1, 0.6 to 1.0 | 1.3 to 1.5, 0.7 to 1.1 |
+| `/s`, random neighbours | Read texts in the order of their bounds, and sort positions without streams | 0.5 to 0.9, 0.5 to 1.0 | 0.5 to 0.8, 0.4 to 0.9 |
+| `court /s held` | The same | 0.1 to 0.2 for both, on colder JVMs | 0.3 for both |
+
+- The loose bound of spans was a wrong guess: it is as it was.
+- The median `/s` gained nothing, and the gain for common words is not shown by itself.
+- Of a node's time for `/s`, a quarter skims the texts, a fifth unescapes them and a sixth fetches them. Stopping at the last match might save a sixth. Only marks of sentences in the index could catch up, and those change the format.
+- Our waits had two levels, about 2 ms apart, and at the higher one even `match` had a ratio of 0.6 to 0.9. The core was never idle, so ticks were not the cause, and hedges were rare. In a profile of that level all three nodes ranked, at twice the CPU for a query. So the likely cause is that a query's shards were then split among replicas, each finding its own 20 hits.
+
 ## What the comparison found
 
 Of 1,500 generated queries, 71 differed from OpenSearch. After these changes, none of another 2,000 did.
