@@ -21,7 +21,7 @@ Four nodes shared two cores of a busy machine, so restarts took up to 100 s.
 | 300, 43 | A backup and restore; a drain with a kill; an isolated and a stalled leader; cuts | 127 | 2,248; 1,075 | 15 | 0 |
 
 The first offered 100 searches a second, and the second 20. Two runs of seed 42 at 100 had too little CPU to come back to green, and were stopped after a few minutes.
-Their records show no wrong answer. In one, which shared its cores with other work, 350 requests went unanswered for 30 s, which the checker counts as violations. That run has not been repeated on enough cores.
+Their records show no wrong answer. In one, which shared its cores with other work, 350 requests went unanswered for 30 s, which the checker counts as violations. [The checker itself was starved](promises-checked.md#the-350-requests-that-hung).
 
 In the other, erasure passes failed with a `RejectedExecutionException` and health said so. A test gave the same error when [two erasures met on a deleted index](bugs/an-erasure-fails-when-another-removes-a-deleted-index.md), and that is fixed.
 The check has not been run against a broken build, or with a lost node being rebuilt.
