@@ -11,6 +11,9 @@ A coordinator that was cut off, or met an election, had not heard of a new index
 **Fix.** Such names are now *unconfirmed*. What it knows of still works, since queries must go on without the controllers. An answer that rests on a name's absence, or on a pattern that fits nothing, is a 503.
 The controllers had 150 ms, which would have made that a common answer on a busy machine. They now have 1 s, or three fifths of a search's timeout.
 
+The same coordinator said that a deleted index "already exists", which loaders take for success. So a call that changes indices now does nothing on unconfirmed names.
+Descriptions, such as `GET /{index}`, still give what it last heard, since clients ask for them before they search.
+
 **Still open.** A pattern, an alias or a list with `ignore_unavailable` that has *gained* an index is searched without it, and the answer is not partial. The indices that are searched have not changed, so their replicas cannot tell.
 Refusing all such searches would stop every `/_search` while the controllers are down. The cure is to move every index that shares a name or a pattern to a new view, and for `*` that is all of them, at each creation.
 

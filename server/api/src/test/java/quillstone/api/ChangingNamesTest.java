@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.api.index.IndexAdminApi;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Documents;
 import quillstone.model.schema.Alias;
@@ -64,6 +65,17 @@ class ChangingNamesTest {
     controllersAnswer = false;
 
     assertThat(client.call(line, "{}").status()).isEqualTo(503);
+  }
+
+  /** Loaders take that 400 for success. Neither answer gets as far as a change. */
+  @Test
+  void onlyTheyCanSayThatANameIsTaken() throws IOException {
+    served.server.serve(new IndexAdminApi(served.indices, /* admin= */ null).routes());
+    assertThat(client.call("PUT /archive").status()).isEqualTo(400);
+
+    controllersAnswer = false;
+
+    assertThat(client.call("PUT /archive").status()).isEqualTo(503);
   }
 
   @Test

@@ -48,6 +48,7 @@ final class Served implements AutoCloseable {
   final MemoryArchive collection = new MemoryArchive(COLLECTION);
   final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final HttpServer server;
+  final Indices indices;
 
   /** Null if the server runs in real time. */
   final ManualClock clock;
@@ -74,8 +75,7 @@ final class Served implements AutoCloseable {
             : new SocketThreads("test", onEpoll, clock::newLoop);
     var settings = adjust.apply(HttpServer.Settings.open(new Address("127.0.0.1", 0)));
     server = new HttpServer(settings, threads, meters);
-    var indices =
-        new Indices(through.apply(new SoleCollection(COLLECTION, collection, collection)));
+    indices = new Indices(through.apply(new SoleCollection(COLLECTION, collection, collection)));
     server.serve(
         CollectionApi.routes(indices, () -> SearchDefaults.STANDARD, ScrollTokens.local()));
     client = connect();

@@ -59,7 +59,8 @@ public record AliasApi(Indices indices, Switch aliases) {
             Access.ADMIN,
             request -> {
               boolean separate = IndexChanges.isSeparate(request);
-              return indices.withLatest(
+              return indices.withConfirmed(
+                  request,
                   names ->
                       IndexChanges.acknowledge(
                           aliases.change(

@@ -37,7 +37,7 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
             methods,
             path,
             Access.ADMIN,
-            request -> indices.withLatest(names -> handler.apply(request, names)))
+            request -> indices.withConfirmed(request, names -> handler.apply(request, names)))
         .taking(IndexChanges.PARAMETERS);
   }
 

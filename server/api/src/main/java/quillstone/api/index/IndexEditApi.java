@@ -52,7 +52,8 @@ public record IndexEditApi(Indices indices, CollectionAdmin admin) {
             paths,
             Access.ADMIN,
             request ->
-                indices.withLatest(
+                indices.withConfirmed(
+                    request,
                     names ->
                         handler.apply(
                             request,

@@ -101,7 +101,7 @@ public final class IndexNames {
       throw new ApiException(
           503,
           "cluster_manager_not_discovered_exception",
-          "this node has not heard of that name, and the controllers, which would know it, do not answer: send the request again");
+          "the controllers do not answer, so this node cannot tell which indices exist: send the request again");
     }
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Caller;
+import quillstone.http.Request;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.search.Gate;
 import quillstone.model.store.CollectionAccess;
@@ -103,6 +104,20 @@ public final class Indices {
               }
             },
             OFF_LOOP);
+  }
+
+  /**
+   * For a request that changes indices. Even its refusal must rest on the controllers' own names,
+   * so it gives them half of its time, which outlasts an election.
+   */
+  <T> CompletableFuture<T> withConfirmed(
+      Request request, Function<IndexNames, CompletableFuture<T>> action) {
+    return withLatest(
+        IndexChanges.termsOf(request).timeoutNanos() / 2,
+        latest -> {
+          latest.requireConfirmed();
+          return action.apply(latest);
+        });
   }
 
   /** Goes on at once, unless some of the names that the caller puts to are to be created first. */

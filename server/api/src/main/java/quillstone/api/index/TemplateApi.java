@@ -42,7 +42,8 @@ public record TemplateApi(Indices indices, CollectionAdmin admin) {
             methods,
             paths,
             Access.ADMIN,
-            request -> indices.withLatest(names -> handler.apply(request, names.catalog())))
+            request ->
+                indices.withConfirmed(request, names -> handler.apply(request, names.catalog())))
         .taking(IndexChanges.PARAMETERS);
   }
 
