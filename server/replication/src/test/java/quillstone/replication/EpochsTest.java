@@ -32,6 +32,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.store.ShardStore;
 import quillstone.replication.FakeControllers.Release;
 import quillstone.replication.message.Exchanges;
@@ -227,6 +228,30 @@ class EpochsTest {
     bringBackC(false);
 
     assertThat(shown(trio.get("new"))).isEqualTo("fifth 5");
+  }
+
+  /** Unlike a client's write, it needs no confirming, so no second version round stops it. */
+  @Test
+  void aBackupsCopyThatWasStampedInOneEpochIsNotAcknowledgedInTheNext() {
+    override();
+    var lost =
+        trio.world
+            .fabric()
+            .drop(
+                sent ->
+                    sent.message() instanceof Protocols.Call call
+                        && call.request() instanceof Request.Store);
+    var answer =
+        trio.documents.write(
+            List.of(Trio.put("d0", "third", 3).asRestored()), WriteTerms.within(600 * SECONDS));
+    trio.await("the write is stamped", () -> lost.count() > 0);
+    bringBackC(false);
+
+    lost.lift();
+
+    assertThat(trio.world.await(answer).getFirst())
+        .isInstanceOfSatisfying(
+            Outcome.Unknown.class, unknown -> assertThat(unknown.toString()).contains("new epoch"));
   }
 
   @Test
