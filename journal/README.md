@@ -170,6 +170,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Every promise, checked under faults](promises-checked.md)
 - [Checking for the exact top 20 while writes stream in](auditing-answers.md)
 - [Checks side by side, each on cores of its own](checks-side-by-side.md)
+- [Mutants that name their tests](mutants-that-name-their-tests.md)
 - [Fault tests on busy machines](tests-on-busy-machines.md)
 - [A layout that shows the design](layout.md)
 

@@ -106,3 +106,25 @@ A model that wrote none of these changes judged them, by reading only.
   (`ReleasedDataTest`, `OddDocumentsTest`, `StockClientsTest` and `SearchDefaultsTest`) lost the mark. Nineteen keep it.
 - `SearchLimitsTest` is slightly weaker: its 2 s leave out collections and time blocked in a system call. The wall clock less the threads' waits in the run queue would count those, and is not built.
 - `SmallHeapTest`, `FaultsTest` and the runner itself are as strict.
+
+## The order of jobs
+
+At `e0c97ec2` a whole run took 708 s on 32 cores: 26 to install and build, and 681 for 362 jobs. **We expected a critical path, and there is none.** The longest job takes 330 s, and all of them hold 21,000 core-seconds, which is 656 s of 32 cores. So splitting a class gains nothing, and no order can gain over 25 s.
+
+We replayed that run's times, each varied by a tenth, under several orders. These are means of 20 replays, in seconds, and not real runs.
+
+| order | 8 cores | 16 | 32 | 64 |
+| --- | --- | --- | --- | --- |
+| Longest first, and the next job waits for its cores, as it was | 2,825 | 1,355 | 677 | 343 |
+| Longest first, and any job that fits may pass | 2,717 | 1,367 | 706 | 340 |
+| Most core-seconds first, likewise | 2,717 | 1,366 | 705 | 341 |
+| **Most cores first, then longest, likewise** | 2,622 | 1,314 | 664 | 341 |
+
+Letting jobs pass loses by itself, because narrow ones then keep the wide ones waiting until the end.
+
+Turning off the verification of classes in the `quick` nodes gained nothing: 9.6 to 13.1 core-seconds to start, against 9.4 to 11.9.
+
+## Limits that only look for a hang
+
+At a load of 180, `SmallHeapTest` failed in `TestIndex.await`, which gave any step two minutes by the clock. That load computes for 42 s. `HangWatch` now counts those two minutes, and the test's five, without the time in which the process waits for a processor. A deadlock still fails after the same time, and an endless loop after the same work.
+Beside a busy loop of ten times its weight, the load failed as before with the old limit, and passed in 331 s with the new.
