@@ -192,8 +192,12 @@ public final class IndexFolder {
 
   /** Removes the file, if it exists. */
   public void delete(String name) throws IOException {
+    unlink(name).free();
+  }
+
+  GradualFiles.Unlinked unlink(String name) throws IOException {
     pass();
-    GradualFiles.unlink(path.resolve(name)).free();
+    return GradualFiles.unlink(path.resolve(name));
   }
 
   public void close() {

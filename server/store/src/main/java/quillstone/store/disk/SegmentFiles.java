@@ -225,7 +225,7 @@ public final class SegmentFiles implements AutoCloseable {
         failure instanceof UncheckedIOException ? requireNonNull(failure.getCause()) : failure);
   }
 
-  /** Removes every other segment, which is what a crash left behind. Only a start calls it. */
+  /** Makes strays of all other segments, which are what a crash left. Only a start calls it. */
   public void keepOnly(Set<String> names) throws IOException {
     // The last process may have died between renaming a manifest and making that durable.
     folder.syncNames();
@@ -234,13 +234,17 @@ public final class SegmentFiles implements AutoCloseable {
     // A damaged segment may be missing, and may come back.
     names.forEach(this::noteName);
     mayHaveStrays = true;
-    retryRemovals();
+  }
+
+  /** Takes the strays out of the folder. The janitor frees them, which can take 10 s for a GB. */
+  public void unlinkStrays() {
+    tryRemoval(
+        () -> IOUtils.applyToAll(strays(), name -> janitor.execute(folder.unlink(name)::free)));
   }
 
   /** Once it returns, no segment that was unwanted before the call is in the folder. */
   public void removeStrays() throws IOException {
-    List<String> strays = list().stream().filter(name -> !wanted.containsKey(name)).toList();
-    IOUtils.applyToAll(strays, folder::delete);
+    IOUtils.applyToAll(strays(), folder::delete);
   }
 
   /** Tries again, if a removal has failed. */
@@ -262,6 +266,10 @@ public final class SegmentFiles implements AutoCloseable {
   public void close(SegmentFile file) {
     file.close();
     open.remove(file);
+  }
+
+  private List<String> strays() throws IOException {
+    return list().stream().filter(name -> !wanted.containsKey(name)).toList();
   }
 
   private void noteName(String name) {

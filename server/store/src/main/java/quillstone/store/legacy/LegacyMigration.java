@@ -89,6 +89,7 @@ public final class LegacyMigration {
     Set<String> oldFiles =
         old.entriesOf(old.held()).stream().map(Manifest.Entry::file).collect(Collectors.toSet());
     files.keepOnly(oldFiles);
+    files.retryRemovals();
     LOG.info("Migrating {} shards to index format {}", waiting.size(), Manifest.VERSION);
     var parts = new ArrayList<CompletableFuture<List<MaskedSource>>>();
     try (var threads = new Workers("index-migrate", settings.applyThreads())) {
@@ -115,6 +116,7 @@ public final class LegacyMigration {
           .write(files.folder());
     } catch (CompletionException e) {
       files.keepOnly(oldFiles);
+      files.retryRemovals();
       throw new IOException(
           "cannot migrate the index, which is left as it was: " + e.getCause(), e.getCause());
     } finally {

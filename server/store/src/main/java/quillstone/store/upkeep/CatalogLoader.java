@@ -66,6 +66,7 @@ public record CatalogLoader(CollectionSpec collection, SegmentFiles files, Durat
         Stream.concat(manifest.segments().stream(), damaged.stream())
             .map(Manifest.Entry::file)
             .collect(Collectors.toSet()));
+    files.unlinkStrays();
     // A file that was salvaged before is tried again: what could not be read then may be by now.
     ShardSet incomplete =
         known.incomplete().union(ShardSet.unionOf(damaged, Manifest.Entry::shards));
