@@ -110,9 +110,13 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
       LegacyMigration.run(collection, files, preparer, settings);
       var limits =
           new BufferLimits(settings.bufferBytes(), settings.flushThreads(), pace::isSearched);
-      loaded = new CatalogLoader(collection, files, settings.badSectorAge()).load();
+      loaded =
+          new CatalogLoader(collection, files, settings.badSectorAge(), settings.applyThreads())
+              .load();
       unindexed.restore(loaded.unindexed(), loaded.catalog());
-      state = new IndexState(collection.with(files.mapping()), loaded.catalog(), limits);
+      state =
+          new IndexState(
+              collection.with(files.mapping()), loaded.catalog(), loaded.totals(), limits);
     } catch (IOException | RuntimeException e) {
       janitor.close();
       files.close();

@@ -2,8 +2,11 @@ package quillstone.store.state;
 
 import java.util.Arrays;
 import java.util.List;
+import quillstone.index.format.WrittenSegment;
+import quillstone.index.segment.Deletions;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.Segment;
+import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Statistics;
@@ -15,6 +18,9 @@ import quillstone.model.search.Statistics;
  */
 public final class FieldTotals {
   private static final int SHARDS_PER_PAGE = 16;
+
+  /** A start counts in cold code, and many short calls get it compiled sooner than one long one. */
+  private static final int MAX_RUN = 64;
 
   private final int fields;
 
@@ -33,9 +39,14 @@ public final class FieldTotals {
     var totals = new FieldTotals(fields, new long[pages][2 * SHARDS_PER_PAGE * fields]);
     for (MaskedSource masked : sources) {
       Segment index = masked.source().index();
-      for (int doc = 0; index != null && doc < index.size(); doc++) {
-        if (!masked.deletions().contains(doc)) {
-          totals.add(index.shard(doc), index, doc, 1);
+      for (int from = 0, to; index != null && from < index.size(); from = to) {
+        int shard = index.shard(from);
+        to =
+            index instanceof WrittenSegment written
+                ? Math.min(from + MAX_RUN, written.start(shard + 1))
+                : from + 1;
+        for (int field = 0; field < fields; field++) {
+          totals.addRun(shard, field, masked.view(), from, to);
         }
       }
     }
@@ -88,6 +99,34 @@ public final class FieldTotals {
     FieldTotals copy = copyOfPageOf(shard);
     copy.add(shard, index, doc, sign);
     return copy;
+  }
+
+  /** The sum of these totals and others that have the same fields. */
+  public FieldTotals plus(FieldTotals other) {
+    long[][] sums = new long[pages.length][2 * SHARDS_PER_PAGE * fields];
+    for (int page = 0; page < sums.length; page++) {
+      for (int i = 0; i < sums[page].length; i++) {
+        sums[page][i] = pages[page][i] + other.pages[page][i];
+      }
+    }
+    return new FieldTotals(fields, sums);
+  }
+
+  /** Adds one field of the live ones among some documents of one shard. */
+  private void addRun(int shard, int field, SegmentView view, int from, int to) {
+    FieldIndex values = view.segment().field(field);
+    Deletions dead = view.deletions();
+    long documents = 0;
+    long terms = 0;
+    for (int doc = from; values != null && doc < to; doc++) {
+      int length = values.length(doc);
+      if (length > 0 && !dead.contains(doc)) {
+        documents++;
+        terms += length;
+      }
+    }
+    pages[shard / SHARDS_PER_PAGE][indexOf(shard, field)] += documents;
+    pages[shard / SHARDS_PER_PAGE][indexOf(shard, field) + 1] += terms;
   }
 
   private void add(int shard, Segment index, int doc, long sign) {

@@ -65,11 +65,12 @@ public final class IndexState {
   private volatile Buffered buffered = new Buffered(0, 0);
 
   /** It takes over the first references of the catalog's files. */
-  public IndexState(CollectionSpec collection, Catalog committed, BufferLimits limits) {
+  public IndexState(
+      CollectionSpec collection, Catalog committed, FieldTotals ofCommitted, BufferLimits limits) {
     this.collection = collection;
     this.limits = limits;
     catalog = committed;
-    totals = FieldTotals.of(collection, committed.sources());
+    totals = ofCommitted;
     openBuffer(false);
     published = new IndexSnapshot(catalog, totals, epoch);
   }

@@ -6,10 +6,17 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,11 +34,12 @@ import quillstone.store.state.FieldTotals;
 import quillstone.store.state.MaskedSource;
 
 /**
- * Opens the segments of the last commit. A damaged one is set aside, which leaves its shards
- * incomplete. A read that fails is made again while the rest of the disk works. Any other failure,
- * such as too few file handles, stops the node and removes nothing.
+ * Opens the segments of the last commit, side by side. A damaged one is set aside, which leaves its
+ * shards incomplete. A read that fails is made again while the rest of the disk works. Any other
+ * failure, such as too few file handles, stops the node and removes nothing.
  */
-public record CatalogLoader(CollectionSpec collection, SegmentFiles files, Duration badSectorAge) {
+public record CatalogLoader(
+    CollectionSpec collection, SegmentFiles files, Duration badSectorAge, int threads) {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogLoader.class);
 
   /** So much is verified at a start, in about a second. The rest is verified on first use. */
@@ -43,20 +51,26 @@ public record CatalogLoader(CollectionSpec collection, SegmentFiles files, Durat
    * @param unaccounted the shards that may lack more than those segments have
    */
   public record Loaded(
-      Catalog catalog, List<Manifest.Entry> damaged, ShardSet unaccounted, List<Head> unindexed) {}
+      Catalog catalog,
+      FieldTotals totals,
+      List<Manifest.Entry> damaged,
+      ShardSet unaccounted,
+      List<Head> unindexed) {}
+
+  private record Opened(MaskedSource source, FieldTotals totals) {}
 
   public Loaded load() throws IOException {
     Manifest manifest = readManifest();
     Manifest.Damage known = requireNonNullElse(manifest.damage(), Manifest.Damage.NONE);
     var intact = new ArrayList<MaskedSource>();
     var damaged = new ArrayList<>(known.files());
-    long allowance = VERIFIED_BYTES;
-    for (Manifest.Entry entry : manifest.segments().reversed()) {
+    FieldTotals totals = totalsOf(List.of());
+    for (var opening : openAll(manifest.segments().reversed()).entrySet()) {
+      Manifest.Entry entry = opening.getKey();
       try {
-        long verifiedBytes = allowance;
-        MaskedSource opened = patiently(entry.file(), () -> open(entry, verifiedBytes));
-        allowance -= opened.file().bytes() <= allowance ? opened.file().bytes() : 0;
-        intact.add(opened);
+        Opened opened = resultOf(opening.getValue());
+        intact.add(opened.source);
+        totals = totals.plus(opened.totals);
       } catch (CorruptSectionException e) {
         DamagedFiles.report(entry, e);
         damaged.add(entry);
@@ -76,6 +90,7 @@ public record CatalogLoader(CollectionSpec collection, SegmentFiles files, Durat
     }
     return new Loaded(
         Catalog.EMPTY.with(manifest.held(), intact).withIncomplete(incomplete),
+        totals,
         damaged,
         known.mayLackMore(),
         unindexed);
@@ -90,7 +105,41 @@ public record CatalogLoader(CollectionSpec collection, SegmentFiles files, Durat
     }
   }
 
-  private MaskedSource open(Manifest.Entry entry, long allowanceBytes) throws IOException {
+  /** Returns once each is open or has failed. */
+  private Map<Manifest.Entry, Future<Opened>> openAll(List<Manifest.Entry> smallestFirst) {
+    var openings = new LinkedHashMap<Manifest.Entry, Future<Opened>>();
+    var allowance = new AtomicLong(VERIFIED_BYTES);
+    try (var loaders = new Workers("index-load", threads)) {
+      for (Manifest.Entry entry : smallestFirst) {
+        var granted = new AtomicBoolean();
+        // A file that has failed its verification must not be spared it in the next try.
+        LongPredicate mayVerify =
+            bytes -> {
+              granted.set(
+                  granted.get()
+                      || allowance.getAndUpdate(left -> left < bytes ? left : left - bytes)
+                          >= bytes);
+              return granted.get();
+            };
+        openings.put(
+            entry, loaders.call(() -> patiently(entry.file(), () -> open(entry, mayVerify))));
+      }
+    }
+    return openings;
+  }
+
+  private static Opened resultOf(Future<Opened> done) throws IOException {
+    if (done.state() == Future.State.FAILED) {
+      throw IOUtils.rethrowAlways(done.exceptionNow());
+    }
+    return done.resultNow();
+  }
+
+  private FieldTotals totalsOf(List<MaskedSource> sources) {
+    return FieldTotals.of(collection.with(files.mapping()), sources);
+  }
+
+  private Opened open(Manifest.Entry entry, LongPredicate mayVerify) throws IOException {
     SegmentFile file = files.open(entry.file());
     try {
       if (file.identity() != entry.identity()) {
@@ -98,13 +147,10 @@ public record CatalogLoader(CollectionSpec collection, SegmentFiles files, Durat
       }
       Deletions dead = Deletions.of(BitSet.valueOf(entry.dead()));
       var masked = new MaskedSource(file, dead, entry.shards(), entry.deadSinceMillis());
-      if (file.bytes() <= allowanceBytes) {
+      if (mayVerify.test(file.bytes())) {
         file.verify();
-      } else {
-        // The index is about to read this much, and damage there must not stop every start.
-        var _ = FieldTotals.of(collection.with(files.mapping()), List.of(masked));
       }
-      return masked;
+      return new Opened(masked, totalsOf(List.of(masked)));
     } catch (IOException | RuntimeException | Error e) {
       files.close(file);
       throw e;

@@ -24,7 +24,12 @@ class IndexStateTest {
   @Test
   void aChangeThatFailsHalfWayIsNeverShownAndIsFatal() throws IOException, InterruptedException {
     var held = new Catalog(ShardSet.of(0), List.of());
-    var state = new IndexState(COLLECTION, held, new BufferLimits(1 << 20, 1, () -> false));
+    var state =
+        new IndexState(
+            COLLECTION,
+            held,
+            FieldTotals.of(COLLECTION, List.of()),
+            new BufferLimits(1 << 20, 1, () -> false));
     var put = new Change(KEY, version(false, 1), "{\"body\":\"sealed\"}".getBytes(UTF_8));
     state.apply(List.of(PreparedChange.of(put, new DocumentAnalyzer(Mapping.DEFAULT))));
     Catalog before = state.peek();

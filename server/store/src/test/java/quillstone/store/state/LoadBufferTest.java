@@ -26,7 +26,11 @@ class LoadBufferTest {
   private final AtomicBoolean searched = new AtomicBoolean();
   private final BufferLimits limits = new BufferLimits(1 << 30, 1, searched::get, 0);
   private final IndexState state =
-      new IndexState(COLLECTION, new Catalog(ShardSet.of(0), List.of()), limits);
+      new IndexState(
+          COLLECTION,
+          new Catalog(ShardSet.of(0), List.of()),
+          FieldTotals.of(COLLECTION, List.of()),
+          limits);
 
   @Test
   void aLoadsBufferTakesNoMoreOnceASearchHasCome() throws IOException, InterruptedException {

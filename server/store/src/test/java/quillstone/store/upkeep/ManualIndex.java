@@ -25,6 +25,7 @@ import quillstone.store.disk.Manifest;
 import quillstone.store.disk.SegmentFiles;
 import quillstone.store.state.BufferLimits;
 import quillstone.store.state.Catalog;
+import quillstone.store.state.FieldTotals;
 import quillstone.store.state.FrozenBuffer;
 import quillstone.store.state.IndexState;
 import quillstone.store.state.MaskedSource;
@@ -46,7 +47,12 @@ final class ManualIndex implements AutoCloseable {
   ManualIndex(Path path) throws IOException {
     var folder = new IndexFolder(path, DiskGate.OPEN, () -> new Space(1L << 40, 1L << 40));
     files = new SegmentFiles(folder, COLLECTION.mapping(), BlockPool.ofProcess(), Runnable::run);
-    state = new IndexState(COLLECTION, Catalog.EMPTY, new BufferLimits(1 << 30, 1, () -> false));
+    state =
+        new IndexState(
+            COLLECTION,
+            Catalog.EMPTY,
+            FieldTotals.of(COLLECTION, List.of()),
+            new BufferLimits(1 << 30, 1, () -> false));
     committer =
         new Committer(
             COLLECTION,
