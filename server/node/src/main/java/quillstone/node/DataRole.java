@@ -119,7 +119,7 @@ final class DataRole {
         machine.withFaults(new OpenOnlySearcher(index, () -> controllers.state().catalog())),
         metrics);
     listening.set(true);
-LOG.info("{} takes searches", network.self());
+    LOG.info("{} takes searches", network.self());
     var copies = new Copies(index, replica::inUse, replica::trimLog);
     var eraser =
         Eraser.start(

@@ -72,6 +72,13 @@ class SeveralSendersTest {
         .isLessThanOrEqualTo(16);
   }
 
+  @Test
+  void aSenderWhoseShareNeedsSeveralStreamsMakesTwoAtOnce() {
+    trio.world.runFor(SECONDS);
+
+    assertThat(unmade.values()).allMatch(pieces -> pieces.size() == 2);
+  }
+
   @ParameterizedTest
   @CsvSource({"a, b", "b, a"})
   void eitherSenderMayBeCutOffHalfway(String lost, String left) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -42,6 +43,13 @@ final class Exports {
       this.shards = shards;
       this.moment = moment;
       export = local.store.export(shards, request.limits());
+    }
+
+    /** Until it has begun, it may take any of the shards that were asked for. */
+    ShardSet taken() {
+      return export.state() == Future.State.SUCCESS
+          ? export.resultNow().contents().shards()
+          : shards;
     }
 
     CompletableFuture<Reply> read(long wanted) {
@@ -83,7 +91,7 @@ final class Exports {
     if (open == null) {
       // The reader has left these, and the new one might wait for their heap.
       byId.values().stream()
-          .filter(left -> left.reader.equals(reader) && left.shards.intersects(shards))
+          .filter(left -> left.reader.equals(reader) && left.taken().intersects(shards))
           .forEach(Open::close);
       open = new Open(reader, shards, request, now);
       byId.put(id, open);

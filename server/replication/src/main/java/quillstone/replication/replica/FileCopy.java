@@ -22,13 +22,16 @@ import quillstone.replication.message.Request;
  *
  * <p>What comes from another member counts as a pull from that member would. It brings that one's
  * cursors, and so the pull goes on from there in its own peer's log.
+ *
+ * <p>One thread of a sender makes each stream. So a sender whose first stream takes only part of
+ * its share is asked for a second at once.
  */
 final class FileCopy {
   private final PullSteps talk;
   private final ReplicaContext local;
   private final PullRoom room;
   private final Consumer<Reply.@Nullable Exported> onEnd;
-  private final List<OtherSender> others = new ArrayList<>();
+  private final List<OtherStream> others = new ArrayList<>();
 
   /** Set once the pull's own peer is done. */
   private @Nullable Runnable afterOthers;
@@ -38,7 +41,7 @@ final class FileCopy {
     this.local = talk.local;
     this.room = room;
     this.onEnd = onEnd;
-    talk.onClose(() -> others.forEach(OtherSender::stop));
+    talk.onClose(() -> others.forEach(OtherStream::stop));
   }
 
   /**
@@ -85,22 +88,36 @@ final class FileCopy {
   }
 
   private void start(ShardSet shards) {
-    List<NodeId> senders = otherSenders(shards);
+    List<NodeId> serving = servingPeers(shards);
+    List<NodeId> senders = serving.stream().filter(node -> !node.equals(talk.peer)).toList();
     List<ShardSet> shares = shards.cut(Math.min(shards.size(), 1 + senders.size()));
     for (int i = 1; i < shares.size(); i++) {
-      others.add(new OtherSender(senders.get(i - 1), shares.get(i)));
+      others.add(new OtherStream(senders.get(i - 1), shares.get(i), /* isSecond= */ false));
     }
     talk.ask(
         shares.getFirst(),
         request(),
-        reply -> ExportReader.read(talk, room, (Reply.Exported) reply, this::ownEnded));
+        reply -> {
+          var export = (Reply.Exported) reply;
+          if (serving.contains(talk.peer)) {
+            askForSecond(talk.peer, shares.getFirst(), export);
+          }
+          ExportReader.read(talk, room, export, this::ownEnded);
+        });
   }
 
-  private List<NodeId> otherSenders(ShardSet shards) {
+  private void askForSecond(NodeId sender, ShardSet share, Reply.Exported first) {
+    ShardSet rest = share.minus(first.contents().shards());
+    if (!rest.isEmpty()) {
+      others.add(new OtherStream(sender, rest, /* isSecond= */ true));
+    }
+  }
+
+  private List<NodeId> servingPeers(ShardSet shards) {
     return local.seating().groups().stream()
         .filter(group -> group.shards().containsAll(shards))
         .flatMap(group -> MovingIn.servingAndStaying(group).stream())
-        .filter(node -> !node.equals(local.self) && !node.equals(talk.peer))
+        .filter(node -> !node.equals(local.self))
         .toList();
   }
 
@@ -114,11 +131,11 @@ final class FileCopy {
     if (others.isEmpty()) {
       afterOthers.run();
     }
-    List.copyOf(others).forEach(OtherSender::hurry);
+    List.copyOf(others).forEach(OtherStream::hurry);
   }
 
-  /** The copy from one other member. The pull does not depend on it, so it is soon given up. */
-  private final class OtherSender {
+  /** A stream beside the pull's own. The pull does not depend on it, so it is soon given up. */
+  private final class OtherStream {
     /** It may take so many times as long as the pull's own peer took, and its patience. */
     private static final int SLOWEST = 3;
 
@@ -131,10 +148,19 @@ final class FileCopy {
     private Loop.Timer timer;
     private boolean answered;
 
-    OtherSender(NodeId node, ShardSet shards) {
+    OtherStream(NodeId node, ShardSet shards, boolean isSecond) {
       steps = new PullSteps(local, node, talk.scope(shards).view(), talk.purpose(), this::leave);
       timer = local.loop.schedule(SourcePatience.FIRST_NANOS, this::watch);
-      steps.ask(shards, request(), reply -> read((Reply.Exported) reply));
+      steps.ask(
+          shards,
+          request(),
+          reply -> {
+            var export = (Reply.Exported) reply;
+            if (!isSecond) {
+              askForSecond(node, shards, export);
+            }
+            read(export);
+          });
     }
 
     void hurry() {

@@ -1,6 +1,5 @@
 package quillstone.store.state;
 
-import quillstone.store.state.FieldTotals;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,7 +32,12 @@ class PreparerTest {
     var unindexed = new Unindexed();
     var preparer = new Preparer(COLLECTION::mapping, unindexed);
     var held = new Catalog(ShardSet.of(0), List.of());
-    var state = new IndexState(COLLECTION, held, FieldTotals.of(COLLECTION, List.of()), new BufferLimits(1 << 20, 4, () -> false));
+    var state =
+        new IndexState(
+            COLLECTION,
+            held,
+            FieldTotals.of(COLLECTION, List.of()),
+            new BufferLimits(1 << 20, 4, () -> false));
     if (!empty) {
       preparer.add(List.of(put("odd"), put("earlier")), state::apply);
     }

@@ -173,7 +173,7 @@ public final class Merger implements AutoCloseable {
               return sources;
             };
         heap.lend(
-            RewriteHeap.bytesOf(sources),
+            RewriteHeap.bytesOfCut(sources),
             limit.heapBytes(),
             unwanted,
             () -> {

@@ -27,6 +27,17 @@ final class RewriteHeap {
         .sum();
   }
 
+  /**
+   * A cut that keeps at most half of its sources counts half, so two of the largest can run at
+   * once. Should each half have all the terms, they take no more than an erasure {@linkplain
+   * CutLimit may}.
+   */
+  static long bytesOfCut(List<MaskedSource> sources) {
+    return sources.stream()
+        .mapToLong(source -> (long) (bytesOf(List.of(source)) * Math.max(0.5, source.keptShare())))
+        .sum();
+  }
+
   /** Waits until so much is free, or all of it is, and holds that for the work. */
   void lend(long bytes, long ofBytes, BooleanSupplier unwanted, IORunnable work)
       throws IOException {

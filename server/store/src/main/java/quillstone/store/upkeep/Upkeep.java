@@ -23,7 +23,8 @@ public record Upkeep(
     implements AutoCloseable {
   private static final Duration SWEEP_PAUSE = Duration.ofSeconds(5);
 
-  private static final int EXPORTS_AT_ONCE = 4;
+  /** Two for each of four receivers. */
+  private static final int EXPORTS_AT_ONCE = 8;
 
   public static Upkeep start(
       CollectionSpec collection,

@@ -43,6 +43,7 @@ final class MemoryCopy {
     byte[] file = SEALED.encode(new Sealed(contents, checksum(contents)));
     return new ShardExport() {
       private int sent;
+      private boolean closed;
 
       @Override
       public Contents contents() {
@@ -51,6 +52,9 @@ final class MemoryCopy {
 
       @Override
       public CompletableFuture<Piece> next() {
+        if (closed) {
+          return CompletableFuture.failedFuture(new IOException("the export is closed"));
+        }
         int from = sent;
         sent += Math.min(pieceBytes, file.length - from);
         var piece = new Piece(Arrays.copyOfRange(file, from, sent), sent == file.length);
@@ -58,7 +62,9 @@ final class MemoryCopy {
       }
 
       @Override
-      public void close() {}
+      public void close() {
+        closed = true;
+      }
     };
   }
 
