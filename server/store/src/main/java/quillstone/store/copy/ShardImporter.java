@@ -87,7 +87,11 @@ public final class ShardImporter implements ShardImport {
 
   @Override
   public CompletableFuture<Void> finish() {
-    return step(this::collect).thenCompose(built -> committer.replace(shards, built));
+    // The importing thread must not wait for the checks, since other imports need it.
+    return step(() -> received.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(checks -> CompletableFuture.allOf(checks).exceptionally(_ -> null))
+        .thenCompose(_ -> step(this::collect))
+        .thenCompose(built -> committer.replace(shards, built));
   }
 
   @Override
