@@ -13,6 +13,9 @@ Every order of the parts would find the latter, but six parts have 720.
 It remembers failures, with the positions taken that another word could have had. So the work grows exponentially only where many parts fit the same words, and the deadline then ends it.
 A connector of a sentence or paragraph now limits the distance between its two neighbours, and not the gaps of the whole chain.
 
+**A wrong guess.** We took a match to be no shorter than its parts together. In `"court of the state" /3 supreme`, "supreme" may have the place of a stop word.
+The slack was then below zero, and the frequency infinite or negative, so hits were misranked or dropped. Such a match now counts as one without slack.
+
 **Cost.** Microseconds to find all matches in a made-up text of 3,000 words: the best of 200 rounds, by turns, from a loop that is not committed. Reading the positions and the text comes on top.
 
 | each word's share of the text | distance | Lucene | with bisection | from the last place, as built |

@@ -93,7 +93,8 @@ final class ChainFinder extends RuleFinder {
         }
         // A passage may cost a read of the text, so it is asked about last.
         if (from > unshrunk && root.fitsPassage(matchStart, to)) {
-          found.add(matchStart, to + 1, to + 1 - matchStart - root.minLength);
+          // A match is shorter than its parts if one has the place of another's stop word.
+          found.add(matchStart, to + 1, Math.max(0, to + 1 - matchStart - root.minLength));
           if (firstOnly) {
             break;
           }

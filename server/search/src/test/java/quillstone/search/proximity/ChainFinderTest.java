@@ -19,6 +19,7 @@ import quillstone.model.search.ProximityRule.Connector;
 import quillstone.model.search.ProximityRule.Near;
 import quillstone.model.search.ProximityRule.Order;
 import quillstone.model.search.ProximityRule.Passage;
+import quillstone.model.search.ProximityRule.Widened;
 import quillstone.model.search.ProximityRule.Word;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
@@ -33,6 +34,15 @@ class ChainFinderTest {
 
     assertThat(find(chain, "xax")).isEmpty();
     assertThat(find(chain, "abxa")).containsExactly("0-2", "1-4");
+  }
+
+  @Test
+  void wordsInThePlacesOfAPhrasesStopWordsMakeAnOrdinaryMatch() {
+    var phrase = new Near(List.of(word("a"), new Widened(word("b"), 2, 0)), Order.ORDERED, 0);
+    var chain = new Chain(List.of(phrase, word("c"), word("d")), List.of(FAR, FAR));
+
+    assertThat(find(chain, "acxbd")).containsExactly("0-5");
+    assertThat(find(chain, "acdb")).containsExactly("0-4");
   }
 
   @Test
@@ -80,6 +90,7 @@ class ChainFinderTest {
       }
       Extents found = finder.find(ChainFinderTest::joins, false);
       assertThat(finder.shape().maxFrequency(counts)).isGreaterThanOrEqualTo(found.frequency());
+      assertThat(found.frequency()).isBetween(0f, (float) found.count());
       return IntStream.range(0, found.count())
           .mapToObj(i -> found.start(i) + "-" + found.end(i))
           .toList();
