@@ -1,6 +1,6 @@
 # Every promise, checked under faults
 
-A tester, a model that wrote none of the product, listed what the brief and the manual promise. It recorded what clients sent and got back while nodes failed, and held each record against that list.
+A tester, a model that wrote none of the product, listed what the requirements and the manual promise. It recorded what clients sent and got back while nodes failed, and held each record against that list.
 All runs shared six cores of a busy machine, once each. They show safety and progress, and nothing of speed.
 
 ## The promises

@@ -4,7 +4,7 @@
 
 **Cause.** Versioned writes of one id run one after another. The one whose survey was under way when the bulk's `timeout` ended got 503, since any unanswered survey counted as a missing majority.
 
-**Fix.** A first survey that begins in the last quarter of the time leaves the reason as overload, which is a 429. The lead also said that such a bulk runs out of its default time. It does not: each write counts as progress.
+**Fix.** A first survey that begins in the last quarter of the time leaves the reason as overload, which is a 429. It was also suspected that such a bulk runs out of its default time. It does not: each write counts as progress.
 
 **Cost.** None.
 

@@ -24,7 +24,7 @@ commands of a restore only ever move it forward.
 A paused *coordinator* could do the same, by reading: it would make its read only when it woke. So once
 the precondition is fixed, it checks that the client is still connected and has waited under 9 s.
 
-The lead that a drain counts dead nodes among the three that must stay is true, and harmless: the
+The suspicion that a drain counts dead nodes among the three that must stay is true, and harmless: the
 replicas stay where they are and the status says so (`PlannerTest`).
 
 **Cost.** One read before each command. Commands that are given at the same moment take turns.
