@@ -153,8 +153,9 @@ final class Pass {
         !new CandidateScorer(root, searched)
             .offerUnlessTied(batch, top, MAX_TIES * covered / (searched.to() - from));
     clause.lookUpIn(null);
-    // The id of a floor that nothing has beaten leaves few winners already.
-    if (isTied && !top.isAtFloorsId()) {
+    // The id of a floor that nothing has beaten leaves few winners already, and earlier pages have
+    // had the lowest ids.
+    if (isTied && !top.isAtFloorsId() && top.forgetsLosers()) {
       offerLowestIds(clause, batch, top, SPARE_WINNERS * top.limit() / likeThese);
     }
   }

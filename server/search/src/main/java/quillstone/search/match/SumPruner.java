@@ -102,7 +102,8 @@ final class SumPruner {
     boolean waits = !plan.areConstant && bar.awaits(this);
     DocBatch batch = DocBatch.ofThread();
     batch.start();
-    while (batch.takeNext(window, waits && bar.meetsTies() ? MAX_AMONG_TIES : DocBatch.CAPACITY)) {
+    while (batch.takeNext(
+        window, waits && bar.meetsTies() ? mostAmongTies(bar) : DocBatch.CAPACITY)) {
       setBounds(batch, sums);
       if (!waits) {
         plan.refine(batch, bar.need());
@@ -110,7 +111,7 @@ final class SumPruner {
         continue;
       }
       survivors.addAll(batch);
-      int most = bar.meetsTies() ? MAX_AMONG_TIES : MAX_SURVIVORS;
+      int most = bar.meetsTies() ? mostAmongTies(bar) : MAX_SURVIVORS;
       if (survivors.size() > most) {
         offerUntil(most / 2, bar);
         bar.removeTies(window);
@@ -132,6 +133,11 @@ final class SumPruner {
       offer(batch, bar);
       survivors.retainFrom(bar.need());
     }
+  }
+
+  /** Removing ties takes a look at the whole window, so more hits come in larger batches. */
+  private static int mostAmongTies(Bar bar) {
+    return bar.limit() <= MAX_AMONG_TIES ? MAX_AMONG_TIES : firstBatch(bar);
   }
 
   private static int firstBatch(Bar bar) {
