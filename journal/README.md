@@ -86,6 +86,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Ranking in passes from the shortest lists](ranking-in-passes.md)
 - [Ordered shards, flat lists and more pairs](full-size-shards.md)
 - [Sums in bytes, and why a search with no floor did not halve](sums-in-bytes.md)
+- [Ties, totals, and what a ranking's fixed costs are](fixed-costs-of-ranking.md)
 - [Long disjunctions](long-disjunctions.md)
 - [Phrases without positions](phrases-without-positions.md)
 - [Ranking waits for memory, so overlap the misses](overlapping-cache-misses.md)
