@@ -88,17 +88,17 @@ Ranges alone, patterns, ids and slop cost up to twice as much in two scans, so t
 
 ## The worst queries
 
-These are times Lucene's CPU, in [the hunt](query-hunt.md) on 116,000 passages, where the young table is built: one run before, and three at `6fcd6a71`. None of 261,451 answers differed.
+These are times Lucene's CPU, in [the hunt](query-hunt.md) on 116,000 passages, where the young table is built: one run before, and three with the ranker of `e06eeaf4`. None of 777,012 answers differed.
 
 | kind | before | after |
 | --- | --- | --- |
 | A filter with optional words | 3.5 | under 1.8 |
-| Eight required groups | 3.4 | 1.9 to 2.0 |
-| A later page of title ties, before the mend above | 2.4 | 3.3 to 3.8 |
-| One common keyword | 2.9 | 3.0 to 3.2 |
-| 10,000 hits within ties | 2.8 | 2.8 to 3.0 |
+| Eight required groups | 3.4 | under 1.8 |
+| A later page of title ties | 2.4 | 1.0 |
+| One common keyword | 2.9 | 2.8 |
+| 10,000 hits within ties | 2.8 | 2.9 to 3.2 |
 
-The table now gives a query back before it scores thousands of survivors, and sweeps a long query once and not for each trial. **The target of 2 is still missed**, by six to eight of 249 kinds.
+The table now gives a query back before it scores thousands of survivors, and sweeps a long query once and not for each trial. **The target of 2 is still missed**, by four or five of 249 kinds.
 
 ## What is left
 
