@@ -42,6 +42,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Reindexing under load](reindexing.md)
 - [Why five controllers formed no cluster of 975 nodes](thousand-nodes.md)
 - [When a node starts to search, and how it stops](starting-and-stopping.md)
+- [What a restart and a rebuild wait for](restarts-and-rebuilds.md)
 
 ## The query path
 
