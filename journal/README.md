@@ -181,6 +181,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [The standard workload](standard-workload.md)
 - [The wide workload](wide-workload.md)
 - [The baseline](baseline.md)
+- [Compare builds at the same rates, and count the pauses](final-timings.md)
 - [Service while nodes fail](availability-of-the-first-index.md)
 - [Search features beside OpenSearch](features-of-the-first-index.md)
 - [Long runs and backups with the first index](figures-of-the-first-index.md)

@@ -33,7 +33,15 @@ A node that holds data has a client thread for every four cores. Its rounds grow
 - **Why the machine's load.** A client that waits for each answer loses throughput to any pace while cores are idle. We first looked for a signal in the requests alone: the peak of those in flight, or the connections in use.
   A fixed number of clients that spread their requests over six nodes would push either one up with no end. The load falls as soon as the pace leaves cores idle, and takes the pace down with it.
 
-**It has not yet raised goodput.** With it and other changes, [a query took a tenth less CPU than at `f9b1651`](runs/one-machine.md), and the same rates were met.
-Under faults the median was about 50 ms against 30, which leaves less of the deadline for a pause. The rule was not timed apart from those changes.
+**By itself the rule saves CPU, and has not raised goodput by a whole step.** [By turns with rounds held at an eighth](final-timings.md#what-limits-goodput), both met 18,000 and missed 21,000. These are the runs whose host was quiet.
+
+| *unique* | longer rounds, one run | an eighth, two runs |
+| --- | --- | --- |
+| CPU for a query at 18,000, ms | 1.17 | 1.32, 1.28 |
+| good at 24,000 | 97.0% | 86.8%, 88.9% |
+| good at 14,000 with faults; the median, ms | 99.4%; 53 | 95.8%, 99.2%; 49, 39 |
+| good at 16,000 with faults | 91.6% | 87.5%, 89.5% |
+
+About a third of that difference in CPU is merges that fell in other steps. We had feared that the higher median would cost goodput under faults. It did not, so the rule stays.
 
 **Wrong guess.** That the cost was in what a request does. No part of that profile is over a tenth of it, but for the system call that sends the answer.
