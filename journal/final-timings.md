@@ -5,7 +5,7 @@
 
 Unless it says otherwise, a run is of six new nodes, 1 million documents in 1,000 shards, and the driver, on a virtual 32-core AMD EPYC machine that ran nothing else. Each section had a machine of its own.
 *Steal* is the share of the time for which its cores waited for its host's. Cells are percentages of good queries, in bold if the rate was met, with a write p99 over 250 ms in brackets.
-Every answer was checked, and each run of `steps` on Quillstone ended with 10 answers audited at rest. None was stale or wrong.
+Every answer was checked, and each run of `steps` on Quillstone ended with 10 or 20 answers audited at rest. None was stale or wrong.
 
 ## What the seed had done to earlier figures
 
@@ -96,3 +96,47 @@ The same runs began with 9,000 a second, from 10 s after the load, with no switc
 | slowest response, ms | 62 | 254 | 281 | 234 | 231 |
 
 Three earlier runs of `1cd4b55b` had a starved host. With 9% of steal, *pages* were 32 to 54% good at those rates. With 3%, TLS was 57 to 84% good. With 2%, the one-core nodes served 810 to 1,970 of 2,000 to 40,000 offered.
+
+## Beside the releases
+
+`6880e6d3`, `f9b1651` and `9d5cacf5` ran by turns in that order, three times, and the last drove them all. `6880e6d3` had only the first two phases. The runs checked 23.9 million answers and audited 180.
+
+```sh
+perf/scripts/steps [--build DIR] unique:40:10:14000,18000,21000,24000 unique+faults:8:18:8000,12000,14000 \
+  busy:8:10:18000,21000,24000,27000 busy+faults:8:12:12000,14000,16000
+```
+
+Clean steps lasted 10 s. The faulty ones of *unique* lasted 18 s and had 2, 5 and 4 pauses, and those of *busy* lasted 12 s and had 1, 1 and 2.
+
+| *unique* | steal | load, documents a second | 14,000 | 18,000 | 21,000 | 24,000 | faults, 8,000 | 12,000 | 14,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `9d5cacf5` | 0 | 56,400 | **100** | **100** | 97.5 | 88.8 | **100** | 100 (479) | 99.5 |
+| | 0 | 55,900 | **100** | **100** | 99.7 | 87.4 (301) | 99.7 | 100 (324) | 99.6 |
+| | 1.0% | 60,000 | **100** | **100** | 92.6 (313) | 83.4 | 99.87 | 100 (301) | 96.0 |
+| `f9b1651` | 0.1% | 58,800 | **99.999** | **99.999** | 97.1 (408) | 85.1 | **100** | **99.985** | 97.5 |
+| | 0.1% | 65,700 | **100** | **100** | **99.92** | 94.1 | **100** | **100** | 98.0 |
+| | 0.4% | 68,600 | **100** | **100** | 98.5 | 98.0 | **100** | 97.2 (492) | 96.7 |
+| `6880e6d3` | 1.0% | 55,400 | 6.0 | 9.3 | 20.6 | 35.6 | 44.9 | 24.5 | 17.2 |
+| | 0 | 63,800 | 9.5 | 27.1 | 34.1 | 37.3 | 52.5 | 29.1 | 26.1 |
+| | 0.1% | 65,200 | 7.5 | 7.0 | 14.8 | 45.9 | 68.5 | 45.7 | 35.8 |
+
+| *busy* | 18,000 | 21,000 | 24,000 | 27,000 | faults, 12,000 | 14,000 | 16,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `9d5cacf5` | **100** | **100** | 92.2 | 78.0 (334) | **99.99** | 99.2 | 93.6 |
+| | **100** | **99.94** | 96.4 | 89.9 | **99.998** | **99.92** | 93.7 |
+| | **100** | **99.98** | 93.0 (291) | 94.3 | **100** | **99.99** | 95.1 |
+| `f9b1651` | **100** | 98.7 | 88.6 | 76.5 | **100** | **99.997** | 94.7 |
+| | **100** | **100** | 92.0 (395) | 87.5 | **99.997** | **99.999** | 94.6 |
+| | **99.997** | 96.9 | 96.5 | 87.6 | **100** | **99.999** | 81.4 (352) |
+
+| range of the three runs | CPU for a query, ms | `f9b1651`'s | median, ms | `f9b1651`'s | write p99, ms | `f9b1651`'s |
+| --- | --- | --- | --- | --- | --- | --- |
+| *unique*, 18,000 | 1.19 to 1.24 | 1.29 to 1.42 | 13 to 25 | 11 to 18 | 72 to 92 | 57 to 91 |
+| with faults, 12,000 | 1.65 to 1.81 | 1.90 to 2.10 | 26 to 32 | 19 to 41 | 301 to 479 | 113 to 492 |
+| *busy*, 21,000 | 1.08 to 1.13 | 1.26 to 1.32 | 25 to 28 | 25 to 31 | 114 to 139 | 131 to 193 |
+| with faults, 14,000 | 1.64 to 1.78 | 1.83 to 1.96 | 40 to 53 | 27 to 36 | 99 to 122 | 94 to 100 |
+
+- **A query takes about a tenth less CPU than in `f9b1651`, and only clean *busy* met a higher rate for it.** Loads were 4 to 15% slower.
+- **By the rule for goodput, *unique* with faults did worse.** At 12,000 all queries but one were good, and writes missed in every run. That is the step that stops n3. These runs did not record who led, so they do not rule out that elections have become slower.
+  Two runs also missed 8,000, the step in which nodes first meet slow shards. `f9b1651` never did.
+- **`6880e6d3` refused most searches,** with or without steal. It was never offered a lower rate to warm up at, so this is not its goodput. We did not look for the cause.
