@@ -152,7 +152,7 @@ final class Topology {
   }
 
   long tickNanos() {
-    return Math.max(tickNanos, roundNanos.getAsLong());
+    return quillstone.model.runtime.Knobs.on(0) ? tickNanos : Math.max(tickNanos, roundNanos.getAsLong());
   }
 
   boolean hasRelays() {
