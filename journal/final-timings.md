@@ -47,7 +47,7 @@ The pauses follow from the corpus's seed, the number of earlier commands, and th
 
 ## Seven switches that gained nothing
 
-A trial on `1cd4b55b` set seven switches anew every 2 s, each on for half of the time and independently of the others. Three runs with no steal each had 80 s at 21,000 *unique* queries a second, and 96 s at 14,000 with slow shards and ten pauses.
+The commit "Try seven switches at random while a full machine serves", run on top of `1cd4b55b`, set seven switches anew every 2 s, each on for half of the time and independently of the others. Three runs with no steal each had 80 s at 21,000 *unique* queries a second, and 96 s at 14,000 with slow shards and ten pauses.
 They were 99.57, 99.59 and 99.35% good clean, and 99.48, 99.35 and 99.44% with faults. Cells are a switch's mean effect over those 264 periods.
 
 | switch | median | p99 | write p99 | misses in 1,000 |

@@ -243,7 +243,7 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   private boolean needsHelp() {
-    double patience = Math.min(1 + load.lastBusyThreads(), quillstone.model.runtime.Knobs.on(1) ? 1 : MAX_PATIENCE);
+    double patience = Math.min(1 + load.lastBusyThreads(), MAX_PATIENCE);
     int working = freshWorking();
     return working < parallelism
         && (double) (fresh.size() * meanNanos) > working * patience * WORTH_WAKING_NANOS;

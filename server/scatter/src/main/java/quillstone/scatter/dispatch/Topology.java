@@ -152,7 +152,7 @@ final class Topology {
   }
 
   long tickNanos() {
-    return quillstone.model.runtime.Knobs.on(0) ? tickNanos : Math.max(tickNanos, roundNanos.getAsLong());
+    return Math.max(tickNanos, roundNanos.getAsLong());
   }
 
   boolean hasRelays() {

@@ -186,7 +186,7 @@ final class QueryWindow {
   }
 
   private double aimNanos(long timeoutNanos) {
-    return Math.clamp(unqueuedNanos + QUEUED_NANOS, LEAST_AIM_NANOS, MOST_AIM_NANOS) * (quillstone.model.runtime.Knobs.on(2) ? 1.5 : 1)
+    return Math.clamp(unqueuedNanos + QUEUED_NANOS, LEAST_AIM_NANOS, MOST_AIM_NANOS)
         * Math.clamp((double) timeoutNanos, 1, FULL_TIME_NANOS)
         / FULL_TIME_NANOS;
   }

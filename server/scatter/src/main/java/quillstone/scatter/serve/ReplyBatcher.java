@@ -148,7 +148,7 @@ final class ReplyBatcher {
    */
   private long lingerNanos(long fromNanos) {
     long wantedNanos = Math.max((fromNanos - arrivedNanos) / 4, jobs.size() * JOB_NANOS);
-    return Math.clamp(wantedNanos, MIN_LINGER_NANOS, quillstone.model.runtime.Knobs.on(3) ? 3_000_000 : MAX_LINGER_NANOS);
+    return Math.clamp(wantedNanos, MIN_LINGER_NANOS, MAX_LINGER_NANOS);
   }
 
   private void startLingering() {
