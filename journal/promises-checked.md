@@ -37,8 +37,10 @@ Names in capitals are [the checker's](../docs/internals/checker.md). *New* marks
 | 2 | A scroll or point in time through an alias stayed on the old index after a swap, and showed deleted and redacted documents. | `EXPORTS`, in its first run | Fixed in `a3c09692` |
 | 3 | A coordinator that was cut from the controllers alone searched by an old alias or filter for as long as the cut lasted, and showed deleted and embargoed documents. | A script, after a sentence of the manual that contradicted the promises | Fixed in `b209006a` |
 | 4 | [Deleting an index while a node is away holds up every receipt.](bugs/deleting-an-index-while-a-node-is-away-holds-up-every-receipt.md) | Seed 105 | Open |
-| 5 | Such a coordinator said that a deleted index already exists. | Seed 109 | Open |
+| 5 | Such a coordinator said that a deleted index already exists. | Seed 109 | Fixed in `783aeed5` |
 | 6 | A write with an external version can get 500 with one node down, while indices are created and deleted every few milliseconds. | [The simulation](#the-simulation) | Open |
+| 7 | After `override accept-loss`, a replica can stay at "recovered, and waiting to record it". The other two serve. | [The simulation](#the-simulation) | Open |
+| 8 | [On full cores, erasure stays overdue](#erasure-that-stays-overdue) and health yellow. | Seeds 42, 106 and 120 | Open |
 
 No check of the main index's reads and writes failed in any run. Every wrong answer came from the layer that turns names into indices.
 
@@ -60,6 +62,13 @@ Heaps were 512 MB, and rates 40 to 300 searches a second. Every run had races of
 | `335086bb` | 108 | 4, relays | A lost node, a cold start, another cluster's node, a bulk load | 43,267 | 0 |
 | `335086bb` | 109 | 6, lineages, reindex | A cut from the controllers | 9,767 | 4, finding 5 |
 | `caacc512` | 111 | 4, reindex, two builds side by side | A rolling restart, cuts, pauses, a killed rack | 73,027 | 0 |
+| `caacc512` | 112 | 6, relays, reindex | Cuts, also from the controllers; pauses; a stalled leader | 86,535 | 0 |
+| `75cb3ea0` | 120 | 3, reindex, on two cores | A whole rolling upgrade, after which the feature version rose | 21,436 | 1 of `PROGRESS`, finding 8 |
+| `75cb3ea0` | 42 | 4, lineages | Short pauses, one-way cuts | 36,743 | 0 |
+| `3dc7b4ee` | 121 | 4, lineages, reindex | Cuts, all four disk errors, old and empty disks, kills | 80,129 | 0 |
+| `3dc7b4ee` | 122 | 4, relays, small memory | Stale replicas, an empty disk, damaged and old segments, failed reads, a lost node | 87,737 | 0 |
+
+Seed 120 shared its two cores with a second cluster for its last minutes. It gave no wrong answer, but ended before its last reading of every id, and was not repeated.
 
 *Small memory* is a budget of 26 MB a node, set by `-Dquillstone.nodesOnMachine=1300`. The checker's own documents took only 8 MB of it, so a second client loaded 16 million words more and kept searching them, and the pool stayed full. Pinned memory twice showed as 46 to 47 MB, well over so small a budget. We did not look for the cause.
 
@@ -101,6 +110,8 @@ Each release wrote 12,000 ids on three nodes, with puts, deletes, takedowns and 
 | `f9b1651` | A stop | 9,615, 758 | 9,823, 758 | 0 |
 | `6880e6d3` | `kill -9` during writes | 9,209, 935 | 9,798, 770 | 0 |
 
+`75cb3ea0` gave the same results on the same files.
+
 ## The simulation
 
 Seeds begin at 5,000,000.
@@ -110,11 +121,17 @@ Seeds begin at 5,000,000.
 | `e0c97ec2` | small | 100,000 | 0 |
 | `e0c97ec2` | conditions | 20,000 | 0 |
 | `e0c97ec2` | collections | 13,786, when it was ended after 44 minutes | 5 |
+| `caacc512` | erasure | 10,000 | 0 |
+| `caacc512` | restore | 10,000 | 0 |
+| `caacc512` | override | 20,000 | 2 |
+| `caacc512` | wide | 300 | 0 |
 
-All five are of `SERVICE_WITH_ONE_NODE_DOWN`: a write got an honest 500, and nothing was wrong or lost.
+The five of collections are of `SERVICE_WITH_ONE_NODE_DOWN`: a write got an honest 500, and nothing was wrong or lost.
 
 - In 5001671, 5004314, 5008391 and 5011082 it had an external version. In the two traces that we followed, its group changed view every few milliseconds, as other indices came and went and one node kept failing. Each view made the write claim its id again, until it ran out of doubts or of time. This is finding 6.
 - In 5004605, one-way cuts had severed the controllers' leader in both directions. The model of Raft deposes only a leader that is stopped or *isolated*, so nobody could record a mark. That is a fault of the model, and is not mended.
+
+The two of overrides, 5009387 and 5009467, are of `PROGRESS_AFTER_HEALING`, and are finding 7. In each, a replica that an override had left out reported `Predates`, and then never sent `Recovered` for some of its shards in the 30 s that remained. `Recovery` was `finishing`, so either its discard of a superseded copy or its `recordKnowledge` never led on. We did not find out which.
 
 ### A second reading of the oracle
 
