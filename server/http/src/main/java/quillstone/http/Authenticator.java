@@ -14,6 +14,11 @@ public interface Authenticator {
    */
   @Nullable Caller identify(@Nullable String authorization);
 
+  /** Whether the key of a caller that was let in has since been revoked. Any thread may call it. */
+  default boolean isRevoked(Caller caller) {
+    return false;
+  }
+
   /** Why no caller at all is let in just now, if that is so. Any thread may call it. */
   default Optional<String> obstacle() {
     return Optional.empty();

@@ -11,14 +11,19 @@ import java.util.Set;
  * @param name what a takedown's receipt records
  * @param indices the names and patterns of the only indices and aliases that it may use, or none
  *     for all
+ * @param key a fingerprint that tells its key from any other of the same name, or 0 if it has none
  */
-public record Caller(String name, Set<Access> granted, List<String> indices) {
+public record Caller(String name, Set<Access> granted, List<String> indices, long key) {
   /** Anyone at all, on a node that asks for no key. */
   public static final Caller ANONYMOUS = new Caller("anonymous", EnumSet.allOf(Access.class));
 
   public Caller {
     granted = Set.copyOf(granted);
     indices = List.copyOf(indices);
+  }
+
+  public Caller(String name, Set<Access> granted, List<String> indices) {
+    this(name, granted, indices, 0);
   }
 
   public Caller(String name, Set<Access> granted) {

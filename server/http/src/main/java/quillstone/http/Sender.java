@@ -5,7 +5,6 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObject;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import quillstone.model.document.Requester;
 
 /**
@@ -67,22 +66,6 @@ public final class Sender implements Requester {
    */
   public Requester givingUpAfterStallOf(Duration stall) {
     return unless(stalledNanos -> stalledNanos >= stall.toNanos());
-  }
-
-  private Requester unless(LongPredicate gone) {
-    return new Requester() {
-      @Override
-      public CompletableFuture<Boolean> stillWaits(long stalledNanos) {
-        return Sender.this
-            .stillWaits(stalledNanos)
-            .thenApply(waits -> waits && !gone.test(stalledNanos));
-      }
-
-      @Override
-      public void onHangUp(Runnable listener) {
-        Sender.this.onHangUp(listener);
-      }
-    };
   }
 
   /**

@@ -139,7 +139,7 @@ final class CoordinatorRole {
             new ClientAccess(collections, new Indices(collections), contact, coordinator),
             new AutoCreation(collections, () -> new Parameters(controllers.state().settings())));
     var copies = new WholeCopies(collections, indices, listings);
-    var jobs = new LocalJobs(network.self());
+    var jobs = new LocalJobs(network.self(), keys);
     var status = new StatusView(controllers, collection);
     var stats = new IndexStatsReader(status, usages);
     // On one core the searches take turns with the compiler and the warm-up.

@@ -114,7 +114,10 @@ record ApiKeys(int format, List<Entry> keys, List<String> revoked) {
   Map<String, Caller> callers() {
     Map<String, Caller> byHash = new HashMap<>();
     keys.forEach(
-        key -> byHash.put(key.sha256, new Caller(key.name, key.scope.grants(), key.indices)));
+        key ->
+            byHash.put(
+                key.sha256,
+                new Caller(key.name, key.scope.grants(), key.indices, fingerprint(key.sha256))));
     revoked.forEach(byHash::remove);
     return byHash;
   }

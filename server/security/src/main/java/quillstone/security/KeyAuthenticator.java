@@ -54,6 +54,11 @@ final class KeyAuthenticator implements Authenticator {
   }
 
   @Override
+  public boolean isRevoked(Caller caller) {
+    return revocations.isRevoked(caller.key());
+  }
+
+  @Override
   public Optional<String> obstacle() {
     if (list.callers() == null) {
       return Optional.of(UNREADABLE);

@@ -19,7 +19,7 @@ public final class Timeouts {
   private static final Duration BEFORE_A_RESEND = Duration.ofSeconds(25);
 
   /** The stock Python client gives up after 10 s. */
-  static final Duration BEFORE_ANY_GIVES_UP = Duration.ofSeconds(9);
+  public static final Duration BEFORE_ANY_GIVES_UP = Duration.ofSeconds(9);
 
   private Timeouts() {}
 
@@ -42,13 +42,17 @@ public final class Timeouts {
       // It would be stored twice if its client sent it again.
       nanos = requireLeft(Math.min(nanos, BEFORE_A_RESEND.toNanos() - sender.silentNanos()));
     }
+    return WriteTerms.within(nanos).onBehalfOf(requesterOfOne(request));
+  }
+
+  /** Whom a request is for that sends its client nothing before its answer. */
+  public static Requester requesterOfOne(Request request) {
     long silenceNanos =
         Math.clamp(
             request.parameters().timeout(byDefault(request, 1)).toNanos(),
             BEFORE_ANY_GIVES_UP.toNanos(),
             BEFORE_A_RESEND.toNanos());
-    return WriteTerms.within(nanos)
-        .onBehalfOf(sender.givingUpAfterSilenceOf(Duration.ofNanos(silenceNanos)));
+    return request.sender().givingUpAfterSilenceOf(Duration.ofNanos(silenceNanos));
   }
 
   /** Whom a bulk is for. */

@@ -112,8 +112,14 @@ public final class Indices {
    */
   <T> CompletableFuture<T> withConfirmed(
       Request request, Function<IndexNames, CompletableFuture<T>> action) {
+    return withConfirmed(IndexChanges.termsOf(request).timeoutNanos() / 2, action);
+  }
+
+  /** The same, where the controllers have so long. The action may block. */
+  public <T> CompletableFuture<T> withConfirmed(
+      long timeoutNanos, Function<IndexNames, CompletableFuture<T>> action) {
     return withLatest(
-        IndexChanges.termsOf(request).timeoutNanos() / 2,
+        timeoutNanos,
         latest -> {
           latest.requireConfirmed();
           return action.apply(latest);

@@ -1,6 +1,7 @@
 package quillstone.model.document;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 
 /**
  * Whoever waits for the outcome of some writes. A client that gives up may send them again
@@ -30,4 +31,21 @@ public interface Requester {
 
   /** The listener runs on any thread, and at once if it has hung up already. */
   void onHangUp(Runnable listener);
+
+  /** This one, also taken to have gone if the test says so of the time stalled. */
+  default Requester unless(LongPredicate gone) {
+    return new Requester() {
+      @Override
+      public CompletableFuture<Boolean> stillWaits(long stalledNanos) {
+        return Requester.this
+            .stillWaits(stalledNanos)
+            .thenApply(waits -> waits && !gone.test(stalledNanos));
+      }
+
+      @Override
+      public void onHangUp(Runnable listener) {
+        Requester.this.onHangUp(listener);
+      }
+    };
+  }
 }

@@ -12,7 +12,8 @@ import quillstone.model.wire.Added;
  * @param restored whether this is a backup's put or deletion record, which yields to what clients
  *     have written
  * @param fields see {@link Version#fields}
- * @param condition only {@link Condition.NotNewer} goes with an external version
+ * @param condition only {@link Condition.NotNewer} goes with an external version. A takedown's is
+ *     checked against the version that it reads, and it outranks a write that overlaps it
  */
 public record Write(
     Action action,
@@ -28,7 +29,7 @@ public record Write(
     }
     if (condition != null
         && (restored
-            || action == Action.TAKEDOWN
+            || (action == Action.TAKEDOWN && !(condition instanceof Condition.Unchanged))
             || (condition instanceof Condition.NotNewer) != (externalVersion != 0))) {
       throw new IllegalArgumentException("this write cannot have the condition " + condition);
     }

@@ -47,7 +47,8 @@ public record ByQueryApi(Indices indices, LocalJobs jobs) {
             "POST",
             "/{index}/_" + verb + "_by_query",
             access,
-            request -> indices.withLatest(names -> start(request, names, verb, action)))
+            request ->
+                JobStart.confirmed(indices, request, names -> start(request, names, verb, action)))
         .taking(JobOptions.PARAMETERS)
         .taking(QueryParser.PARAMETERS)
         .taking(IndexSelection.PARAMETERS)
@@ -63,18 +64,24 @@ public record ByQueryApi(Indices indices, LocalJobs jobs) {
     JobOptions options = JobOptions.read(url, body);
     int batchSize = JobOptions.batchSize(url, "scroll_size");
     BiFunction<String, byte[], Write> write = writesOf(action, body, request.caller());
+    IndexSelection selection = IndexSelection.of(url);
+    Caller caller = request.caller();
     List<Matches> all =
         Matches.in(
-            names.toChange(IndexSelection.of(url), request.caller()), queryOf(url, body, action));
+            IndexBinding.all(indices, names, now -> now.toChange(selection, caller)),
+            queryOf(url, body, action));
     body.finish();
     if (url.flag("dry_run", false)) {
-      return completedFuture(
-          preview(all, url.count("dry_run_size", USUALLY_PREVIEWED, MAX_PREVIEWED)));
+      long maxDocs = options.limits().maxDocs();
+      int size =
+          (int) Math.min(maxDocs, url.count("dry_run_size", USUALLY_PREVIEWED, MAX_PREVIEWED));
+      return completedFuture(jobs.preview(size, () -> preview(all, size, maxDocs)));
     }
     return jobs.start(
         "indices:data/write/" + verb + "/byquery",
         verb + "-by-query " + all.stream().map(matches -> matches.index().name()).toList(),
-        request.caller(),
+        request,
+        all.stream().map(Matches::binding).toList(),
         options,
         job -> {
           // Nothing is changed unless every shard of every index has answered.
@@ -84,7 +91,7 @@ public record ByQueryApi(Indices indices, LocalJobs jobs) {
                   matches.walk(
                       batchSize,
                       job,
-                      new MatchChanger(indices, matches, job, action, write)::change));
+                      ids -> new MatchChanger(matches, job, action, write).change(ids)));
         });
   }
 
@@ -113,10 +120,11 @@ public record ByQueryApi(Indices indices, LocalJobs jobs) {
     }
   }
 
-  private static Response preview(List<Matches> all, int size) {
+  private static Response preview(List<Matches> all, int size, long maxDocs) {
     ObjectNode json = JsonNodeFactory.instance.objectNode().put("dry_run", true);
     ArrayNode shown =
-        json.put("total", all.stream().mapToLong(Matches::count).sum()).putArray("hits");
+        json.put("total", Math.min(maxDocs, all.stream().mapToLong(Matches::count).sum()))
+            .putArray("hits");
     for (Matches matches : all) {
       matches
           .first(size - shown.size())

@@ -9,17 +9,16 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import quillstone.api.index.Indices;
 import quillstone.http.ApiException;
 
 /** One job's progress, in the shape of OpenSearch's answer. Thread-safe. */
 public final class JobProgress {
-  /** Each has about a megabyte of documents under way. */
   private static final int WORKERS = 8;
 
   private static final int MAX_FAILURES = 100;
@@ -43,20 +42,35 @@ public final class JobProgress {
    */
   public record Limits(boolean pastConflicts, long maxDocs, double perSecond) {}
 
+  /**
+   * What its node gives a job. A thread that needs both rooms enters that of the ids first.
+   *
+   * @param bindings checked between batches, so that a slow job ends as soon as one fails
+   * @param ids the room for the batches of a walk by query
+   * @param sources the room for the documents that are being copied or indexed again
+   */
+  record Means(JobMandate mandate, List<IndexBinding> bindings, PageRoom ids, PageRoom sources) {}
+
   private final Limits limits;
+  private final Means means;
   private final long startNanos = System.nanoTime();
-  private final CountDownLatch stopped = new CountDownLatch(1);
   private final Map<Count, Long> counts = new EnumMap<>(Count.class);
   private final ArrayNode failures = JsonNodeFactory.instance.arrayNode();
   private long total;
   private long admitted;
+
+  /** What the throttle has let pass: the admitted, and whole batches for those being read. */
+  private long booked;
+
   private long batches;
   private long throttledNanos;
   private int status = 200;
+  private boolean stopped;
   private boolean cancelled;
 
-  public JobProgress(Limits limits) {
+  JobProgress(Limits limits, Means means) {
     this.limits = limits;
+    this.means = means;
   }
 
   /** Does the parts side by side. It begins none after one has thrown, and then throws the same. */
@@ -79,33 +93,99 @@ public final class JobProgress {
         .join();
   }
 
+  /** As {@link #inParallel}, where a part that throws also stops those that are under way. */
+  void inParts(int parts, IntConsumer work) {
+    inParallel(
+        parts,
+        part -> {
+          try {
+            work.accept(part);
+          } catch (RuntimeException e) {
+            halt();
+            throw e;
+          }
+        });
+  }
+
+  Means means() {
+    return means;
+  }
+
+  /** For one batch. Its writes are made only while the job is still wanted. */
+  public Retries retries() {
+    return new Retries(Retries.PATIENCE_NANOS, /* patient= */ true, means.mandate);
+  }
+
   public synchronized void expect(long documents) {
     total = Math.min(limits.maxDocs, total + documents);
   }
 
   /** Whether the job is to begin no further batch. */
   public synchronized boolean isOver() {
-    return stopped.getCount() == 0 || admitted >= limits.maxDocs;
+    return stopped || documentsLeft() <= 0;
   }
 
-  /** As much of a batch as the limits allow, once it is due. */
-  public <T> List<T> admit(List<T> batch) {
-    int count;
-    long waitNanos;
-    synchronized (this) {
-      count = (int) Math.min(batch.size(), limits.maxDocs - admitted);
-      long dueNanos =
-          limits.perSecond < 0 || count == 0 ? 0 : (long) (1e9 * admitted / limits.perSecond);
-      waitNanos = Math.max(0, dueNanos - runningNanos());
-      throttledNanos += waitNanos;
-      admitted += count;
-      batches += count > 0 ? 1 : 0;
+  boolean hasMaxDocs() {
+    return limits.maxDocs != Long.MAX_VALUE;
+  }
+
+  /** Of {@code max_docs}, which only the documents that were changed use up. */
+  synchronized long documentsLeft() {
+    return limits.maxDocs
+        - Stream.of(Count.UPDATED, Count.CREATED, Count.DELETED, Count.TAKEN_DOWN)
+            .mapToLong(count -> counts.getOrDefault(count, 0L))
+            .sum();
+  }
+
+  /**
+   * Waits until a batch of this size is due, and gives false if the job is over. The batch is read
+   * only then, so that it is neither old nor in memory during the wait.
+   */
+  boolean awaitTurn(int size) {
+    while (!isOver()) {
+      means.mandate.require();
+      means.bindings.forEach(IndexBinding::current);
+      if (takeTurnIfDue(size)) {
+        return true;
+      }
+      rest();
     }
+    return false;
+  }
+
+  synchronized boolean takeTurnIfDue(int size) {
+    boolean due = !isOver() && nanosUntilDue() <= 0;
+    booked += due ? size : 0;
+    return due;
+  }
+
+  /** Says how many documents were found in a turn of this size. */
+  synchronized void admit(int found, int size) {
+    booked -= size - found;
+    admitted += found;
+    batches += found > 0 ? 1 : 0;
+    notifyAll();
+  }
+
+  private long nanosUntilDue() {
+    return limits.perSecond < 0 ? 0 : (long) (1e9 * booked / limits.perSecond) - runningNanos();
+  }
+
+  @SuppressWarnings("WaitNotInLoop") // Its caller has the loop, whose other steps hold no lock.
+  private synchronized void rest() {
+    long beforeNanos = runningNanos();
     try {
-      return stopped.await(waitNanos, TimeUnit.NANOSECONDS) ? List.of() : batch.subList(0, count);
+      TimeUnit.NANOSECONDS.timedWait(
+          this, stopped ? 0 : Math.min(nanosUntilDue(), JobMandate.TICK_NANOS));
     } catch (InterruptedException e) {
       throw new CompletionException(e);
     }
+    throttledNanos += runningNanos() - beforeNanos;
+  }
+
+  private synchronized void halt() {
+    stopped = true;
+    notifyAll();
   }
 
   public synchronized void count(Count what) {
@@ -123,7 +203,7 @@ public final class JobProgress {
   }
 
   synchronized ObjectNode stop(ApiException cause) {
-    stopped.countDown();
+    halt();
     // A 429 or a 503 would say that nothing was written.
     boolean passing = cause.status() == 429 || cause.status() == 503;
     status = Math.max(status, passing && admitted > 0 ? 500 : cause.status());
@@ -135,7 +215,7 @@ public final class JobProgress {
 
   synchronized void cancel() {
     cancelled = true;
-    stopped.countDown();
+    halt();
   }
 
   synchronized boolean isCancelled() {
@@ -155,7 +235,10 @@ public final class JobProgress {
   }
 
   synchronized ObjectNode progress() {
-    ObjectNode json = JsonNodeFactory.instance.objectNode().put("total", Math.max(total, admitted));
+    ObjectNode json =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("total", Math.clamp(admitted, total, limits.maxDocs));
     for (Count count : Count.values()) {
       json.put(count.name().toLowerCase(Locale.ROOT), counts.getOrDefault(count, 0L));
     }
@@ -169,7 +252,7 @@ public final class JobProgress {
    * Once the job has ended. A walk is live, so it may have met fewer documents than were counted.
    */
   synchronized ObjectNode result() {
-    total = stopped.getCount() == 0 ? total : admitted;
+    total = stopped ? total : Math.min(admitted, limits.maxDocs);
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("took", TimeUnit.NANOSECONDS.toMillis(runningNanos()))
         .put("timed_out", false)

@@ -5,21 +5,32 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Indices;
 import quillstone.http.ApiException;
+import quillstone.http.Authenticator;
 import quillstone.http.Caller;
+import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Requester;
+import quillstone.model.runtime.HeapShare;
 
 /** The jobs that one coordinator runs, and the results of its latest. Thread-safe. */
 public final class LocalJobs {
@@ -28,14 +39,30 @@ public final class LocalJobs {
 
   private static final int KEPT_RESULTS = 256;
 
+  /** The field of a description that tells whose job it is. Clients are not shown it. */
+  static final String OWNER = "owner";
+
+  /**
+   * Pages are writes on their way, so the rooms are parts of the writes' share: under a third of it
+   * in all.
+   */
+  private static final long SOURCES_BYTES = HeapShare.WRITE_REQUESTS.bytes() / 8;
+
+  /** For each kind of job, and for previews. */
+  private static final long IDS_BYTES = HeapShare.WRITE_REQUESTS.bytes() / 25;
+
+  private static final Pattern MAPPED_FIELD =
+      Pattern.compile("(?:failed to parse )?(field \\[[^]]*])");
+
   /**
    * A job that has not ended.
    *
    * @param heading the part of its description that never changes
    */
-  private record Running(ObjectNode heading, JobProgress progress) {
+  private record Running(ObjectNode heading, long owner, JobProgress progress) {
     ObjectNode describe(boolean completed) {
-      ObjectNode json = JsonNodeFactory.instance.objectNode().put("completed", completed);
+      ObjectNode json =
+          JsonNodeFactory.instance.objectNode().put("completed", completed).put(OWNER, owner);
       ObjectNode task = json.putObject("task").setAll(heading);
       task.put("running_time_in_nanos", progress.runningNanos())
           .put("cancelled", progress.isCancelled())
@@ -45,14 +72,20 @@ public final class LocalJobs {
   }
 
   private final NodeId self;
+  private final Authenticator keys;
+  private final PageRoom sources = new PageRoom(SOURCES_BYTES);
+  private final Map<String, PageRoom> idsByAction = new HashMap<>();
+  private final PageRoom previewedIds = new PageRoom(IDS_BYTES);
+  private final Semaphore previews = new Semaphore(MAX_RUNNING);
   private final Map<Long, Running> running = new TreeMap<>();
   private final SequencedMap<Long, ObjectNode> results = new LinkedHashMap<>();
 
   /** It starts above those of this node's earlier processes. */
   private long lastNumber = System.currentTimeMillis() * 1000;
 
-  public LocalJobs(NodeId self) {
+  public LocalJobs(NodeId self, Authenticator keys) {
     this.self = self;
+    this.keys = keys;
   }
 
   static Response respond(int status, JsonNode body) {
@@ -60,19 +93,38 @@ public final class LocalJobs {
     return Response.jsonValue(status, json -> json.writeRawValue(text)).expecting(text.length());
   }
 
-  /** The work may block. It goes on if its caller hangs up. */
+  /** Runs a preview of so many ids on this thread. Previews count as a kind of their own. */
+  Response preview(int size, Supplier<Response> work) {
+    if (!previews.tryAcquire()) {
+      throw full();
+    }
+    try (PageRoom.Lease lease = previewedIds.enter()) {
+      lease.hold(Matches.bytesOf(size));
+      return work.get();
+    } finally {
+      previews.release();
+    }
+  }
+
+  private static ApiException full() {
+    return ApiException.overloaded("this node is running " + MAX_RUNNING + " such tasks already");
+  }
+
+  /** The work may block. It goes on for as long as its {@link JobMandate} holds. */
   public synchronized CompletableFuture<Response> start(
       String action,
       String description,
-      Caller caller,
+      Request request,
+      List<IndexBinding> bindings,
       JobOptions options,
       Consumer<JobProgress> work) {
     if (running.values().stream()
             .filter(job -> job.heading.get("action").asText().equals(action))
             .count()
         >= MAX_RUNNING) {
-      throw ApiException.overloaded("this node is running " + MAX_RUNNING + " such tasks already");
+      throw full();
     }
+    Caller caller = request.caller();
     long number = ++lastNumber;
     ObjectNode heading =
         JsonNodeFactory.instance
@@ -86,10 +138,23 @@ public final class LocalJobs {
             .put("start_time_in_millis", System.currentTimeMillis())
             .put("cancellable", true);
     heading.putObject("headers");
-    var job = new Running(heading, new JobProgress(options.limits()));
+    var mandate =
+        new JobMandate(
+            options.waits() ? request.sender() : Requester.INSIDE,
+            () -> keys.isRevoked(caller),
+            request.clock()::nanos);
+    Future<?> ticks =
+        request
+            .loop()
+            .scheduleWithFixedDelay(mandate::tick, 0, JobMandate.TICK_NANOS, TimeUnit.NANOSECONDS);
+    PageRoom ids = idsByAction.computeIfAbsent(action, _ -> new PageRoom(IDS_BYTES));
+    var progress =
+        new JobProgress(options.limits(), new JobProgress.Means(mandate, bindings, ids, sources));
+    var job = new Running(heading, caller.key(), progress);
     running.put(number, job);
     CompletableFuture<Response> ended =
         CompletableFuture.runAsync(() -> work.accept(job.progress), Indices.OFF_LOOP)
+            .whenComplete((_, _) -> ticks.cancel(false))
             .handle(
                 (_, failure) ->
                     end(number, job, failure == null ? null : explain(failure), !options.waits()));
@@ -121,7 +186,7 @@ public final class LocalJobs {
       job.progress.stop(error);
     }
     ObjectNode result = job.progress.result();
-    ObjectNode description = job.describe(true).set("response", result);
+    ObjectNode description = job.describe(true);
     if (error != null) {
       description.set(
           "error",
@@ -129,7 +194,7 @@ public final class LocalJobs {
     }
     running.remove(number);
     if (keep) {
-      results.put(number, description);
+      results.put(number, description.set("response", withoutQuotes(result)));
     }
     if (results.size() > KEPT_RESULTS) {
       results.pollFirstEntry();
@@ -137,6 +202,24 @@ public final class LocalJobs {
     return error != null && !job.progress.hasBegun()
         ? error.toResponse()
         : respond(job.progress.httpStatus(), result);
+  }
+
+  /** A misfit's error may quote its document, and no takedown reaches a result that is kept. */
+  private static ObjectNode withoutQuotes(ObjectNode result) {
+    ObjectNode kept = result.deepCopy();
+    for (JsonNode failure : kept.path("failures")) {
+      if (failure.has("id") && failure.path("status").asInt() == 400) {
+        ObjectNode cause = failure.withObjectProperty("cause");
+        Matcher field = MAPPED_FIELD.matcher(cause.path("reason").asText());
+        cause.put(
+            "reason",
+            "%s does not fit [%s]. A task keeps no text of documents: put this one there to see why"
+                .formatted(
+                    field.lookingAt() ? field.group(1) : "the document",
+                    failure.path("index").asText()));
+      }
+    }
+    return kept;
   }
 
   private static ApiException explain(Throwable failure) {

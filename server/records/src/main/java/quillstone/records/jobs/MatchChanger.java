@@ -1,107 +1,97 @@
 package quillstone.records.jobs;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import quillstone.api.document.WriteResult;
 import quillstone.api.index.Index;
-import quillstone.api.index.Indices;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Condition;
-import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
-import quillstone.model.schema.CopyOrigin;
+import quillstone.model.document.WriteTerms;
 
 /**
- * Deletes, takes down or indexes again the documents that a walk has found. It blocks.
+ * Deletes, takes down or indexes again one batch of the documents that a walk has found. It blocks.
  *
- * @param write makes the write for a document, which has its source only if the action is a put
+ * <p>Invariant: a write takes effect only on a version that matches. It is read before the search,
+ * and must be unchanged after it.
  */
-record MatchChanger(
-    Indices indices,
-    Matches matches,
-    JobProgress job,
-    Action action,
-    BiFunction<String, byte[], Write> write) {
-  void change(List<String> ids) {
-    var retries = new Retries();
-    var inDoubt = new HashSet<String>();
-    retries.untilDone(
-        ids,
-        left -> {
-          Index index = indices.known().latestOf(matches.index().entry());
-          requireNoSwap(index);
-          var obstacles = new LinkedHashMap<String, Outcome>();
-          // A takedown is for good, so no later edit can save a document from it.
-          List<Write> writes =
-              action == Action.TAKEDOWN
-                  ? left.stream().map(id -> write.apply(id, new byte[0])).toList()
-                  : whileMatching(index, left, inDoubt, obstacles, retries.leftNanos());
-          List<Outcome> outcomes =
-              writes.isEmpty()
-                  ? List.of()
-                  : index.documents().write(writes, retries.terms()).join();
-          for (int i = 0; i < writes.size(); i++) {
-            String id = writes.get(i).id();
-            Outcome outcome = outcomes.get(i);
-            if (outcome instanceof Outcome.Written) {
-              countDone();
-            } else if (!Retries.isPassing(outcome)) {
-              job.fail(index.name(), id, WriteResult.errorOf(outcome));
-            } else {
-              obstacles.put(id, outcome);
-              if (outcome instanceof Outcome.Unknown) {
-                inDoubt.add(id);
-              }
-            }
-          }
-          return obstacles;
-        });
-  }
+final class MatchChanger {
+  /**
+   * A takedown outranks what is written after its condition was checked. So one that has stood
+   * still for this long is not sent, and is checked again.
+   */
+  private static final long STALE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Matches matches;
+  private final JobProgress job;
+  private final Action action;
+  private final BiFunction<String, byte[], Write> write;
+  private final Retries retries;
+  private final Map<String, Outcome> inDoubt = new HashMap<>();
+  private final Map<String, Integer> looks = new HashMap<>();
 
   /**
-   * Invariant: a write takes effect only on a version that matches. It is read before the search,
-   * and must be unchanged after it.
+   * @param write makes the write for a document, which has its source only if the action is a put
    */
-  private List<Write> whileMatching(
-      Index index,
-      List<String> ids,
-      Set<String> inDoubt,
-      Map<String, Outcome> obstacles,
-      long nanos) {
-    Documents documents = index.documents();
-    Map<String, Change> read =
-        Retries.found(
-            ids,
-            action == Action.PUT
-                ? documents.get(ids, nanos)
-                : documents.getWithoutSources(ids, nanos),
-            obstacles);
-    Set<String> matching = matches.among(ids);
+  MatchChanger(
+      Matches matches, JobProgress job, Action action, BiFunction<String, byte[], Write> write) {
+    this.matches = matches;
+    this.job = job;
+    this.action = action;
+    this.write = write;
+    retries = job.retries();
+  }
+
+  void change(List<String> ids) {
+    retries.untilDone(ids, this::tryOnce);
+  }
+
+  private Map<String, Outcome> tryOnce(List<String> ids) {
+    Index index = matches.binding().current();
+    var obstacles = new LinkedHashMap<String, Outcome>();
+    if (action == Action.PUT) {
+      MatchReader.counted(index, job)
+          .read(ids, retries, obstacles, read -> send(index, writesFor(index, read), obstacles));
+    } else {
+      Map<String, Change> read =
+          Retries.found(
+              ids, index.documents().getWithoutSources(ids, retries.leftNanos()), obstacles);
+      send(index, writesFor(index, read), obstacles);
+    }
+    return obstacles;
+  }
+
+  private List<Write> writesFor(Index index, Map<String, Change> read) {
+    Set<String> matching = new HashSet<>(matches.among(List.copyOf(read.keySet())));
     var writes = new ArrayList<Write>();
     read.forEach(
         (id, held) -> {
-          if (held.action() == Action.PUT && matching.contains(id)) {
+          Outcome doubt = inDoubt.get(id);
+          // A takedown that is here already may have yet to reach the rest of the lineage.
+          if ((held.action() == Action.PUT && matching.contains(id))
+              || (held.action() == Action.TAKEDOWN && action == Action.TAKEDOWN)) {
             try {
+              Write checked = index.puts().get().check(write.apply(id, held.body()));
               writes.add(
-                  index
-                      .puts()
-                      .get()
-                      .check(write.apply(id, held.body()))
-                      .onCondition(Condition.Unchanged.since(held.version())));
+                  looks.getOrDefault(id, 0) < MatchReader.MAX_LOOKS
+                      ? checked.onCondition(Condition.Unchanged.since(held.version()))
+                      : checked);
             } catch (ApiException unfit) {
               job.fail(index.name(), id, unfit);
             }
-          } else if (held.action() == Action.DELETE
-              && action == Action.DELETE
-              && inDoubt.contains(id)) {
+          } else if (doubt != null && action == Action.TAKEDOWN) {
+            job.fail(index.name(), id, WriteResult.errorOf(doubt));
+          } else if (doubt != null && action == Action.DELETE && held.action() == Action.DELETE) {
             countDone();
           } else {
             job.count(JobProgress.Count.NOOPS);
@@ -110,19 +100,34 @@ record MatchChanger(
     return writes;
   }
 
-  /** Only a takedown would still reach the copy. */
-  private void requireNoSwap(Index index) {
-    CopyOrigin origin = index.entry().origin();
-    if (action != Action.TAKEDOWN
-        && origin != null
-        && origin.stage() == CopyOrigin.Stage.SWAPPED
-        && origin.revision() > matches.index().entry().revision()) {
-      throw new ApiException(
-          409,
-          "index_changed_exception",
-          "an alias has moved between [%s] and its copy: send the request again"
-              .formatted(index.name()));
+  private void send(Index index, List<Write> writes, Map<String, Outcome> obstacles) {
+    List<Outcome> outcomes =
+        writes.isEmpty() ? List.of() : index.documents().write(writes, terms()).join();
+    for (int i = 0; i < writes.size(); i++) {
+      String id = writes.get(i).id();
+      Outcome outcome = outcomes.get(i);
+      if (outcome instanceof Outcome.Written) {
+        countDone();
+      } else if (Retries.isPassing(outcome)) {
+        obstacles.put(id, outcome);
+        if (outcome instanceof Outcome.Unknown) {
+          inDoubt.put(id, outcome);
+        }
+      } else if (action == Action.TAKEDOWN) {
+        // An edit saves a document from a takedown only if it no longer matches.
+        obstacles.put(id, outcome);
+        looks.merge(id, 1, Integer::sum);
+      } else {
+        job.fail(index.name(), id, WriteResult.errorOf(outcome));
+      }
     }
+  }
+
+  private WriteTerms terms() {
+    WriteTerms terms = retries.terms();
+    return action == Action.TAKEDOWN
+        ? terms.onBehalfOf(terms.requester().unless(stalled -> stalled >= STALE_CHECK_NANOS))
+        : terms;
   }
 
   private void countDone() {

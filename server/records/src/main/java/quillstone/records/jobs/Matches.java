@@ -1,12 +1,12 @@
 package quillstone.records.jobs;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Index;
+import quillstone.api.index.Indices;
 import quillstone.api.query.QueryParser;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping;
@@ -21,22 +21,42 @@ import quillstone.model.search.SortKey;
 import quillstone.model.search.Value;
 
 /**
- * The documents of one index that a query matches. It goes by no answer that lacks a shard, and it
- * blocks.
+ * The documents of one index that a query matches, by the mapping as it is at each search. It goes
+ * by no answer that lacks a shard. Thread-safe, and it blocks.
  */
-public record Matches(Index index, Query query) {
+public final class Matches {
   private static final List<SortKey> BY_ID = List.of(new SortKey(SortKey.ID, false));
   private static final int MAX_SLICES = 8;
+
+  /** About what a match takes while it is worked on, with an id of the usual length. */
+  private static final int MATCH_BYTES = 512;
+
+  private record Reading(Mapping mapping, Query query) {}
+
+  private final IndexBinding binding;
+  private final Function<Index, Query> parse;
+  private volatile Reading last;
+
+  Matches(IndexBinding binding, Function<Index, Query> parse) {
+    this.binding = binding;
+    this.parse = parse;
+    last = new Reading(binding.first().spec().mapping(), parse.apply(binding.first()));
+  }
+
+  /** Whatever filter its name has. */
+  public static Matches allOf(IndexBinding binding) {
+    return new Matches(binding, _ -> new Query.MatchAll());
+  }
 
   /**
    * Reads a query for each index, within the filter of its alias. One of them must know all its
    * fields.
    */
-  public static List<Matches> in(List<Index> indices, Function<QueryParser, Query> read) {
+  public static List<Matches> in(List<IndexBinding> indices, Function<QueryParser, Query> read) {
     long nowMillis = System.currentTimeMillis();
     for (int i = 0; i < indices.size(); i++) {
       try {
-        var _ = read.apply(new QueryParser(indices.get(i).spec().mapping(), nowMillis));
+        var _ = read.apply(new QueryParser(indices.get(i).first().spec().mapping(), nowMillis));
         break;
       } catch (ApiException refusal) {
         if (i == indices.size() - 1) {
@@ -44,71 +64,116 @@ public record Matches(Index index, Query query) {
         }
       }
     }
-    return indices.stream()
-        .map(
-            index -> {
-              Mapping mapping = index.spec().mapping();
-              Query query =
-                  read.apply(
-                      new QueryParser(
-                          indices.size() == 1 ? mapping : mapping.allowingUnmapped(), nowMillis));
-              return new Matches(
-                  index, new QueryParser(mapping, nowMillis).limited(query, index.filter()));
-            })
-        .toList();
+    Function<Index, Query> parse =
+        index -> {
+          Mapping mapping = index.spec().mapping();
+          Query query =
+              read.apply(
+                  new QueryParser(
+                      indices.size() == 1 ? mapping : mapping.allowingUnmapped(), nowMillis));
+          return new QueryParser(mapping, nowMillis).limited(query, index.filter());
+        };
+    return indices.stream().map(binding -> new Matches(binding, parse)).toList();
+  }
+
+  public IndexBinding binding() {
+    return binding;
+  }
+
+  /** As it was when the job began. */
+  public Index index() {
+    return binding.first();
+  }
+
+  /** As it was last read. */
+  public Query query() {
+    return last.query;
   }
 
   public long count() {
-    return search(new Search(query, 0, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING))
+    return search(
+            query ->
+                new Search(query, 0, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING))
         .total();
   }
 
   /** In order of id. */
   public List<String> first(int count) {
-    return page(query, count, null, null);
+    return page(UnaryOperator.identity(), count, null, null);
+  }
+
+  static long bytesOf(int matches) {
+    return (long) matches * MATCH_BYTES;
   }
 
   /** Those of the ids that match now. */
-  Set<String> among(List<String> ids) {
-    var both =
-        new Query.Bool(List.of(), List.of(), List.of(new Query.Ids(ids), query), List.of(), 0);
-    return new HashSet<>(page(both, ids.size(), null, null));
+  List<String> among(List<String> ids) {
+    UnaryOperator<Query> both =
+        query ->
+            new Query.Bool(List.of(), List.of(), List.of(new Query.Ids(ids), query), List.of(), 0);
+    return ids.isEmpty() ? ids : page(both, ids.size(), null, null);
   }
 
-  /** Gives each match once, in batches, on several threads, for as long as the job goes on. */
+  /**
+   * Gives each match once, in batches, for as long as the job goes on. It uses several threads,
+   * unless the job has a {@code max_docs}, which must always pick the same: the first by id.
+   */
   public void walk(int batchSize, JobProgress job, Consumer<List<String>> action) {
-    int slices = Math.min(MAX_SLICES, index.spec().shardCount());
-    JobProgress.inParallel(
-        slices,
-        slice -> {
-          for (String after = null; !job.isOver(); ) {
-            List<String> ids = page(query, batchSize, after, new Slice(slice, slices));
-            action.accept(job.admit(ids));
-            if (ids.size() < batchSize) {
-              return;
-            }
-            after = ids.getLast();
-          }
-        });
+    int slices = job.hasMaxDocs() ? 1 : Math.min(MAX_SLICES, index().spec().shardCount());
+    job.inParts(slices, slice -> walk(new Slice(slice, slices), batchSize, job, action));
   }
 
-  private List<String> page(Query wanted, int size, @Nullable String after, @Nullable Slice slice) {
+  private void walk(Slice slice, int batchSize, JobProgress job, Consumer<List<String>> action) {
+    for (String after = null; job.awaitTurn(batchSize); ) {
+      try (PageRoom.Lease lease = job.means().ids().enter()) {
+        int size = (int) Math.min(batchSize, job.documentsLeft());
+        lease.hold(bytesOf(size));
+        if (job.isOver()) {
+          return;
+        }
+        // One more shows whether there is another turn to wait for.
+        List<String> found = page(UnaryOperator.identity(), size + 1, after, slice);
+        List<String> ids = found.subList(0, Math.min(size, found.size()));
+        lease.hold(bytesOf(ids.size()) + 2 * ids.stream().mapToLong(String::length).sum());
+        job.admit(ids.size(), batchSize);
+        action.accept(ids);
+        if (found.size() <= size) {
+          return;
+        }
+        after = ids.getLast();
+      }
+    }
+  }
+
+  private List<String> page(
+      UnaryOperator<Query> narrow, int size, @Nullable String after, @Nullable Slice slice) {
     List<Value> cursor = after == null ? null : List.of(new Value.Text(after));
     return search(
-            new Search(wanted, size, BY_ID, cursor, 0, List.of(), Fetch.NOTHING).within(slice))
+            query ->
+                new Search(narrow.apply(query), size, BY_ID, cursor, 0, List.of(), Fetch.NOTHING)
+                    .within(slice))
         .hits()
         .stream()
         .map(Hit::id)
         .toList();
   }
 
-  private Finding.Ranked search(Search search) {
+  /** A search brings this node's catalog up to date, so only its answer shows that it was right. */
+  private Finding.Ranked search(Function<Query, Search> search) {
     var retries = new Retries();
     while (true) {
-      switch (index
-          .searches()
-          .search(search, false, System.nanoTime() + retries.leftNanos())
-          .join()) {
+      Index index = binding.current();
+      Query query = queryFor(index);
+      Answer answer =
+          index
+              .searches()
+              .search(search.apply(query), false, System.nanoTime() + retries.leftNanos())
+              .join();
+      if (!queryFor(binding.current()).equals(query)) {
+        retries.pause(Indices.changed());
+        continue;
+      }
+      switch (answer) {
         case Answer.Found found when found.coverage().partial() ->
             retries.pause(
                 new ApiException(
@@ -128,5 +193,19 @@ public record Matches(Index index, Query query) {
         case Answer.Rejected(String reason) -> throw ApiException.badRequest(reason);
       }
     }
+  }
+
+  private Query queryFor(Index index) {
+    Reading reading = last;
+    if (!reading.mapping.equals(index.spec().mapping())) {
+      try {
+        reading = new Reading(index.spec().mapping(), parse.apply(index));
+      } catch (ApiException refusal) {
+        throw IndexBinding.changed(
+            index.name(), "the query does not fit its new fields: " + refusal.getMessage());
+      }
+      last = reading;
+    }
+    return reading.query;
   }
 }

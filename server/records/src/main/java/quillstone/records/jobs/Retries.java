@@ -8,6 +8,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.document.WriteResult;
 import quillstone.http.ApiException;
 import quillstone.model.document.Change;
@@ -25,6 +27,7 @@ public final class Retries {
 
   private final long patienceNanos;
   private final boolean patient;
+  private final @Nullable JobMandate mandate;
   private long startNanos = System.nanoTime();
   private long pauseNanos;
 
@@ -34,6 +37,11 @@ public final class Retries {
 
   /** Unless it is patient, progress gains no time. */
   public Retries(long patienceNanos, boolean patient) {
+    this(patienceNanos, patient, null);
+  }
+
+  Retries(long patienceNanos, boolean patient, @Nullable JobMandate mandate) {
+    this.mandate = mandate;
     this.patienceNanos = patienceNanos;
     this.patient = patient;
   }
@@ -48,12 +56,20 @@ public final class Retries {
   }
 
   public WriteTerms terms() {
-    return new WriteTerms(leftNanos(), patient, Requester.INSIDE);
+    return new WriteTerms(leftNanos(), patient, mandate == null ? Requester.INSIDE : mandate);
   }
 
   public void progressed() {
     startNanos = patient ? System.nanoTime() : startNanos;
     pauseNanos = 0;
+  }
+
+  /** Waits for something that says nothing about the cluster, so that its time does not count. */
+  <T> T excusing(Supplier<T> wait) {
+    long beforeNanos = System.nanoTime();
+    T result = wait.get();
+    startNanos += System.nanoTime() - beforeNanos;
+    return result;
   }
 
   /** Waits before the next try, or throws the obstacle if the time is up. */
@@ -69,6 +85,9 @@ public final class Retries {
   /** Repeats a round on the ids that it leaves, each with its obstacle, until it leaves none. */
   public void untilDone(List<String> ids, Function<List<String>, Map<String, Outcome>> round) {
     for (List<String> left = ids; !left.isEmpty(); ) {
+      if (mandate != null) {
+        mandate.require();
+      }
       Map<String, Outcome> obstacles = round.apply(left);
       if (obstacles.size() < left.size()) {
         progressed();

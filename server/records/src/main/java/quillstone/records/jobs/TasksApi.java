@@ -150,10 +150,14 @@ public record TasksApi(JobInquiries inquiries, Supplier<List<NodeId>> coordinato
   private static Stream<JsonNode> shownTo(Caller caller, List<String> descriptions) {
     return descriptions.stream()
         .map(TasksApi::parse)
-        .filter(
-            job ->
-                caller.granted().contains(Access.ADMIN)
-                    || job.at("/task/by").asText().equals(caller.name()));
+        .filter(job -> caller.granted().contains(Access.ADMIN) || isOwner(caller, job))
+        .map(job -> ((ObjectNode) job).without(LocalJobs.OWNER));
+  }
+
+  /** A name may go to another key, but a node of an earlier release tells only the name. */
+  private static boolean isOwner(Caller caller, JsonNode job) {
+    return job.at("/task/by").asText().equals(caller.name())
+        && job.path(LocalJobs.OWNER).asLong(caller.key()) == caller.key();
   }
 
   private static JsonNode parse(String description) {

@@ -8,11 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Index;
-import quillstone.api.index.Indices;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
@@ -20,8 +18,9 @@ import quillstone.model.document.Condition;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.schema.CollectionEntry;
-import quillstone.model.schema.CopyOrigin;
 import quillstone.model.store.CollectionAccess;
+import quillstone.records.jobs.DocumentSource;
+import quillstone.records.jobs.IndexBinding;
 import quillstone.records.jobs.JobProgress;
 import quillstone.records.jobs.Retries;
 
@@ -35,10 +34,8 @@ import quillstone.records.jobs.Retries;
  * @param rules gives, for the target as it is at each try, what to do with an id
  */
 record DocumentCopier(
-    CollectionAccess sources,
-    int source,
-    Indices targets,
-    CollectionEntry target,
+    DocumentSource source,
+    IndexBinding target,
     Function<CollectionEntry, Rule> rules,
     Listener listener,
     Retries retries) {
@@ -64,33 +61,22 @@ record DocumentCopier(
         .onCondition(raises ? null : new Condition.Follows(held.version().writeId()));
   }
 
-  /**
-   * One that stops with a 409 once the target's origin fails the test. A write is refused unless
-   * the entry that was tested is still current, so none replaces what a client writes after a swap.
-   */
-  DocumentCopier onlyWhile(Predicate<CopyOrigin> wanted) {
-    Function<CollectionEntry, Rule> guarded =
-        now -> {
-          if (!wanted.test(requireNonNull(now.origin()))) {
-            throw new ApiException(
-                409,
-                "index_changed_exception",
-                "another reindex or alias change of [%s] has overtaken this one"
-                    .formatted(now.name()));
+  /** All of a collection, even one that is being deleted. */
+  static DocumentSource allOf(CollectionAccess sources, int id) {
+    return DocumentSource.of(
+        () -> {
+          CollectionEntry from = sources.catalog().ownerOf(id);
+          if (from == null) {
+            throw new ApiException(404, "index_not_found_exception", "the source has been deleted");
           }
-          return rules.apply(now);
-        };
-    return new DocumentCopier(sources, source, targets, target, guarded, listener, retries);
+          return sources.documentsOf(from);
+        });
   }
 
   /** For what has been read already. An id that is absent now was absent before that read, too. */
   void copyListed(List<Change> originals) {
     var obstacles = new LinkedHashMap<String, Outcome>();
-    write(
-        targets.known().latestOf(target),
-        originals,
-        original -> Change.absent(original.key()),
-        obstacles);
+    write(target.current(), originals, original -> Change.absent(original.key()), obstacles);
     copy(List.copyOf(obstacles.keySet()));
   }
 
@@ -98,24 +84,21 @@ record DocumentCopier(
     retries.untilDone(
         ids,
         left -> {
-          CollectionEntry from = sources.catalog().ownerOf(source);
-          if (from == null) {
-            throw new ApiException(404, "index_not_found_exception", "the source has been deleted");
-          }
-          Index to = targets.known().latestOf(target);
+          Index to = target.current();
           var obstacles = new LinkedHashMap<String, Outcome>();
           Map<String, Change> held =
               Retries.found(
                   left, to.documents().getWithoutSources(left, retries.leftNanos()), obstacles);
-          Map<String, Change> originals =
-              Retries.found(
-                  left, sources.documentsOf(from).get(left, retries.leftNanos()), obstacles);
-          originals.keySet().retainAll(held.keySet());
-          write(
-              to,
-              originals.values(),
-              original -> requireNonNull(held.get(original.key().id())),
-              obstacles);
+          source.read(
+              List.copyOf(held.keySet()),
+              retries,
+              obstacles,
+              originals ->
+                  write(
+                      to,
+                      originals.values(),
+                      original -> requireNonNull(held.get(original.key().id())),
+                      obstacles));
           return obstacles;
         });
   }

@@ -21,6 +21,7 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CopyOrigin;
 import quillstone.model.store.CollectionAccess;
+import quillstone.records.jobs.IndexBinding;
 import quillstone.records.jobs.JobProgress;
 import quillstone.records.jobs.Retries;
 
@@ -119,7 +120,11 @@ public final class FollowedDocuments implements ForwardingDocuments {
         };
     try {
       new DocumentCopier(
-              access, collection.id(), targets, copy, FollowedDocuments::ruleFor, listener, retries)
+              DocumentCopier.allOf(access, collection.id()),
+              IndexBinding.byIdentity(targets, copy),
+              FollowedDocuments::ruleFor,
+              listener,
+              retries)
           .copy(List.copyOf(uncopied.keySet()));
     } catch (ApiException obstacle) {
       uncopied.replaceAll((_, why) -> why.isEmpty() ? String.valueOf(obstacle.getMessage()) : why);

@@ -15,12 +15,14 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CopyOrigin;
-import quillstone.model.search.Query;
+import quillstone.records.jobs.DocumentSource;
+import quillstone.records.jobs.IndexBinding;
 import quillstone.records.jobs.JobOptions;
 import quillstone.records.jobs.JobProgress;
+import quillstone.records.jobs.JobStart;
 import quillstone.records.jobs.LocalJobs;
+import quillstone.records.jobs.MatchReader;
 import quillstone.records.jobs.Matches;
-import quillstone.records.jobs.Retries;
 
 /** {@code _reindex}. */
 public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
@@ -38,11 +40,11 @@ public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
         .afterCreating(
             Stream.ofNullable(target),
             request.caller(),
-            () -> copies.indices().withLatest(names -> start(request, names)));
+            () -> JobStart.confirmed(copies.indices(), request, names -> start(request, names)));
   }
 
   private CompletableFuture<Response> start(Request request, IndexNames names) {
-    ReindexRequest asked = ReindexRequest.read(request, names);
+    ReindexRequest asked = ReindexRequest.read(request, copies.indices(), names);
     boolean joins = request.parameters().choice("lineage", "join", "separate").equals("join");
     return jobs.start(
         "indices:data/write/reindex",
@@ -50,7 +52,9 @@ public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
             .formatted(
                 asked.sources().stream().map(each -> each.index().name()).toList(),
                 asked.target().name()),
-        request.caller(),
+        request,
+        Stream.concat(asked.sources().stream().map(Matches::binding), Stream.of(asked.dest()))
+            .toList(),
         asked.options(),
         job -> run(asked, joins, job));
   }
@@ -68,17 +72,25 @@ public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
             && asked.whole()
             && (target.aliases().isEmpty()
                 || isCopyOf(target, asked.sources().getFirst())
-                || isEmpty(asked.target()));
+                || isEmpty(asked.dest()));
     for (Matches source : asked.sources()) {
       if (succeeds) {
         copies.copy(
-            source.index(),
-            asked.target().entry(),
+            source.binding(),
+            asked.dest(),
             asked.batchSize(),
             job,
-            () -> copierOf(asked, source, job));
+            copy ->
+                copierOf(
+                    asked,
+                    DocumentSource.of(() -> source.binding().current().documents()),
+                    copy,
+                    job));
       } else {
-        source.walk(asked.batchSize(), job, ids -> copierOf(asked, source, job).copy(ids));
+        source.walk(
+            asked.batchSize(),
+            job,
+            ids -> copierOf(asked, new MatchReader(source, job), asked.dest(), job).copy(ids));
       }
     }
   }
@@ -100,7 +112,7 @@ public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
       boolean alone = copies.collections().catalog().heirsOf(target.lineage()).size() == 1;
       if (!alone
           || sources.stream().map(CollectionEntry::lineage).distinct().count() > 1
-          || !(asked.whole() || isEmpty(asked.target()))) {
+          || !(asked.whole() || isEmpty(asked.dest()))) {
         throw ApiException.badRequest(
             "[%s] would hold documents of several lineages. If an id means the same in them all, join them first, with POST /A,B/_lineage. If no takedown is to pass between them, add ?lineage=separate"
                 .formatted(target.name()));
@@ -121,11 +133,12 @@ public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
     return origin != null && origin.source() == source.index().entry().id();
   }
 
-  private static boolean isEmpty(Index index) {
-    return new Matches(index, new Query.MatchAll()).first(1).isEmpty();
+  private static boolean isEmpty(IndexBinding index) {
+    return Matches.allOf(index).first(1).isEmpty();
   }
 
-  private DocumentCopier copierOf(ReindexRequest asked, Matches source, JobProgress job) {
+  private static DocumentCopier copierOf(
+      ReindexRequest asked, DocumentSource source, IndexBinding target, JobProgress job) {
     var listener =
         new DocumentCopier.Listener() {
           @Override
@@ -140,13 +153,6 @@ public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
             job.fail(asked.target().name(), id, cause);
           }
         };
-    return new DocumentCopier(
-        copies.collections(),
-        source.index().entry().id(),
-        copies.indices(),
-        asked.target().entry(),
-        _ -> asked.rule(),
-        listener,
-        new Retries());
+    return new DocumentCopier(source, target, _ -> asked.rule(), listener, job.retries());
   }
 }

@@ -6,6 +6,7 @@ import quillstone.api.document.WriteResult;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.IndexSelection;
+import quillstone.api.index.Indices;
 import quillstone.api.input.Options;
 import quillstone.api.input.SourceChoice;
 import quillstone.http.ApiException;
@@ -18,6 +19,7 @@ import quillstone.model.document.Version;
 import quillstone.model.document.Write;
 import quillstone.model.schema.SourceFilter;
 import quillstone.model.search.Query;
+import quillstone.records.jobs.IndexBinding;
 import quillstone.records.jobs.JobOptions;
 import quillstone.records.jobs.Matches;
 
@@ -28,12 +30,16 @@ import quillstone.records.jobs.Matches;
  */
 record ReindexRequest(
     List<Matches> sources,
-    Index target,
+    IndexBinding dest,
     DocumentCopier.Rule rule,
     boolean whole,
     int batchSize,
     JobOptions options) {
-  static ReindexRequest read(Request request, IndexNames names) {
+  Index target() {
+    return dest.first();
+  }
+
+  static ReindexRequest read(Request request, Indices indices, IndexNames names) {
     Options body = Options.parse("reindex", request.body());
     JobOptions options = JobOptions.read(request.parameters(), body);
     Options source = Options.of("source", body.requiredNode("source"));
@@ -52,13 +58,16 @@ record ReindexRequest(
     source.finish();
     List<Matches> sources =
         Matches.in(
-            names.toSearch(selection, request.caller()),
+            IndexBinding.all(indices, names, now -> now.toSearch(selection, request.caller())),
             parser -> query == null ? new Query.MatchAll() : parser.parse(query));
 
     DocumentCopier.Rule rule = ruleOf(dest);
     String name = dest.required("index");
     dest.finish();
-    Index target = names.toWrite(name, request.caller(), false);
+    IndexBinding named =
+        IndexBinding.all(indices, names, now -> List.of(now.toWrite(name, request.caller(), false)))
+            .getFirst();
+    Index target = named.first();
     if (sources.stream().anyMatch(each -> each.index().entry().id() == target.entry().id())) {
       throw new ApiException(
           400,
@@ -72,7 +81,7 @@ record ReindexRequest(
             && sources.getFirst().query() instanceof Query.MatchAll
             && options.limits().maxDocs() == Long.MAX_VALUE;
     return new ReindexRequest(
-        sources, target, unchanged ? rule : filtering(kept, rule), whole, batchSize, options);
+        sources, named, unchanged ? rule : filtering(kept, rule), whole, batchSize, options);
   }
 
   private static DocumentCopier.Rule filtering(SourceChoice kept, DocumentCopier.Rule rule) {

@@ -5,13 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.AliasApi;
-import quillstone.api.index.Index;
 import quillstone.api.index.Indices;
 import quillstone.control.state.AliasChange;
 import quillstone.control.state.CollectionCommand;
@@ -27,7 +24,9 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.CopyOrigin;
 import quillstone.model.schema.CopyOrigin.Stage;
 import quillstone.model.store.CollectionAdmin;
+import quillstone.records.jobs.IndexBinding;
 import quillstone.records.jobs.JobProgress;
+import quillstone.records.jobs.ListedDocuments;
 import quillstone.records.jobs.Retries;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.listing.Listings;
@@ -42,35 +41,34 @@ public record WholeCopies(CollectionService collections, Indices indices, Listin
   static final CollectionAdmin.Terms TERMS =
       new CollectionAdmin.Terms(Retries.PATIENCE_NANOS, Requester.INSIDE);
 
+  private static final String OVERTAKEN = "another reindex or alias change has overtaken this one";
+
   /** A deletion record that has a version is copied too, since it keeps older puts out. */
   void copy(
-      Index source,
-      CollectionEntry target,
+      IndexBinding source,
+      IndexBinding named,
       int batchSize,
       JobProgress job,
-      Supplier<DocumentCopier> copiers) {
-    CopyOrigin origin = begin(source.entry(), indices.known().latestOf(target).entry());
+      Function<IndexBinding, DocumentCopier> copiers) {
+    CollectionEntry target = named.current().entry();
+    CopyOrigin origin = begin(source.first().entry(), target);
     fence(target, origin);
-    Consumer<List<Change>> copier =
-        listed -> copiers.get().onlyWhile(now -> now.since() == origin.since()).copyListed(listed);
-    walk(
-        source.spec(),
-        0,
-        job::isOver,
-        changes -> {
-          List<Change> documents =
-              changes.stream().filter(change -> change.action() == Action.PUT).toList();
-          for (int from = 0; from < documents.size(); from += batchSize) {
-            copier.accept(
-                job.admit(documents.subList(from, Math.min(documents.size(), from + batchSize))));
-          }
-          copier.accept(
-              changes.stream()
-                  .filter(
-                      change ->
-                          change.action() == Action.DELETE && change.version().external() != 0)
-                  .toList());
-        });
+    IndexBinding copy =
+        named.requiring(now -> requireNonNull(now.origin()).since() == origin.since(), OVERTAKEN);
+    new ListedDocuments(listings, source, job)
+        .walk(
+            batchSize,
+            changes ->
+                copiers
+                    .apply(copy)
+                    .copyListed(
+                        changes.stream()
+                            .filter(
+                                change ->
+                                    change.action() == Action.PUT
+                                        || (change.action() == Action.DELETE
+                                            && change.version().external() != 0))
+                            .toList()));
     if (origin.stage() == Stage.COPYING && !job.isOver()) {
       var _ = track(target, origin.source(), Stage.COPIED, origin);
     }
@@ -158,17 +156,14 @@ public record WholeCopies(CollectionService collections, Indices indices, Listin
     walk(
         source.spec(),
         origin.since(),
-        () -> false,
         changes ->
             new DocumentCopier(
-                    collections,
-                    source.id(),
-                    indices,
-                    copy,
+                    DocumentCopier.allOf(collections, source.id()),
+                    IndexBinding.byIdentity(indices, copy)
+                        .requiring(now -> origin.equals(now.origin()), OVERTAKEN),
                     _ -> DocumentCopier::replacing,
                     listener,
                     new Retries())
-                .onlyWhile(origin::equals)
                 .copy(changes.stream().map(change -> change.key().id()).toList()));
     return origin.revision();
   }
@@ -208,33 +203,16 @@ public record WholeCopies(CollectionService collections, Indices indices, Listin
     }
   }
 
-  private void walk(
-      CollectionSpec source, long sinceView, BooleanSupplier over, Consumer<List<Change>> action) {
+  private void walk(CollectionSpec source, long sinceView, Consumer<List<Change>> action) {
     JobProgress.inParallel(
         source.shardCount(),
         shard -> {
-          for (Key after = new Key(source.firstShard() + shard, "");
-              after != null && !over.getAsBoolean(); ) {
-            Page page = read(sinceView, after);
+          for (Key after = new Key(source.firstShard() + shard, ""); after != null; ) {
+            Page page = ListedDocuments.read(listings, sinceView, after);
             action.accept(page.changes());
             after = page.next();
           }
         });
-  }
-
-  private Page read(long sinceView, Key after) {
-    var retries = new Retries();
-    while (true) {
-      try {
-        return listings.changedSince(sinceView, after).join();
-      } catch (CompletionException e) {
-        retries.pause(
-            new ApiException(
-                503,
-                "unavailable_shards_exception",
-                String.valueOf(requireNonNull(e.getCause()).getMessage())));
-      }
-    }
   }
 
   private static ApiException refusal(String why) {

@@ -7,16 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import quillstone.api.index.Index;
+import quillstone.api.index.Indices;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Finding;
-import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
+import quillstone.model.store.SoleCollection;
 
 class MatchesTest {
   private static final CollectionSpec SPEC = new CollectionSpec("filings", 2, Mapping.DEFAULT);
@@ -49,13 +48,9 @@ class MatchesTest {
   @SuppressWarnings("NullAway") // A count reads no document.
   private static Matches answering(Answer... answers) {
     Iterator<Answer> next = List.of(answers).iterator();
-    var index =
-        new Index(
-            CollectionEntry.opening(SPEC, 0, 0),
-            "",
-            null,
-            (_, _, _) -> completedFuture(next.next()),
-            null);
-    return new Matches(index, new Query.MatchAll());
+    var indices =
+        new Indices(new SoleCollection(SPEC, null, (_, _, _) -> completedFuture(next.next())));
+    return Matches.allOf(
+        IndexBinding.byIdentity(indices, indices.known().catalog().entries().getFirst()));
   }
 }

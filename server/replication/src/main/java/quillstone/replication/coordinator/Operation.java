@@ -249,7 +249,7 @@ final class Operation {
     Version read = head.version();
     Write write = requireNonNull(last.write);
     if (write.action() == Action.TAKEDOWN) {
-      return null;
+      return write.condition() == null || read.takenDown() ? null : write.conflictWith(head);
     }
     if (read.takenDown()) {
       return Refused.takenDown(key.id());

@@ -1,0 +1,112 @@
+package quillstone.records.jobs;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import quillstone.api.index.Index;
+import quillstone.api.index.IndexNames;
+import quillstone.api.index.Indices;
+import quillstone.http.ApiException;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CopyOrigin;
+
+/**
+ * An index that a job works on, and what the job relies on about it. Thread-safe.
+ *
+ * <p>Invariant: a job reads and writes only through {@link #current}. That checks one catalog, and
+ * gives the index at its revision in that catalog. Any change that the check would notice begins a
+ * new revision, and the old one's reads and writes are then refused. So nothing slips in between.
+ */
+public final class IndexBinding {
+  private final Indices indices;
+  private final Index first;
+  private final Function<IndexNames, Index> check;
+
+  private IndexBinding(Indices indices, Index first, Function<IndexNames, Index> check) {
+    this.indices = indices;
+    this.first = first;
+    this.check = check;
+  }
+
+  /** One that relies only on the index not being deleted. */
+  public static IndexBinding byIdentity(Indices indices, CollectionEntry entry) {
+    return new IndexBinding(
+        indices, indices.known().latestOf(entry), names -> names.latestOf(entry));
+  }
+
+  /**
+   * One for each index that a request's names lead to. It holds while they lead there with the same
+   * filter, the index is open, and no copy has taken its place or given way to it.
+   */
+  public static List<IndexBinding> all(
+      Indices indices, IndexNames names, Function<IndexNames, List<Index>> lookup) {
+    return lookup.apply(names).stream()
+        .map(first -> new IndexBinding(indices, first, now -> stillNamed(first, now, lookup)))
+        .toList();
+  }
+
+  static ApiException changed(String index, String how) {
+    return new ApiException(
+        409,
+        "index_changed_exception",
+        "[%s] has changed since the job began: %s. Send the request again if it is still wanted"
+            .formatted(index, how));
+  }
+
+  /** One that relies on this too. */
+  public IndexBinding requiring(Predicate<CollectionEntry> wanted, String otherwise) {
+    return new IndexBinding(
+        indices,
+        first,
+        check.andThen(
+            now -> {
+              if (!wanted.test(now.entry())) {
+                throw changed(now.name(), otherwise);
+              }
+              return now;
+            }));
+  }
+
+  /** As it was when the job began. */
+  public Index first() {
+    return first;
+  }
+
+  /** For one try. It throws a 409 if what the job relies on no longer holds. */
+  public Index current() {
+    return check.apply(indices.known());
+  }
+
+  private static Index stillNamed(
+      Index first, IndexNames names, Function<IndexNames, List<Index>> lookup) {
+    CollectionEntry entry = names.latestOf(first.entry()).entry();
+    if (entry.shut()) {
+      throw changed(entry.name(), "it has been closed");
+    }
+    if (swappedSince(first.entry(), entry)) {
+      throw changed(entry.name(), "an alias has moved between it and its copy");
+    }
+    List<Index> named;
+    try {
+      named = lookup.apply(names);
+    } catch (ApiException refusal) {
+      throw changed(entry.name(), String.valueOf(refusal.getMessage()));
+    }
+    Index now =
+        named.stream()
+            .filter(each -> each.entry().id() == entry.id())
+            .findFirst()
+            .orElseThrow(() -> changed(entry.name(), "the request's names no longer lead to it"));
+    if (!now.filter().equals(first.filter())) {
+      throw changed(entry.name(), "its alias has another filter");
+    }
+    return now;
+  }
+
+  private static boolean swappedSince(CollectionEntry earlier, CollectionEntry now) {
+    CopyOrigin origin = now.origin();
+    return origin != null
+        && origin.stage() == CopyOrigin.Stage.SWAPPED
+        && origin.revision() > earlier.revision();
+  }
+}

@@ -1,0 +1,97 @@
+package quillstone.records.jobs;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import quillstone.api.index.Index;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Outcome;
+
+/** Reads one batch of a walk for a copy, and leaves out the documents that no longer match. */
+public final class MatchReader implements DocumentSource {
+  /**
+   * A document that matches at so many looks in a row, and is written again during each, is taken
+   * to match. Otherwise whoever keeps writing it could keep a takedown or a copy from it.
+   */
+  static final int MAX_LOOKS = 16;
+
+  /** About what a document takes apart from its source, with its write. */
+  private static final int OVERHEAD_BYTES = 400;
+
+  private static final Outcome REWRITTEN =
+      new Outcome.Refused(Outcome.Reason.OVERLOADED, "a document keeps changing");
+
+  private final Matches matches;
+  private final JobProgress job;
+  private final Map<String, Integer> looks = new HashMap<>();
+
+  public MatchReader(Matches matches, JobProgress job) {
+    this.matches = matches;
+    this.job = job;
+  }
+
+  /** Reads sources within the jobs' share of memory. It reads none once the job has stopped. */
+  static DocumentSource counted(Index index, JobProgress job) {
+    return (ids, retries, obstacles, use) -> {
+      try (PageRoom.Lease lease = retries.excusing(job.means().sources()::enter)) {
+        if (!job.isOver()) {
+          Map<String, Change> read =
+              Retries.found(ids, index.documents().get(ids, retries.leftNanos()), obstacles);
+          lease.hold(read.values().stream().mapToLong(MatchReader::bytesOf).sum());
+          use.accept(read);
+        }
+      }
+    };
+  }
+
+  static long bytesOf(Change change) {
+    return OVERHEAD_BYTES + change.key().id().length() + change.body().length;
+  }
+
+  @Override
+  public void read(
+      List<String> ids,
+      Retries retries,
+      Map<String, Outcome> obstacles,
+      Consumer<Map<String, Change>> use) {
+    Index index = matches.binding().current();
+    counted(index, job)
+        .read(
+            ids, retries, obstacles, read -> use.accept(matching(index, read, retries, obstacles)));
+  }
+
+  /** A version matches if it was read both before the search that found its id, and after. */
+  private Map<String, Change> matching(
+      Index index, Map<String, Change> read, Retries retries, Map<String, Outcome> obstacles) {
+    List<String> ids =
+        matches.among(
+            read.values().stream()
+                .filter(change -> change.action() == Action.PUT)
+                .map(change -> change.key().id())
+                .toList());
+    for (int i = ids.size(); i < read.size(); i++) {
+      job.count(JobProgress.Count.NOOPS);
+    }
+    Map<String, Change> after =
+        Retries.found(
+            ids, index.documents().getWithoutSources(ids, retries.leftNanos()), obstacles);
+    var matching = new LinkedHashMap<String, Change>();
+    read.forEach(
+        (id, before) -> {
+          Change now = after.get(id);
+          if (now == null) {
+            return;
+          }
+          if (now.version().writeId() == before.version().writeId()
+              || looks.merge(id, 1, Integer::sum) >= MAX_LOOKS) {
+            matching.put(id, before);
+          } else {
+            obstacles.put(id, REWRITTEN);
+          }
+        });
+    return matching;
+  }
+}

@@ -1,0 +1,152 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.system.harness.JsonCalls;
+import quillstone.system.harness.RunningCluster;
+
+/** Jobs act on things as they stand, and on the documents that their previews show. */
+class OvertakenJobsTest {
+  private static final String ALL = "{'query':{'match_all':{}}}";
+
+  /** The second batch is due after hours. */
+  private static final String CRAWLING = "wait_for_completion=false&requests_per_second=0.0001";
+
+  @TempDir static Path folder;
+
+  @SuppressWarnings("NullAway.Init")
+  private static RunningCluster cluster;
+
+  private final JsonCalls one = new JsonCalls(cluster.http("n1"));
+  private final JsonCalls two = new JsonCalls(cluster.http("n2"));
+
+  @BeforeAll
+  static void start() {
+    cluster = new RunningCluster(folder.resolve("cluster"), 3, 2);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"moved", "filtered", "closed"})
+  void everyKindOfJobStopsOnceItsNameHasChanged(String name) {
+    fill(name + "-1", 1, 20);
+    fill(name + "-in", 1, 20);
+    one.ok("PUT /%s-1/_alias/%s".formatted(name, name), "");
+    one.ok("PUT /" + name + "-2", "");
+    one.ok("PUT /" + name + "-out", "");
+    String byQuery = "POST /" + name + "/_%s_by_query?scroll_size=2&" + CRAWLING;
+    String reindex = "POST /_reindex?lineage=separate&" + CRAWLING;
+    String copy = "{'source':{'index':'%s','size':2},'dest':{'index':'%s'}}";
+    List<String> tasks =
+        List.of(
+            begin(reindex, copy.formatted(name, name + "-out")),
+            begin(reindex, copy.formatted(name + "-in", name)),
+            begin(byQuery.formatted("update"), ALL),
+            begin(byQuery.formatted("delete"), ALL),
+            begin(byQuery.formatted("takedown"), ALL));
+
+    switch (name) {
+      case "moved" ->
+          two.ok(
+              "POST /_aliases",
+              "{'actions':[{'remove':{'index':'moved-1','alias':'moved'}},{'add':{'index':'moved-2','alias':'moved'}}]}");
+      case "filtered" -> two.ok("PUT /filtered-1/_alias/filtered", "{'filter':{'term':{'n':1}}}");
+      default -> two.ok("POST /closed-1/_close", "");
+    }
+
+    for (String task : tasks) {
+      assertThat(end(task).at("/error/type").asText()).isEqualTo("index_changed_exception");
+    }
+  }
+
+  @Test
+  void maxDocsPicksTheSameDocumentsForAPreviewACopyAndADelete() {
+    fill("queue", 5, 60);
+    one.ok("PUT /done", "");
+    List<String> first = IntStream.range(0, 7).mapToObj("d%02d"::formatted).toList();
+
+    JsonNode preview = one.ok("POST /queue/_delete_by_query?max_docs=7&dry_run=true", ALL);
+    one.ok(
+        "POST /_reindex?max_docs=7",
+        "{'source':{'index':'queue','size':3},'dest':{'index':'done'}}");
+    two.ok("POST /queue/_delete_by_query?max_docs=7&scroll_size=2", ALL);
+
+    assertThat(preview.get("total").asInt()).isEqualTo(7);
+    assertThat(preview.findValuesAsText("_id")).isEqualTo(first);
+    assertThat(one.ids("done", "{'sort':'_id'}")).isEqualTo(first);
+    assertThat(one.ids("queue", "{'size':99}")).hasSize(53).doesNotContainAnyElementsOf(first);
+    assertThat(one.ok("POST /queue/_delete_by_query?scroll_size=10000", ALL).get("deleted").asInt())
+        .isEqualTo(53);
+  }
+
+  @Test
+  void conflictsDoNotUseUpMaxDocs() {
+    fill("many", 3, 20);
+    fill("few", 1, 15);
+
+    JsonNode result =
+        one.ok(
+            "POST /_reindex?max_docs=3&conflicts=proceed&lineage=separate",
+            "{'source':{'index':'many'},'dest':{'index':'few','op_type':'create'}}");
+
+    assertThat(result.get("created").asInt()).isEqualTo(3);
+    assertThat(one.ids("few", "{'size':99}")).hasSize(18);
+  }
+
+  @Test
+  void aKeptResultNamesAMisfitAndDoesNotQuoteIt() {
+    one.ok("PUT /free", "");
+    one.ok("PUT /free/_doc/minor", "{'born':'Jane Doe'}");
+    one.ok("PUT /dated", "{'mappings':{'properties':{'born':{'type':'date'}}}}");
+    String copy = "{'source':{'index':'free'},'dest':{'index':'dated'}}";
+
+    String task = one.ok("POST /_reindex?wait_for_completion=false", copy).get("task").asText();
+
+    assertThat(end(task).toString()).contains("minor", "[born]").doesNotContain("Jane");
+    assertThat(one.send("POST /_reindex", copy).text()).contains("[Jane Doe] is not a date");
+  }
+
+  /** Gives the task once its first batch is done. */
+  private String begin(String call, String body) {
+    String task = one.ok(call, body).get("task").asText();
+    await()
+        .atMost(RunningCluster.PATIENCE)
+        .until(
+            () -> one.ok("GET /_tasks/" + task, "").at("/task/status"),
+            status ->
+                Stream.of("created", "updated", "deleted", "taken_down")
+                    .anyMatch(count -> status.get(count).asInt() == 2));
+    return task;
+  }
+
+  private JsonNode end(String task) {
+    return two.ok("GET /_tasks/" + task + "?wait_for_completion=true", "");
+  }
+
+  private void fill(String index, int shards, int documents) {
+    one.ok("PUT /" + index, "{'settings':{'number_of_shards':" + shards + "}}");
+    String bulk =
+        IntStream.range(0, documents)
+            .mapToObj(i -> "{'index':{'_id':'d%02d'}}\n{'n':%d}\n".formatted(i, i))
+            .collect(Collectors.joining());
+    assertThat(one.ok("POST /" + index + "/_bulk", bulk).get("errors").asBoolean()).isFalse();
+  }
+}
