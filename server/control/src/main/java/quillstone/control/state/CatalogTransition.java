@@ -346,6 +346,7 @@ final class CatalogTransition {
         dropped,
         nextShard,
         era,
-        Collections.unmodifiableMap(templates));
+        Collections.unmodifiableMap(templates),
+        before.catalog().copyRecord());
   }
 }

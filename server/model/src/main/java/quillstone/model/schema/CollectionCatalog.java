@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.legacy.StoredOrigins;
 import quillstone.model.wire.Added;
 
 /**
@@ -21,6 +22,7 @@ import quillstone.model.wire.Added;
  * @param nextShard above every number that has been given out
  * @param era of the controllers when the last number was given out
  * @param templates the JSON of each index template, in order of name
+ * @param copyRecord null until the first change at feature version 5. Use {@link #copies}
  */
 public record CollectionCatalog(
     List<CollectionEntry> entries,
@@ -30,7 +32,8 @@ public record CollectionCatalog(
     ShardSet dropped,
     int nextShard,
     long era,
-    @Added(2) Map<String, String> templates) {
+    @Added(2) Map<String, String> templates,
+    @Added(3) @Nullable CopyRecord copyRecord) {
   /** Every node is sent them all whenever one changes. */
   public static final int MAX_COLLECTIONS = 1000;
 
@@ -49,7 +52,7 @@ public record CollectionCatalog(
       ShardSet dropped,
       int nextShard,
       long era) {
-    this(entries, unsettled, formerNames, leftBehind, dropped, nextShard, era, Map.of());
+    this(entries, unsettled, formerNames, leftBehind, dropped, nextShard, era, Map.of(), null);
   }
 
   /** That of a cluster which has only the collection that it was created with. */
@@ -63,6 +66,10 @@ public record CollectionCatalog(
         ShardSet.EMPTY,
         first + founding.shardCount(),
         0);
+  }
+
+  public CopyRecord copies() {
+    return copyRecord == null ? StoredOrigins.convert(this) : copyRecord;
   }
 
   /** The collection that has the shard, unless that is gone or not yet known here. */

@@ -1,0 +1,70 @@
+package quillstone.model.schema;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history of a cluster's copies. Collections that any chain of reindexes links are a
+ * <em>family</em>. A name's <em>homes</em> are the collections that have its writes: those that
+ * hold it, less its guests, and those that it has left. See journal/record-of-copies.md.
+ *
+ * @param edges in order of source and target
+ * @param relatives by id. A deleted collection stays while it is a home
+ * @param left for each name, the homes that it has left with no relative in their place
+ * @param guests for each alias, the holders that got it beside a relative, and never its writes
+ */
+public record CopyRecord(
+    List<Copy> edges,
+    Map<Integer, Relative> relatives,
+    Map<String, List<Integer>> left,
+    Map<String, List<Integer>> guests) {
+  /**
+   * A collection's place among its copies.
+   *
+   * @param filled the view in which the last reindex into it began, or 0
+   * @param retired the view in which a name or its writes last passed to a relative, or 0
+   * @param promoted the view in which they last came from one, or 0
+   */
+  public record Relative(int family, long filled, long retired, long promoted) {
+    /** The last view from which another collection may have had newer versions, or 0. */
+    public long superseded() {
+      return Math.max(filled, retired);
+    }
+  }
+
+  public @Nullable Copy edge(int source, int target) {
+    return edges.stream()
+        .filter(each -> each.source() == source && each.target() == target)
+        .findFirst()
+        .orElse(null);
+  }
+
+  public List<Copy> from(int source) {
+    return edges.stream().filter(each -> each.source() == source).toList();
+  }
+
+  public List<Copy> into(int target) {
+    return edges.stream().filter(each -> each.target() == target).toList();
+  }
+
+  public Relative relative(int id) {
+    Relative known = relatives.get(id);
+    return known == null ? new Relative(id, 0, 0, 0) : known;
+  }
+
+  /** Whether they are of one family, as a collection is with itself. */
+  public boolean areKin(int one, int other) {
+    return relative(one).family() == relative(other).family();
+  }
+
+  /** The last view in which a name or its writes passed between it and a relative, or 0. */
+  public long swappedAt(int id) {
+    return Math.max(relative(id).retired(), relative(id).promoted());
+  }
+
+  /** Whether the source has been neither filled nor retired while the target was its copy. */
+  public boolean sourceLeads(Copy edge) {
+    return relative(edge.source()).superseded() < edge.since();
+  }
+}
