@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.api.index.IndexAdminApi;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Documents;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -161,6 +162,11 @@ class ChangingNamesTest {
     @Override
     public CompletableFuture<Void> remap(int id, UnaryOperator<Mapping> edit, long timeoutNanos) {
       return sole.remap(id, edit, timeoutNanos);
+    }
+
+    @Override
+    public CompletableFuture<Void> finishTakedowns(int id, WriteTerms terms) {
+      return sole.finishTakedowns(id, terms);
     }
 
     @Override

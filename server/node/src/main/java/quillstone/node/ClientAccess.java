@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import quillstone.api.index.Indices;
 import quillstone.model.document.Documents;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Mapping;
@@ -40,6 +41,11 @@ record ClientAccess(
   @Override
   public CompletableFuture<Void> remap(int id, UnaryOperator<Mapping> edit, long timeoutNanos) {
     return access.remap(id, edit, timeoutNanos);
+  }
+
+  @Override
+  public CompletableFuture<Void> finishTakedowns(int id, WriteTerms terms) {
+    return access.finishTakedowns(id, terms);
   }
 
   @Override

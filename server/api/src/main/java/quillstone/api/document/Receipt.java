@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Action;
+import quillstone.model.document.Version;
 import quillstone.model.document.Write;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Json;
@@ -65,6 +66,11 @@ public record Receipt(
     } catch (IOException | DateTimeException e) {
       throw new InvalidValueException("not a receipt: " + e.getMessage());
     }
+  }
+
+  /** Whether the version is a takedown whose receipt does not say erased. */
+  public static boolean isOpen(Version version) {
+    return version.takenDown() && version.external() < ERASED_VERSION;
   }
 
   private static Provenance provenanceIn(JsonNode fields) {

@@ -15,6 +15,7 @@ import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Caller;
 import quillstone.http.Request;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.search.Gate;
 import quillstone.model.store.CollectionAccess;
@@ -59,6 +60,11 @@ public final class Indices {
 
   CollectionAccess access() {
     return access;
+  }
+
+  /** See {@link CollectionAccess#finishTakedowns}. */
+  public CompletableFuture<Void> finishTakedowns(int id, WriteTerms terms) {
+    return access.finishTakedowns(id, terms);
   }
 
   public Gate gate() {

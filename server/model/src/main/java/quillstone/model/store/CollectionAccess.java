@@ -3,6 +3,7 @@ package quillstone.model.store;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import quillstone.model.document.Documents;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Mapping;
@@ -37,6 +38,12 @@ public interface CollectionAccess {
    *     run several times, on a thread that may block, and what it throws fails the call
    */
   CompletableFuture<Void> remap(int id, UnaryOperator<Mapping> edit, long timeoutNanos);
+
+  /**
+   * Completes once every takedown that a member of the collection's lineage had at the call holds
+   * in them all. It fails with a 503 if that is not known in time.
+   */
+  CompletableFuture<Void> finishTakedowns(int id, WriteTerms terms);
 
   /** One for all collections. */
   Gate gate();

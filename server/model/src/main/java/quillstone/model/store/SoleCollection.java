@@ -3,6 +3,7 @@ package quillstone.model.store;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import quillstone.model.document.Documents;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
@@ -36,6 +37,11 @@ public record SoleCollection(CollectionCatalog catalog, Documents documents, Sea
   public CompletableFuture<Void> remap(int id, UnaryOperator<Mapping> edit, long timeoutNanos) {
     return CompletableFuture.failedFuture(
         new IllegalArgumentException("this mapping cannot change"));
+  }
+
+  @Override
+  public CompletableFuture<Void> finishTakedowns(int id, WriteTerms terms) {
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

@@ -13,7 +13,10 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
+import quillstone.api.index.Indices;
 import quillstone.control.state.ClusterState;
+import quillstone.http.ApiException;
+import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
@@ -30,6 +33,43 @@ public record LineageReceipts(
     Supplier<ClusterState> states, Function<CollectionEntry, Documents> documents) {
   private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int IDS_PER_READ = 250;
+
+  /**
+   * Completes once the takedowns, which one replica has listed, are as safe as acknowledged ones in
+   * every member. It fails with an {@link ApiException} otherwise.
+   */
+  public CompletableFuture<Void> finish(CollectionEntry listed, List<Change> takedowns) {
+    CollectionCatalog catalog = states.get().catalog();
+    CollectionEntry own = catalog.ownerOf(listed.id());
+    if (own == null || takedowns.isEmpty() || catalog.membersOf(own.lineage()).size() == 1) {
+      return completedFuture(null);
+    }
+    List<Write> again =
+        takedowns.stream()
+            .map(
+                takedown ->
+                    new Write(
+                        Action.TAKEDOWN,
+                        takedown.key().id(),
+                        takedown.version().external(),
+                        takedown.body()))
+            .toList();
+    return documents
+        .apply(own)
+        .write(again, READ_NANOS)
+        .thenAccept(
+            outcomes -> {
+              if (outcomes.stream().anyMatch(Outcome::isIndexChanged)) {
+                throw Indices.changed();
+              }
+              if (!outcomes.stream().allMatch(Outcome.Written.class::isInstance)) {
+                throw new ApiException(
+                    503,
+                    "unavailable_shards_exception",
+                    "the indices of the lineage did not all confirm these takedowns in time");
+              }
+            });
+  }
 
   /**
    * Gives the changes, which were just read from the collection, with each receipt erased as late

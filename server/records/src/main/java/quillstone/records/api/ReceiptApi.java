@@ -1,5 +1,7 @@
 package quillstone.records.api;
 
+import static java.util.function.Predicate.not;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -21,7 +23,7 @@ import quillstone.http.Route;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
-import quillstone.model.store.CollectionAccess;
+import quillstone.records.lineage.CollectionService;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 import quillstone.records.signing.ListChain;
@@ -30,14 +32,19 @@ import quillstone.records.signing.SignedJson;
 /** One takedown's receipt, and the list of all. */
 public final class ReceiptApi {
   private final Indices indices;
+  private final CollectionService collections;
   private final Listings listings;
   private final ControlClient controllers;
   private final UnreachedHolders unreached;
   private final LineageReceipts lineages;
 
   public ReceiptApi(
-      Indices indices, CollectionAccess collections, Listings listings, ControlClient controllers) {
+      Indices indices,
+      CollectionService collections,
+      Listings listings,
+      ControlClient controllers) {
     this.indices = indices;
+    this.collections = collections;
     this.listings = listings;
     this.controllers = controllers;
     this.unreached = new UnreachedHolders(controllers);
@@ -124,18 +131,14 @@ public final class ReceiptApi {
   }
 
   private CompletableFuture<UnreachedHolders.Found> unreachedFor(List<Change> changes) {
-    return changes.stream().anyMatch(ReceiptApi::isOpen)
+    return changes.stream().map(Change::version).anyMatch(Receipt::isOpen)
         ? unreached.find()
         : CompletableFuture.completedFuture(UnreachedHolders.NONE);
   }
 
-  private static boolean isOpen(Change change) {
-    return change.version().takenDown() && change.version().external() < Receipt.ERASED_VERSION;
-  }
-
   private static ObjectNode fieldsOf(Change takedown, UnreachedHolders.Found absent) {
     ObjectNode fields = Receipt.parse(takedown.body()).toJson();
-    if (isOpen(takedown)) {
+    if (Receipt.isOpen(takedown.version())) {
       absent
           .of(takedown.key().shard())
           .forEach(node -> fields.withArrayProperty("unreached").add(node.name()));
@@ -165,6 +168,7 @@ public final class ReceiptApi {
             : null;
     return paging
         .page(export(request), after, paging.shardCount())
+        .thenCompose(page -> finish(export(request), index, page))
         .thenCompose(
             page ->
                 describe(name, index, page)
@@ -175,6 +179,17 @@ public final class ReceiptApi {
                           }
                           return TreeResponse.small(200, body).expecting(page.bytes());
                         }));
+  }
+
+  /** An incomplete list is unsigned, and is the way to save the ids while a member is down. */
+  private CompletableFuture<Page> finish(Paging.Export export, Index index, Page page) {
+    return lineages
+        .finish(
+            index.entry(),
+            export.equals(Paging.Export.LIST)
+                ? page.changes().stream().filter(not(collections::isKnownFinished)).toList()
+                : List.of())
+        .thenApply(_ -> page);
   }
 
   private CompletableFuture<ObjectNode> describe(String name, Index index, Page page) {

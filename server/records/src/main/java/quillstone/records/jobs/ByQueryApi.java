@@ -92,6 +92,14 @@ public record ByQueryApi(Indices indices, LocalJobs jobs) {
                       batchSize,
                       job,
                       ids -> new MatchChanger(matches, job, action, write).change(ids)));
+          if (action == Action.TAKEDOWN) {
+            // What an interrupted job took down in this index alone no longer matches.
+            for (Matches matches : all) {
+              indices
+                  .finishTakedowns(matches.index().entry().id(), new Retries().terms().patiently())
+                  .join();
+            }
+          }
         });
   }
 

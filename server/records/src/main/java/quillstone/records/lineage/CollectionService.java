@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.InstantSource;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -18,9 +19,11 @@ import quillstone.control.state.AliasChange;
 import quillstone.control.state.CollectionCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
 import quillstone.model.document.Requester;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
@@ -83,7 +86,8 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   @Override
   public Documents documentsOf(CollectionEntry collection) {
     return new RestoreGate(
-        new LineageDocuments(collection, means.documents, this::catalog, loop::nanos),
+        new LineageDocuments(
+            collection, means.documents, this::catalog, steward.finisher().finished(), loop::nanos),
         means.controllers,
         collection.id());
   }
@@ -117,6 +121,11 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
         .orders
         .give(new CollectionCommand.Template(name, json))
         .thenApply(_ -> true);
+  }
+
+  @Override
+  public CompletableFuture<Void> finishTakedowns(int id, WriteTerms terms) {
+    return steward.finisher().finish(id, terms);
   }
 
   @Override
@@ -162,7 +171,13 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
                         .filter(Alias.Add.class::isInstance)
                         .map(Alias.Action::collection)
                         .toList()))
+        .thenCompose(_ -> call.finishTakedownsBefore(actions))
         .thenCompose(_ -> call.rename(rename));
+  }
+
+  /** Whether this node already knows that the whole lineage has a member's takedown. */
+  public boolean isKnownFinished(Change takedown) {
+    return steward.finisher().finished().has(takedown, catalog());
   }
 
   /** As this node last heard. */
@@ -220,6 +235,31 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
         }
       }
       return steps;
+    }
+
+    /** No name may pass from an index that has a takedown to one that lacks it. */
+    CompletableFuture<?> finishTakedownsBefore(List<Alias.Action> actions) {
+      CollectionCatalog catalog = catalog();
+      var lineages = new HashSet<Integer>();
+      CompletableFuture<?> steps = completedFuture(actions);
+      for (Alias.Action action : actions) {
+        CollectionEntry entry = catalog.ownerOf(action.collection());
+        if (entry != null && mayMove(action, entry, catalog) && lineages.add(entry.lineage())) {
+          steps =
+              steps.thenCompose(
+                  _ ->
+                      finishTakedowns(entry.id(), WriteTerms.within(deadlineNanos - loop.nanos())));
+        }
+      }
+      return steps;
+    }
+
+    /** Deleting an index settles its lineage anyway. */
+    private static boolean mayMove(
+        Alias.Action action, CollectionEntry entry, CollectionCatalog catalog) {
+      return action instanceof Alias.Add add
+          ? !catalog.withAlias(add.alias()).equals(List.of(entry))
+          : action instanceof Alias.Remove remove && catalog.withAlias(remove.alias()).size() > 1;
     }
 
     CompletableFuture<Boolean> rename(CollectionCommand.Rename rename) {

@@ -1,21 +1,28 @@
 package quillstone.records.lineage;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
-import quillstone.model.document.Action;
+import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
-import quillstone.model.document.ForwardingDocuments;
 import quillstone.model.document.Outcome;
+import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
@@ -26,9 +33,10 @@ import quillstone.model.schema.CollectionEntry;
  * A collection's writes and reads, with each takedown carried to the rest of its lineage.
  * Thread-safe.
  *
- * <p>Invariant: a takedown is acknowledged only if the catalog, as known after it has settled, has
- * no member that lacks it. A later change of members begins a later view, and its {@link
- * LineageSteward} finds the takedown.
+ * <p>Invariant: an outcome shows a takedown only if the catalog, as known after that has settled,
+ * has no member that lacks it. That goes for a read and for a refused write as for the takedown's
+ * acknowledgement. A later change of members begins a later view, and its {@link LineageSteward}
+ * finds the takedown.
  *
  * @param members gives each collection's own writes and reads
  */
@@ -36,22 +44,56 @@ record LineageDocuments(
     CollectionEntry collection,
     Function<CollectionEntry, Documents> members,
     Supplier<CollectionCatalog> catalogs,
+    FinishedTakedowns finished,
     LongSupplier nanos)
-    implements ForwardingDocuments {
+    implements Documents {
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
-    CompletableFuture<List<Outcome>> own = documents().write(writes, terms);
-    if (writes.stream().noneMatch(write -> write.action() == Action.TAKEDOWN)) {
-      return own;
-    }
-    long startNanos = nanos.getAsLong();
-    return own.thenCompose(
-        outcomes -> new Spread(new ArrayList<>(outcomes), terms, startNanos).proceed());
+    return spreading(own().write(writes, terms), place -> writes.get(place).id(), terms);
   }
 
   @Override
-  public Documents documents() {
+  public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
+    return spreading(own().get(ids, timeoutNanos), ids::get, WriteTerms.within(timeoutNanos));
+  }
+
+  @Override
+  public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
+    return spreading(
+        own().getWithoutSources(ids, timeoutNanos), ids::get, WriteTerms.within(timeoutNanos));
+  }
+
+  private Documents own() {
     return members.apply(collection);
+  }
+
+  private CompletableFuture<List<Outcome>> spreading(
+      CompletableFuture<List<Outcome>> call, IntFunction<String> ids, WriteTerms terms) {
+    long startNanos = nanos.getAsLong();
+    return call.thenCompose(
+        outcomes -> {
+          for (Outcome outcome : outcomes) {
+            if (showsTakedown(outcome)) {
+              return new Spread(outcomes, ids, terms, startNanos).proceed();
+            }
+          }
+          return call;
+        });
+  }
+
+  private static boolean showsTakedown(Outcome outcome) {
+    return outcome instanceof Outcome.Refused refused
+        ? refused.reason() == Outcome.Reason.TAKEN_DOWN
+        : takedownIn(outcome) != null;
+  }
+
+  private static @Nullable Change takedownIn(Outcome outcome) {
+    if (outcome instanceof Outcome.Written done && done.head().version().takenDown()) {
+      return new Change(done.head().key(), done.head().version(), done.receipt());
+    }
+    return outcome instanceof Outcome.Found(Change read) && read.version().takenDown()
+        ? read
+        : null;
   }
 
   /** The write that takes the id down in a collection which may still have its text. */
@@ -59,56 +101,62 @@ record LineageDocuments(
     return Receipt.parse(receipt).withErased(null).takedown(id);
   }
 
-  /** The takedowns of one call, on their way from member to member. */
+  /** The takedowns that one call's outcomes show, on their way to the other members. */
   private final class Spread {
     private final List<Outcome> outcomes;
+    private final IntFunction<String> ids;
     private final WriteTerms terms;
     private final long startNanos;
     private final Set<Integer> reached = new TreeSet<>(List.of(collection.id()));
 
-    Spread(List<Outcome> outcomes, WriteTerms terms, long startNanos) {
-      this.outcomes = outcomes;
+    /** By place, the takedowns behind refusals, which come without their receipts. */
+    private final Map<Integer, Change> lookedUp = new HashMap<>();
+
+    Spread(List<Outcome> outcomes, IntFunction<String> ids, WriteTerms terms, long startNanos) {
+      this.outcomes = new ArrayList<>(outcomes);
+      this.ids = ids;
       this.terms = terms;
       this.startNanos = startNanos;
     }
 
     CompletableFuture<List<Outcome>> proceed() {
-      List<Integer> places =
-          IntStream.range(0, outcomes.size())
-              .filter(
-                  i ->
-                      outcomes.get(i) instanceof Outcome.Written done
-                          && done.head().version().takenDown())
-              .boxed()
-              .toList();
-      List<CollectionEntry> heirs = heirs(catalogs.get());
+      CollectionCatalog catalog = catalogs.get();
+      List<CollectionEntry> heirs = heirs(catalog);
       if (heirs.isEmpty()) {
-        return giveUp(places, "the index was deleted meanwhile");
+        return giveUp(places(_ -> true), Reason.INDEX_CHANGED, "the index was deleted meanwhile");
       }
-      CollectionEntry next =
-          heirs.stream().filter(heir -> !reached.contains(heir.id())).findFirst().orElse(null);
-      if (next == null || places.isEmpty()) {
+      List<CollectionEntry> others =
+          heirs.stream().filter(heir -> !reached.contains(heir.id())).toList();
+      List<Integer> places = places(place -> !isKnownFinished(place, catalog));
+      if (others.isEmpty() || places.isEmpty()) {
         return completedFuture(outcomes);
       }
       long leftNanos = terms.nanosLeftAfter(nanos.getAsLong() - startNanos);
       if (leftNanos <= 0) {
-        return giveUp(places, unreached(next));
+        return giveUp(places, Reason.NO_MAJORITY, unreached(others.getFirst()));
       }
-      List<Write> takedowns =
-          places.stream()
-              .map(this::written)
-              .map(done -> reopened(done.head().key().id(), done.receipt()))
-              .toList();
-      return members
-          .apply(next)
-          .write(takedowns, terms.withTimeout(leftNanos).onBehalfOf(Requester.INSIDE))
-          .thenCompose(
-              theirs -> {
-                if (theirs.stream().noneMatch(Outcome::isIndexChanged)) {
-                  note(next, places, theirs);
-                }
-                return proceed();
-              });
+      List<Integer> unread = places(place -> takedownAt(place) == null);
+      return (unread.isEmpty() ? send(places, others, leftNanos) : lookUp(unread, leftNanos))
+          .thenCompose(_ -> proceed());
+    }
+
+    private List<Integer> places(IntPredicate wanted) {
+      return IntStream.range(0, outcomes.size())
+          .filter(place -> showsTakedown(outcomes.get(place)) && wanted.test(place))
+          .boxed()
+          .toList();
+    }
+
+    private @Nullable Change takedownAt(int place) {
+      return lookedUp.getOrDefault(place, takedownIn(outcomes.get(place)));
+    }
+
+    /** One that a client sends again goes everywhere, in case an override has lost it. */
+    private boolean isKnownFinished(int place, CollectionCatalog catalog) {
+      Change takedown = takedownAt(place);
+      return takedown != null
+          && !(outcomes.get(place) instanceof Outcome.Written)
+          && finished.has(takedown, catalog);
     }
 
     /** A join may have renamed the lineage, and any member may have gone. */
@@ -122,25 +170,77 @@ record LineageDocuments(
       return List.of();
     }
 
-    private void note(CollectionEntry member, List<Integer> places, List<Outcome> theirs) {
-      reached.add(member.id());
-      for (int i = 0; i < places.size(); i++) {
-        Outcome.Written own = written(places.get(i));
-        outcomes.set(
-            places.get(i),
-            theirs.get(i) instanceof Outcome.Written other
-                ? new Outcome.Written(own.head(), own.wasLive() || other.wasLive(), own.receipt())
-                : new Outcome.Unknown(unreached(member)));
+    private CompletableFuture<Void> lookUp(List<Integer> places, long leftNanos) {
+      return own()
+          .getWithoutSources(places.stream().map(ids::apply).toList(), leftNanos)
+          .thenAccept(
+              read -> {
+                for (int i = 0; i < places.size(); i++) {
+                  Change takedown = takedownIn(read.get(i));
+                  if (takedown != null) {
+                    lookedUp.put(places.get(i), takedown);
+                  } else if (read.get(i) instanceof Outcome.Refused(Reason reason, String why)) {
+                    withdraw(places.get(i), reason, why);
+                  } else {
+                    withdraw(places.get(i), Reason.NO_MAJORITY, "the id's receipt cannot be read");
+                  }
+                }
+              });
+    }
+
+    /** To all at once, so that a member which does not answer keeps it from no other. */
+    private CompletableFuture<Void> send(
+        List<Integer> places, List<CollectionEntry> others, long leftNanos) {
+      var placesById = new LinkedHashMap<String, List<Integer>>();
+      places.forEach(
+          place -> placesById.computeIfAbsent(ids.apply(place), _ -> new ArrayList<>()).add(place));
+      List<List<Integer>> sharing = List.copyOf(placesById.values());
+      List<Write> takedowns =
+          sharing.stream()
+              .map(same -> requireNonNull(takedownAt(same.getFirst())))
+              .map(takedown -> reopened(takedown.key().id(), takedown.body()))
+              .toList();
+      WriteTerms left = terms.withTimeout(leftNanos).onBehalfOf(Requester.INSIDE);
+      CompletableFuture<Void> noted = completedFuture(null);
+      for (CollectionEntry other : others) {
+        noted =
+            noted.thenAcceptBoth(
+                members.apply(other).write(takedowns, left),
+                (_, theirs) -> note(other, sharing, theirs));
+      }
+      return noted;
+    }
+
+    private void note(CollectionEntry member, List<List<Integer>> sharing, List<Outcome> theirs) {
+      boolean again = theirs.stream().anyMatch(Outcome::isIndexChanged);
+      if (!again) {
+        reached.add(member.id());
+      }
+      for (int i = 0; i < sharing.size(); i++) {
+        int first = sharing.get(i).getFirst();
+        if (theirs.get(i) instanceof Outcome.Written other) {
+          if (other.wasLive() && outcomes.get(first) instanceof Outcome.Written own) {
+            outcomes.set(first, new Outcome.Written(own.head(), true, own.receipt()));
+          }
+        } else if (!again) {
+          sharing.get(i).forEach(place -> withdraw(place, Reason.NO_MAJORITY, unreached(member)));
+        }
       }
     }
 
-    private Outcome.Written written(int place) {
-      return (Outcome.Written) outcomes.get(place);
+    private CompletableFuture<List<Outcome>> giveUp(
+        List<Integer> places, Reason reason, String why) {
+      places.forEach(place -> withdraw(place, reason, why));
+      return completedFuture(outcomes);
     }
 
-    private CompletableFuture<List<Outcome>> giveUp(List<Integer> places, String why) {
-      places.forEach(place -> outcomes.set(place, new Outcome.Unknown(why)));
-      return completedFuture(outcomes);
+    private void withdraw(int place, Reason reason, String why) {
+      outcomes.set(
+          place,
+          switch (outcomes.get(place)) {
+            case Outcome.Written _, Outcome.Unknown _ -> new Outcome.Unknown(why);
+            case Outcome.Found _, Outcome.Refused _ -> new Outcome.Refused(reason, why);
+          });
     }
 
     private static String unreached(CollectionEntry member) {

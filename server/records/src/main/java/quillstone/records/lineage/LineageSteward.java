@@ -49,6 +49,7 @@ final class LineageSteward {
   private final Loop loop;
   private final NodeId self;
   private final Means means;
+  private final TakedownFinisher finisher;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Map<Integer, LineageSettlement> running = new TreeMap<>();
 
@@ -61,6 +62,7 @@ final class LineageSteward {
     this.loop = loop;
     this.self = self;
     this.means = means;
+    this.finisher = new TakedownFinisher(loop, means);
   }
 
   static LineageSteward start(Loop loop, NodeId self, Means means) {
@@ -87,7 +89,12 @@ final class LineageSteward {
     return waiter.result;
   }
 
+  TakedownFinisher finisher() {
+    return finisher;
+  }
+
   private void review() {
+    finisher.review();
     CollectionCatalog catalog = means.catalog();
     for (Waiter waiter : waiters) {
       if (waiter.done.test(catalog)) {

@@ -65,13 +65,19 @@ public final class Lister implements Listings {
   @Override
   public CompletableFuture<Page> page(
       Selection selection, Key after, int endShard, KnownVersions known) {
-    return start(new Walk(selection, endShard, 0, known), after);
+    return start(new Walk(selection, endShard, 0, false, known), after);
   }
 
   @Override
   public CompletableFuture<Page> changedSince(long view, Key after) {
     return start(
-        new Walk(Selection.EVERYTHING, after.shard() + 1, view, KnownVersions.NONE), after);
+        new Walk(Selection.EVERYTHING, after.shard() + 1, view, false, KnownVersions.NONE), after);
+  }
+
+  @Override
+  public CompletableFuture<Page> openTakedowns(Key after) {
+    return start(
+        new Walk(Selection.TAKEDOWNS, after.shard() + 1, 0, true, KnownVersions.NONE), after);
   }
 
   private CompletableFuture<Page> start(Walk walk, Key after) {
@@ -112,6 +118,7 @@ public final class Lister implements Listings {
     private final Selection selection;
     private final int endShard;
     private final long sinceView;
+    private final boolean onlyOpen;
     private final KnownVersions known;
     private final List<Head> passed = new ArrayList<>();
     private final long startNanos = loop.nanos();
@@ -122,7 +129,8 @@ public final class Lister implements Listings {
     private long askedNanos;
     private Loop.Timer timer = () -> {};
 
-    Walk(Selection selection, int endShard, long sinceView, KnownVersions known) {
+    Walk(Selection selection, int endShard, long sinceView, boolean onlyOpen, KnownVersions known) {
+      this.onlyOpen = onlyOpen;
       this.sinceView = sinceView;
       this.known = known;
       this.selection = selection;
@@ -182,7 +190,8 @@ public final class Lister implements Listings {
                       key,
                       known,
                       marks.about(ShardSet.of(key.shard())),
-                      sinceView)),
+                      sinceView,
+                      onlyOpen)),
           _ -> {});
       timer =
           loop.schedule(

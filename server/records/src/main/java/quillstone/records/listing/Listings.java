@@ -27,4 +27,10 @@ public interface Listings {
 
   /** The same for one shard's versions that were stored in this view or a later one. */
   CompletableFuture<Page> changedSince(long view, Key after);
+
+  /**
+   * The same for one shard's takedowns whose receipts do not say erased. A replica of an earlier
+   * release gives the others too.
+   */
+  CompletableFuture<Page> openTakedowns(Key after);
 }

@@ -17,7 +17,8 @@ final class Messages {
       Key after,
       KnownVersions known,
       Evidence evidence,
-      @Added(1) long sinceView) {}
+      @Added(1) long sinceView,
+      @Added(2) boolean onlyOpen) {}
 
   /** The page is null if the replica declines. */
   record Answer(long id, @Nullable Page page) {}

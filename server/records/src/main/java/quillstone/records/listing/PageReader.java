@@ -92,7 +92,10 @@ public final class PageReader {
       await(
           switch (ask.selection()) {
             case EVERYTHING -> store.scan(shard, afterId, PAGE_IDS);
-            case TAKEDOWNS -> store.takedowns(shard, afterId, PAGE_IDS);
+            case TAKEDOWNS ->
+                ask.onlyOpen()
+                    ? store.openTakedowns(shard, afterId, PAGE_IDS)
+                    : store.takedowns(shard, afterId, PAGE_IDS);
           },
           this::readBodies);
     }

@@ -44,7 +44,7 @@ final class LineageOracle {
   private final Set<Named> sent = new HashSet<>();
   private final Map<Named, List<Put>> puts = new HashMap<>();
 
-  /** By collection, the ids whose takedowns it has acknowledged. */
+  /** By collection, the ids whose takedowns any of its answers has shown. */
   private final Map<Integer, Set<String>> acknowledged = new TreeMap<>();
 
   private final List<List<Integer>> joined = new ArrayList<>();
@@ -76,13 +76,7 @@ final class LineageOracle {
       puts.computeIfAbsent(named, _ -> new ArrayList<>())
           .add(new Put(collection.spec().keyOf(write.id()), write.body()));
     }
-    return request(collection, write.id())
-        .andThen(
-            outcome -> {
-              if (outcome instanceof Outcome.Written && write.action() == Action.TAKEDOWN) {
-                acknowledged.computeIfAbsent(collection.id(), _ -> new HashSet<>()).add(write.id());
-              }
-            });
+    return request(collection, write.id());
   }
 
   /** Call it as a request for the id starts. */
@@ -111,6 +105,9 @@ final class LineageOracle {
           && LineageDriver.relativesOf(collection.name()).stream()
               .noneMatch(name -> sent.contains(new Named(name, id)))) {
         throw TAKEDOWNS_STAY_IN_THEIR_LINEAGE.broken(collection + " gave " + outcome);
+      }
+      if (saysDown) {
+        acknowledged.computeIfAbsent(collection.id(), _ -> new HashSet<>()).add(id);
       }
     };
   }

@@ -1,0 +1,147 @@
+package quillstone.records.lineage;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import quillstone.http.ApiException;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.WriteTerms;
+import quillstone.model.runtime.Loop;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+
+/**
+ * Finishes the takedowns that have reached only part of their lineage. Nothing records which those
+ * are, and their coordinator may be dead, so it {@linkplain TakedownSweep sweeps} the members.
+ * Every coordinator does, and none relies on another. Owned by the loop.
+ */
+final class TakedownFinisher {
+  /** All coordinators together sweep no more often than this. */
+  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Loop loop;
+  private final LineageSteward.Means means;
+  private final FinishedTakedowns finished = new FinishedTakedowns();
+
+  /** Whether a round is due or under way. */
+  private boolean watching;
+
+  TakedownFinisher(Loop loop, LineageSteward.Means means) {
+    this.loop = loop;
+    this.means = means;
+  }
+
+  FinishedTakedowns finished() {
+    return finished;
+  }
+
+  /** Hears of each new catalog. It is idle for as long as no lineage has several members. */
+  void review() {
+    if (!watching && !sharedShards().isEmpty()) {
+      watching = true;
+      pause(0);
+    }
+  }
+
+  /** Any thread may call it. See {@link CollectionService#finishTakedowns}. */
+  CompletableFuture<Void> finish(int id, WriteTerms terms) {
+    CollectionCatalog catalog = means.catalog();
+    CollectionEntry entry = catalog.ownerOf(id);
+    if (entry == null || catalog.membersOf(entry.lineage()).size() == 1) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var demand = new Demand(entry.name(), terms);
+    loop.execute(() -> demand.start(shardsOf(catalog.membersOf(entry.lineage()))));
+    return demand.result;
+  }
+
+  /** Of the lineages that have several members. A settlement sees to the deleted ones. */
+  private ShardSet sharedShards() {
+    Map<Integer, List<CollectionEntry>> heirs =
+        means.catalog().entries().stream()
+            .filter(entry -> !entry.isClosing())
+            .collect(Collectors.groupingBy(CollectionEntry::lineage));
+    return ShardSet.unionOf(
+        heirs.values(), members -> members.size() > 1 ? shardsOf(members) : ShardSet.EMPTY);
+  }
+
+  private static ShardSet shardsOf(List<CollectionEntry> members) {
+    return ShardSet.unionOf(members, CollectionEntry::shards);
+  }
+
+  /** The pauses are random, so that the coordinators' rounds fall apart. */
+  private void pause(long restNanos) {
+    long coordinators =
+        means.orders().client().state().members().stream()
+            .filter(member -> member.has(Role.COORDINATOR))
+            .count();
+    long nanos = Math.max(1, coordinators) * Math.max(PERIOD_NANOS, restNanos);
+    loop.schedule(loop.random().nextLong(nanos / 2, nanos + nanos / 2), this::round);
+  }
+
+  private void round() {
+    ShardSet shards = sharedShards();
+    finished.keepOnly(shards);
+    watching = !shards.isEmpty();
+    if (watching) {
+      var sweep = new TakedownSweep(loop, means, finished, shards, () -> {});
+      sweep.start(_ -> pause(sweep.restNanos()));
+    }
+  }
+
+  /** One caller's wait. It sweeps the shards that failed again, until its time is up. */
+  private final class Demand {
+    final CompletableFuture<Void> result = new CompletableFuture<>();
+    private final String name;
+    private final WriteTerms terms;
+    private Loop.Timer timeout = () -> {};
+
+    Demand(String name, WriteTerms terms) {
+      this.name = name;
+      this.terms = terms;
+    }
+
+    void start(ShardSet shards) {
+      restartTimeout();
+      sweep(shards);
+    }
+
+    private void sweep(ShardSet shards) {
+      if (result.isDone()) {
+        return;
+      }
+      var sweep =
+          new TakedownSweep(
+              loop, means, finished, shards, terms.patient() ? this::restartTimeout : () -> {});
+      loop.when(result, _ -> {}, _ -> sweep.cancel());
+      sweep.start(
+          failed -> {
+            if (failed.isEmpty()) {
+              timeout.cancel();
+              result.complete(null);
+            } else {
+              loop.schedule(RETRY_NANOS, () -> sweep(failed));
+            }
+          });
+    }
+
+    private void restartTimeout() {
+      timeout.cancel();
+      timeout = loop.schedule(Math.max(0, terms.timeoutNanos()), this::giveUp);
+    }
+
+    private void giveUp() {
+      result.completeExceptionally(
+          new ApiException(
+              503,
+              "unavailable_shards_exception",
+              "the indices of the lineage of [%s] did not all confirm its takedowns in time: send the request again once their shards answer"
+                  .formatted(name)));
+    }
+  }
+}
