@@ -28,11 +28,15 @@ public record RestoreProgress(ControlClient client, int collection) {
   /** Binds the collection to one backup for good, and gives what is settled of it. */
   public CompletableFuture<Restore> begin(
       String backup, int parts, List<String> ancestors, long listMillis, boolean takedownsInPlace) {
+    return begin(
+        new Command.BeginRestore(
+            backup, parts, ancestors, listMillis, takedownsInPlace, collection));
+  }
+
+  /** The same by a {@link Command.BeginRestore} or a {@link Command.PlaceRestore}. */
+  public CompletableFuture<Restore> begin(Command command) {
     return client
-        .order(
-            new Command.BeginRestore(
-                backup, parts, ancestors, listMillis, takedownsInPlace, collection),
-            PATIENCE_NANOS)
+        .order(command, PATIENCE_NANOS)
         .thenApply(
             receipt ->
                 requireNonNull(

@@ -3,6 +3,7 @@ package quillstone.node;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import quillstone.api.index.Indices;
+import quillstone.control.Controllers;
 import quillstone.model.document.Documents;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionCatalog;
@@ -11,12 +12,17 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 import quillstone.model.store.CollectionAccess;
+import quillstone.records.backup.RestoringSearches;
 import quillstone.records.reindex.FollowedDocuments;
 import quillstone.replication.coordinator.Coordinator;
 
 /** The collections as clients' requests reach them. */
 record ClientAccess(
-    CollectionAccess access, Indices copies, SearchContact contact, Coordinator writes)
+    CollectionAccess access,
+    Indices copies,
+    SearchContact contact,
+    Coordinator writes,
+    Controllers controllers)
     implements CollectionAccess {
   @Override
   public CollectionCatalog catalog() {
@@ -35,7 +41,11 @@ record ClientAccess(
 
   @Override
   public Searches searchesOf(CollectionEntry collection) {
-    return new PacingSearches(access.searchesOf(collection), contact, writes);
+    return new RestoringSearches(
+        new PacingSearches(access.searchesOf(collection), contact, writes),
+        controllers,
+        collection.id(),
+        System::nanoTime);
   }
 
   @Override

@@ -39,12 +39,14 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.records.api.BackupApi;
 import quillstone.records.api.ReceiptApi;
 import quillstone.records.api.RestoreApi;
+import quillstone.records.api.RestoreBinding;
 import quillstone.records.erasure.Registrar;
 import quillstone.records.jobs.ByQueryApi;
 import quillstone.records.jobs.JobInquiries;
 import quillstone.records.jobs.LocalJobs;
 import quillstone.records.jobs.TasksApi;
 import quillstone.records.lineage.CollectionService;
+import quillstone.records.lineage.JoinCheck;
 import quillstone.records.listing.Lister;
 import quillstone.records.reindex.ReindexApi;
 import quillstone.records.reindex.WholeCopies;
@@ -120,23 +122,23 @@ final class CoordinatorRole {
     controllers.reportProblemsFrom(
         () ->
             unanswered(network.self(), searches.outOfReach(), controllers.state().groups().list()));
-    var collections =
-        new CollectionService(
-            writes,
-            network.self(),
-            new CollectionService.Means(
-                controllers,
-                coordinator::documentsOf,
-                searches::searchesOf,
-                searches.gate(),
-                listings,
-                InstantSource.system()));
+    var collectionMeans =
+        new CollectionService.Means(
+            controllers,
+            coordinator::documentsOf,
+            searches::searchesOf,
+            searches.gate(),
+            listings,
+            InstantSource.system());
+    var collections = new CollectionService(writes, network.self(), collectionMeans);
+    var restores = new RestoreBinding(controllers, collections, new JoinCheck(collectionMeans));
     var probed = new ProbedCollection(collections);
     var contact = new SearchContact(probed, System::nanoTime);
     var readiness = new ReadinessProbe(probed::get, contact, System::nanoTime);
     var indices =
         new Indices(
-            new ClientAccess(collections, new Indices(collections), contact, coordinator),
+            new ClientAccess(
+                collections, new Indices(collections), contact, coordinator, controllers),
             new AutoCreation(collections, () -> new Parameters(controllers.state().settings())));
     var copies = new WholeCopies(collections, indices, listings);
     var jobs = new LocalJobs(network.self(), keys);
@@ -175,7 +177,7 @@ final class CoordinatorRole {
             new FieldCapsApi(indices).routes(),
             new ReceiptApi(indices, collections, listings, controllers).routes(),
             new BackupApi(indices, listings, controllers).routes(),
-            new RestoreApi(indices, listings, controllers).routes())
+            new RestoreApi(indices, listings, restores).routes())
         .flatMap(List::stream)
         .toList();
   }

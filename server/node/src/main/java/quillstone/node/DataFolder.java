@@ -16,11 +16,11 @@ import java.util.Optional;
 import quillstone.consensus.ControllerFiles;
 import quillstone.control.client.MemoryFile;
 import quillstone.control.log.StoredFormat;
+import quillstone.model.cluster.ClusterIds;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.DurableFiles;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.MalformedException;
-import quillstone.records.backup.Origin;
 import quillstone.store.StoreSettings;
 import quillstone.store.upkeep.BadSectors;
 
@@ -62,7 +62,7 @@ public final class DataFolder implements AutoCloseable {
   /** The {@code cluster_uuid} of the cluster that the folder's node has joined, if it has. */
   public static Optional<String> clusterOf(Path root) throws IOException {
     long cluster = MemoryFile.clusterIn(root.resolve(MEMBERSHIP));
-    return cluster == 0 ? Optional.empty() : Optional.of(Origin.uuidOf(cluster));
+    return cluster == 0 ? Optional.empty() : Optional.of(ClusterIds.textOf(cluster));
   }
 
   /** Those that are read whole at a start, and whose readers can do without a damaged one. */

@@ -22,6 +22,7 @@ import quillstone.http.AllowedOrigins;
 import quillstone.http.Authenticator;
 import quillstone.http.HttpServer;
 import quillstone.http.Parameters;
+import quillstone.model.cluster.ClusterIds;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -29,7 +30,6 @@ import quillstone.model.cluster.Role;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.node.warmup.WarmUp;
-import quillstone.records.backup.Origin;
 import quillstone.records.erasure.Purger;
 import quillstone.scatter.SearchRelay;
 import quillstone.search.SearchWarmUp;
@@ -73,7 +73,7 @@ public final class Node {
     var warmUp = warmUp(config.self(), machine.cores());
     ClusterState joined = Membership.awaitJoined(control, machine);
     protection.joined(control);
-    http.belongTo(Origin.uuidOf(joined.cluster()));
+    http.belongTo(ClusterIds.textOf(joined.cluster()));
     http.showAnswersTo(() -> AllowedOrigins.of(new Parameters(control.state().settings())));
     CollectionSpec collection = joined.founding();
 

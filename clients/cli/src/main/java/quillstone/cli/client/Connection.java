@@ -73,6 +73,13 @@ public final class Connection {
     return response.json();
   }
 
+  /** Whether a search's answer lacks only what a restore has yet to write. */
+  public static boolean everyShardAnswered(JsonNode answer) {
+    JsonNode coverage = answer.path("coverage");
+    return coverage.has("missing")
+        && coverage.path("missing").asText().equals(coverage.path("restoring").asText());
+  }
+
   /** Explains a response that failed, which may be a proxy's page. */
   public static String reason(Response response) {
     try {

@@ -8,9 +8,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import quillstone.cli.client.Connection;
 import quillstone.client.Client;
 import quillstone.client.ClientOptions;
 import quillstone.client.Request;
+import quillstone.client.Response;
 
 /** Waits for a local cluster that has just been started. */
 final class Readiness {
@@ -60,20 +63,28 @@ final class Readiness {
     }
     // A coordinator may have ended its own rehearsal before the last data node had started.
     for (URI coordinator : cluster.coordinators()) {
-      await(coordinator, "/_search?size=1&_source=false&allow_partial_search_results=false");
+      await(
+          coordinator,
+          "/_search?size=1&_source=false&allow_partial_search_results=true",
+          answer -> Connection.everyShardAnswered(answer.json()));
     }
     // A node that could not listen has exited by now, and it was another server that answered.
     failIfAnyExited();
   }
 
   private void await(URI node, String target) throws IOException, InterruptedException {
+    await(node, target, _ -> true);
+  }
+
+  private void await(URI node, String target, Predicate<Response> ready)
+      throws IOException, InterruptedException {
     try (var client = new Client(options.withCoordinators(List.of(node)))) {
       while (true) {
         String last;
         try {
           var response =
               client.send(Request.read(target).withTimeout(Duration.ofSeconds(2))).join();
-          if (response.ok()) {
+          if (response.ok() && ready.test(response)) {
             return;
           }
           last = response.text();

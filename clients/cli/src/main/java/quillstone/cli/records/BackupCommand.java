@@ -166,7 +166,7 @@ public final class BackupCommand implements Callable<Integer> {
                 .toString(),
             notes.size(),
             session.latestMapping(),
-            session.clusterSettings(),
+            export.settings() == null ? session.clusterSettings() : export.settings(),
             notes.stream().map(BackupFolder.Note::part).toList(),
             export.indexUuid(),
             base == null

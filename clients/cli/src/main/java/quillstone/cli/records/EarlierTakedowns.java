@@ -46,8 +46,9 @@ final class EarlierTakedowns implements AutoCloseable {
     began = Instant.parse(manifest.began());
   }
 
-  /** Gives the time of the list. See {@link ReceiptList#readFor}. */
-  Instant readList(Path file, boolean ofSuccessor, @Nullable Path keyFile) throws IOException {
+  /** See {@link ReceiptList#readFor}. */
+  ReceiptList readList(Path file, ReceiptList.Word word, @Nullable Path keyFile)
+      throws IOException {
     try (var out =
         new BundleStream.Writer(
             Files.newOutputStream(checked), RECEIPTS_PER_BUNDLE, BUNDLE_BYTES)) {
@@ -55,7 +56,7 @@ final class EarlierTakedowns implements AutoCloseable {
           ReceiptList.readFor(
               manifest,
               file,
-              ofSuccessor,
+              word,
               keyFile == null ? null : PublicKeyFile.read(keyFile),
               takedown -> {
                 out.add(takedown);
@@ -63,7 +64,7 @@ final class EarlierTakedowns implements AutoCloseable {
                 listed++;
               });
       out.finish();
-      return list.asOf();
+      return list;
     }
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.client.Request;
 import quillstone.client.Response;
@@ -15,8 +16,15 @@ import quillstone.records.listing.KnownVersions;
  * began with and no other.
  *
  * @param incomplete whether an export that lacks the earlier takedowns will do
+ * @param settings the cluster's. Null for a list, or if a coordinator of an earlier release
+ *     answered
  */
-record Export(Session session, Origin origin, String indexUuid, boolean incomplete) {
+record Export(
+    Session session,
+    Origin origin,
+    String indexUuid,
+    boolean incomplete,
+    @Nullable Map<String, String> settings) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** Fails if the cluster exports nothing, as early in a restore. */
@@ -26,10 +34,15 @@ record Export(Session session, Origin origin, String indexUuid, boolean incomple
         session.get(endpoint + "/origin" + (incomplete ? "?incomplete=true" : "")).json();
     String indexUuid = origin.path("index_uuid").asText();
     session.requireSameIndex(indexUuid);
-    return new Export(session, originIn(origin), indexUuid, incomplete);
+    return new Export(
+        session,
+        originIn(origin),
+        indexUuid,
+        incomplete,
+        origin.has("settings") ? Session.settingsIn(origin.get("settings")) : null);
   }
 
-  static Origin originIn(JsonNode answer) throws IOException {
+  private static Origin originIn(JsonNode answer) throws IOException {
     return JSON.readerFor(Origin.class)
         .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .readValue(answer);
@@ -49,12 +62,12 @@ record Export(Session session, Origin origin, String indexUuid, boolean incomple
     return session.insist(Request.write("POST", target, known.fingerprints()));
   }
 
+  /** The parameters with which any other cluster or index refuses a request. */
+  String sameIndex() {
+    return "cluster_uuid=" + origin.cluster() + "&index_uuid=" + indexUuid;
+  }
+
   private String pageParameters(String after) {
-    return "?cluster_uuid="
-        + origin.cluster()
-        + "&index_uuid="
-        + indexUuid
-        + "&after="
-        + Request.escape(after);
+    return "?" + sameIndex() + "&after=" + Request.escape(after);
   }
 }

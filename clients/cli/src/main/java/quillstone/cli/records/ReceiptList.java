@@ -11,6 +11,7 @@ import quillstone.api.document.Receipt;
 import quillstone.cli.text.Terminal;
 import quillstone.model.document.Write;
 import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.LineageIdentity;
 import quillstone.records.backup.Manifest;
 import quillstone.records.backup.Origin;
 
@@ -18,18 +19,26 @@ import quillstone.records.backup.Origin;
  * An exported list of takedowns, which a restore trusts to have all that its backup lacks.
  *
  * @param verified whether it is signed with a key that the backup or the operator names
+ * @param lineage empty in the list of an earlier release
  */
-record ReceiptList(Path file, Instant asOf, boolean verified) {
+record ReceiptList(Path file, Instant asOf, boolean verified, LineageIdentity lineage) {
+  /**
+   * What the operator vouches for.
+   *
+   * @param ofSuccessor that the list's cluster took the place of the backup's
+   * @param relative that the index of this name had the backup's documents
+   */
+  record Word(boolean ofSuccessor, @Nullable String relative) {}
+
   /**
    * Fails unless the list is whole, unaltered, of the backup's archive, and newer than the backup.
    *
-   * @param ofSuccessor the operator's word that the list's cluster took the place of the backup's
    * @param publicKey that of the list's cluster, if the operator gives it
    */
   static ReceiptList readFor(
       Manifest backup,
       Path file,
-      boolean ofSuccessor,
+      Word word,
       @Nullable String publicKey,
       IOConsumer<Write> takedowns)
       throws IOException {
@@ -39,18 +48,36 @@ record ReceiptList(Path file, Instant asOf, boolean verified) {
           file
               + " lacks the last line of an exported list, so it is not whole. If `receipts --incomplete` wrote it, give it to `quillstone takedown --file`");
     }
-    if (!seal.collection().equals(backup.collection())) {
+    LineageIdentity lineage =
+        seal.origin() == null ? LineageIdentity.NONE : seal.origin().lineage();
+    boolean onRecord =
+        lineage.overlaps(backup.identity().plus(LineageIdentity.ofBackup(backup.fingerprint())));
+    requireDescent(file, seal, backup, word.ofSuccessor);
+    if (!onRecord
+        && !seal.collection().equals(word.relative)
+        && !isNamesake(seal, lineage, backup)) {
       throw new IOException(
-          Terminal.safe(file + " is of another collection, " + seal.collection()));
+          Terminal.safe(
+              "%s is of another collection, %s, which is not on record as sharing its takedowns with the backup's %s. If it did, as after a reindex, add --list-of %s"
+                  .formatted(file, seal.collection(), backup.collection(), seal.collection())));
     }
-    requireDescent(file, seal, backup, ofSuccessor);
     Instant began = Instant.parse(backup.began());
     if (seal.asOf().isBefore(began)) {
       throw new IOException(
           "%s was exported at %s, before the backup began at %s, so it has no later takedown"
               .formatted(file, seal.asOf(), began));
     }
-    return new ReceiptList(file, seal.asOf(), verify(file, seal, backup.origin(), publicKey));
+    return new ReceiptList(
+        file, seal.asOf(), verify(file, seal, backup.origin(), publicKey), lineage);
+  }
+
+  /** The name decides only where an earlier release has recorded nothing better. */
+  private static boolean isNamesake(
+      TakedownList.Seal seal, LineageIdentity ofList, Manifest backup) {
+    return seal.collection().equals(backup.collection())
+        && (ofList.isEmpty()
+            || !backup.identity().namesAnIndex()
+            || ofList.mayDescendFrom(backup.identity()));
   }
 
   private static boolean verify(
@@ -98,10 +125,13 @@ record ReceiptList(Path file, Instant asOf, boolean verified) {
     if (ofList == null
         || (ofBackup == null
             ? ofList.restoredFrom().isEmpty()
+                && !ofList.lineage().mayShareSourceWith(backup.identity())
             : ofList.cluster().equals(ofBackup.cluster()))) {
       return;
     }
-    if (ofBackup != null && !ofList.lineage().contains(ofBackup.cluster())) {
+    if (ofBackup != null
+        && !ofList.clusters().contains(ofBackup.cluster())
+        && !ofList.lineage().hasBeenIn(ofBackup.cluster())) {
       throw new IOException(
           Terminal.safe(
               "%s is of cluster %s, which is neither the backup's cluster %s nor restored from it"

@@ -2,7 +2,6 @@ package quillstone.cli.records;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,6 +18,7 @@ import quillstone.cli.client.Connection;
 import quillstone.cli.client.Tally;
 import quillstone.cli.legacy.UnboundRestoreCheck;
 import quillstone.cli.text.Terminal;
+import quillstone.model.schema.Mapping;
 import quillstone.records.backup.Backup;
 import quillstone.records.backup.BundleWriter.Place;
 import quillstone.records.backup.Manifest;
@@ -53,6 +53,25 @@ public final class RestoreCommand implements Callable<Integer> {
       description =
           "Your word that the list's cluster took the place of the backup's, and was no drill beside it.")
   boolean ofSuccessor;
+
+  @Option(
+      names = "--list-of",
+      paramLabel = "INDEX",
+      description = "Your word that this index, whose list it is, had the backup's documents.")
+  @Nullable String listOf;
+
+  @Option(
+      names = "--copy-of",
+      paramLabel = "INDEX",
+      description =
+          "Your word that the backup has the documents of this index of the cluster. The two then share their takedowns, for good.")
+  String copyOf = "";
+
+  @Option(
+      names = "--lineage",
+      paramLabel = "join|separate",
+      description = "With separate, the restored index shares its takedowns with no other.")
+  String lineage = "join";
 
   @Option(
       names = "--public-key",
@@ -94,6 +113,12 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "a backup may hold documents that have been taken down since. Give either --takedowns with the latest list from `quillstone receipts`, or --no-takedowns-since-backup");
     }
+    if (!lineage.equals("join") && !(lineage.equals("separate") && copyOf.isEmpty())) {
+      throw new IllegalArgumentException("--lineage must be join, or separate without --copy-of");
+    }
+    if (parallel != null) {
+      var _ = ParallelWork.requireParallel(parallel);
+    }
     Backup backup = Backup.open(path);
     try (var earlier = new EarlierTakedowns(backup)) {
       restore(backup, earlier);
@@ -101,63 +126,88 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** Creates and writes nothing until every check has passed. */
   private void restore(Backup backup, EarlierTakedowns earlier)
       throws IOException, InterruptedException {
     Manifest manifest = backup.manifest();
-    Instant listAsOf =
-        takedowns == null ? null : earlier.readList(takedowns, ofSuccessor, publicKey);
-    var tally = new Tally("restored");
+    var word = new ReceiptList.Word(ofSuccessor, listOf);
+    ReceiptList list = takedowns == null ? null : earlier.readList(takedowns, word, publicKey);
+    var source = new RestoreSource(manifest, list, copyOf, lineage.equals("separate"));
     RestoredMapping mapping =
         otherMapping == null
             ? RestoredMapping.ownOf(backup.folder(), manifest)
             : RestoredMapping.read(otherMapping);
-    if (mapping.isOther()) {
-      mapping.requireFitOfDocuments(backup, manifest.shards(), ParallelWork.localParallel());
-    }
-    RestoreRequests.createFor(manifest, mapping.definition(), connection);
-    try (var session = new Session(connection)) {
-      mapping.requireFitOfIndex(session.mapping());
-      var requests = new RestoreRequests(session);
-      requireReady(requests);
+    try (var session = new Session(connection, /* mayBeDeleted= */ connection.namesCollection())) {
+      RestoreRequests existing = session.indexExists() ? open(session, source, mapping) : null;
+      source.requirePlaceIn(session);
       ParallelWork.forEach(manifest.shards(), ParallelWork.localParallel(), backup::verify);
       earlier.compare(ParallelWork.localParallel());
-      UnboundRestoreCheck.requireAllFromBackup(requests.unboundWrites(), backup, path);
-      ShardShare share = part == null ? ShardShare.ALL : part;
-      int writers =
-          parallel == null
-              ? Math.clamp(
-                  WRITERS_PER_NODE * session.dataNodes() / share.of(),
-                  LEAST_WRITERS,
-                  ParallelWork.MAX_PARALLEL)
-              : ParallelWork.requireParallel(parallel);
-      RestoreRequests.Progress begun = requests.beginRestore(manifest, listAsOf, false);
-      if (begun.ofWholeCluster()) {
-        restoreSettings(session, manifest.settings());
+      Mapping grown =
+          mapping.grownBy(backup, existing == null ? mapping.definition() : session.mapping());
+      if (existing != null) {
+        fill(existing, backup, earlier, grown);
+        return;
       }
-      // Once these are acknowledged the cluster refuses their documents, and never stores the text.
-      earlier.restore(requests, writers);
-      RestoreRequests.Progress progress = requests.beginRestore(manifest, listAsOf, true);
-      Set<Integer> finished = progress.finished();
-      if (!finished.isEmpty()) {
-        System.out.printf(
-            Locale.ROOT, "%,d of the backup's shards were restored earlier.%n", finished.size());
+      source.createIndex(session, mapping.definition());
+      try (var created = new Session(connection)) {
+        fill(open(created, source, mapping), backup, earlier, grown);
       }
-      String name = manifest.fingerprint();
-      List<Place> places =
-          IntStream.range(0, manifest.shards())
-              .filter(shard -> share.has(shard) && !finished.contains(shard))
-              .mapToObj(
-                  shard -> new Place(name, shard, progress.nextBundles().getOrDefault(shard, 0)))
-              .toList();
-      int ofEach = Math.max(1, writers / Math.max(1, places.size()));
-      var restorer = new ShardRestorer(requests, backup, mapping.isOther(), ofEach, tally);
-      ParallelWork.forEach(places.size(), writers, i -> restorer.restore(places.get(i)));
-      if (part == null || requests.isRestored(manifest, listAsOf)) {
-        requests.endRestore(begun);
-      } else {
-        System.out.println(
-            "This part is written. The command that writes the last one ends the restore.");
-      }
+    }
+  }
+
+  private RestoreRequests open(Session session, RestoreSource source, RestoredMapping mapping)
+      throws IOException, InterruptedException {
+    mapping.requireFitOfIndex(session.mapping());
+    RestoreRequests requests = RestoreRequests.to(session, source);
+    requireReady(requests);
+    return requests;
+  }
+
+  private void fill(
+      RestoreRequests requests, Backup backup, EarlierTakedowns earlier, @Nullable Mapping grown)
+      throws IOException, InterruptedException {
+    Manifest manifest = backup.manifest();
+    Session session = requests.session();
+    var tally = new Tally("restored");
+    UnboundRestoreCheck.requireAllFromBackup(requests.unboundWrites(), backup, path);
+    ShardShare share = part == null ? ShardShare.ALL : part;
+    int writers =
+        parallel == null
+            ? Math.clamp(
+                WRITERS_PER_NODE * session.dataNodes() / share.of(),
+                LEAST_WRITERS,
+                ParallelWork.MAX_PARALLEL)
+            : parallel;
+    RestoreRequests.Progress begun = requests.beginRestore(false);
+    if (begun.ofWholeCluster()) {
+      restoreSettings(session, manifest.settings());
+    }
+    if (grown != null) {
+      requests.addFields(grown);
+    }
+    // Once these are acknowledged the cluster refuses their documents, and never stores the text.
+    earlier.restore(requests, writers);
+    RestoreRequests.Progress progress = requests.beginRestore(true);
+    Set<Integer> finished = progress.finished();
+    if (!finished.isEmpty()) {
+      System.out.printf(
+          Locale.ROOT, "%,d of the backup's shards were restored earlier.%n", finished.size());
+    }
+    String name = manifest.fingerprint();
+    List<Place> places =
+        IntStream.range(0, manifest.shards())
+            .filter(shard -> share.has(shard) && !finished.contains(shard))
+            .mapToObj(
+                shard -> new Place(name, shard, progress.nextBundles().getOrDefault(shard, 0)))
+            .toList();
+    int ofEach = Math.max(1, writers / Math.max(1, places.size()));
+    var restorer = new ShardRestorer(requests, backup, otherMapping != null, ofEach, tally);
+    ParallelWork.forEach(places.size(), writers, i -> restorer.restore(places.get(i)));
+    if (part == null || requests.isRestored()) {
+      requests.endRestore();
+    } else {
+      System.out.println(
+          "This part is written. The command that writes the last one ends the restore.");
     }
     System.out.println(tally.summary());
   }
@@ -194,10 +244,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private void requireReady(RestoreRequests requests) throws IOException, InterruptedException {
     // A cluster that was not created for a restore refuses any bundle, and says why.
     requests.restoreTakedowns(List.of(), false);
-    String any = "/_search?size=1&_source=false&timeout=20s&allow_partial_search_results=false";
-    if (!resume
-        && part == null
-        && !requests.session().get(any).json().required("hits").required("hits").isEmpty()) {
+    if (!resume && part == null && requests.hasDocuments()) {
       throw new IOException(
           "this cluster already has documents, which the backup's would be mixed with. To keep them and add the rest, as after a restore that was cut short, give --resume");
     }

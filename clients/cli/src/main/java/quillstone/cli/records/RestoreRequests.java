@@ -1,34 +1,34 @@
 package quillstone.cli.records;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.time.Instant;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
+import quillstone.api.mapping.MappingJson;
 import quillstone.cli.client.BulkSender;
 import quillstone.cli.client.Connection;
+import quillstone.cli.client.Patience;
 import quillstone.cli.text.Terminal;
 import quillstone.client.Request;
 import quillstone.client.Response;
 import quillstone.model.document.Write;
+import quillstone.model.schema.Mapping;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleWriter.Place;
 import quillstone.records.backup.Manifest;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 
-/** What a restore asks of the cluster. Each request is safe to repeat. Thread-safe. */
-record RestoreRequests(Session session) {
-  private static final ObjectMapper JSON = new ObjectMapper();
-
+/**
+ * What a restore asks of the cluster. Each request is safe to repeat. Thread-safe.
+ *
+ * @param sameIndex see {@link Export#sameIndex}
+ */
+record RestoreRequests(Session session, RestoreSource source, String sameIndex) {
   /**
    * How a restore stands.
    *
@@ -39,34 +39,11 @@ record RestoreRequests(Session session) {
   record Progress(
       Set<Integer> finished, Map<Integer, Integer> nextBundles, boolean ofWholeCluster) {}
 
-  /**
-   * Creates the index that the user has named, for a restore of this backup, unless it exists. It
-   * joins the lineage of the index that the backup was taken of, if this cluster has that one or a
-   * restored copy.
-   */
-  static void createFor(Manifest backup, JsonNode mapping, Connection connection)
+  /** Its requests go to the very index that the session began with. */
+  static RestoreRequests to(Session session, RestoreSource source)
       throws IOException, InterruptedException {
-    try (var session = new Session(connection, /* mayBeDeleted= */ true)) {
-      if (connection.namesCollection() && !session.indexExists()) {
-        new RestoreRequests(session).create(backup, mapping);
-      }
-    }
-  }
-
-  private void create(Manifest backup, JsonNode mapping) throws IOException, InterruptedException {
-    String earlier = Request.escape(backup.collection());
-    Response known =
-        session.outlast(Request.read("/" + earlier + "/_takedowns/origin?incomplete=true"));
-    // A name that is unknown here goes to this copy, where the next restore finds it.
-    boolean related =
-        known.status() == 404
-            || !Collections.disjoint(
-                Export.originIn(Connection.expectOk(known)).lineage(), backup.lineage());
-    ObjectNode definition = mapping.deepCopy();
-    definition.withObject("/settings/index").put("number_of_shards", backup.shards());
-    String target = session.path() + "?restoring=true" + (related ? "&succeeds=" + earlier : "");
-    session.insist(Request.write("PUT", target, JSON.writeValueAsBytes(definition)));
-    System.out.println("Created the index " + session.collection() + ".");
+    return new RestoreRequests(
+        session, source, Export.begin(session, "/_takedowns", true).sameIndex());
   }
 
   /**
@@ -75,7 +52,8 @@ record RestoreRequests(Session session) {
   long[] unboundWrites() throws IOException, InterruptedException {
     var digests = LongStream.builder();
     for (String after = Page.cursor(Listings.START); after != null; ) {
-      JsonNode page = session.get("/_restore?after=" + Request.escape(after)).json();
+      JsonNode page =
+          session.get("/_restore?" + sameIndex + "&after=" + Request.escape(after)).json();
       page.required("unbound").forEach(digest -> digests.add(digest.asLong()));
       after = page.required("next").textValue();
     }
@@ -85,25 +63,27 @@ record RestoreRequests(Session session) {
   /**
    * Binds the index to the backup.
    *
-   * @param listAsOf null if there is no list
    * @param takedownsInPlace whether those of the list and of the backup are written
    */
-  Progress beginRestore(Manifest backup, @Nullable Instant listAsOf, boolean takedownsInPlace)
-      throws IOException, InterruptedException {
+  Progress beginRestore(boolean takedownsInPlace) throws IOException, InterruptedException {
+    Manifest backup = source.backup();
+    ReceiptList list = source.list();
     String target =
         session.path()
-            + "/_restore?backup="
+            + "/_restore?"
+            + sameIndex
+            + "&backup="
             + backup.fingerprint()
             + "&parts="
             + backup.shards()
             + "&list_as_of="
-            + (listAsOf == null ? 0 : listAsOf.toEpochMilli())
+            + (list == null ? 0 : list.asOf().toEpochMilli())
             + "&takedowns_in_place="
             + takedownsInPlace
             + "&restored_from="
-            + Request.escape(String.join(",", backup.lineage()));
+            + Request.escape(String.join(",", backup.clusters()));
     var finished = new HashSet<Integer>();
-    JsonNode answer = session.insist(Request.write("PUT", target, new byte[0])).json();
+    JsonNode answer = session.insist(Request.write("PUT", target, source.descent())).json();
     answer.required("finished").forEach(part -> finished.add(part.asInt()));
     var nextBundles = new HashMap<Integer, Integer>();
     answer
@@ -116,16 +96,33 @@ record RestoreRequests(Session session) {
   /**
    * Whether every shard is written. The command of another part may just have ended the restore.
    */
-  boolean isRestored(Manifest backup, @Nullable Instant listAsOf)
-      throws IOException, InterruptedException {
+  boolean isRestored() throws IOException, InterruptedException {
     try {
-      return beginRestore(backup, listAsOf, true).finished().size() == backup.shards();
+      return beginRestore(true).finished().size() == source.backup().shards();
     } catch (IOException e) {
       if (session.get("/_takedowns/origin").json().path("restoring").asBoolean()) {
         throw e;
       }
       return true;
     }
+  }
+
+  /** Asks until every shard has answered. */
+  boolean hasDocuments() throws IOException, InterruptedException {
+    for (var patience = new Patience(); ; patience.pause("some shards do not answer")) {
+      JsonNode answer =
+          session
+              .get("/_search?size=1&_source=false&timeout=20s&allow_partial_search_results=true")
+              .json();
+      boolean any = !answer.required("hits").required("hits").isEmpty();
+      if (any || Connection.everyShardAnswered(answer)) {
+        return any;
+      }
+    }
+  }
+
+  void addFields(Mapping grown) throws IOException, InterruptedException {
+    session.insist(Request.write("PUT", session.path() + "/_mapping", MappingJson.format(grown)));
   }
 
   void restoreTakedowns(List<Write> takedowns, boolean verified)
@@ -155,7 +152,8 @@ record RestoreRequests(Session session) {
   private int restore(String place, Bundle bundle, boolean more)
       throws IOException, InterruptedException {
     String parameters = more && !place.isEmpty() ? place + "&more=true" : place;
-    Response response = session.outlast(bundleRequest(session.path(), parameters, bundle));
+    Response response =
+        session.outlast(bundleRequest(session.path(), "&" + sameIndex + parameters, bundle));
     List<Write> writes = bundle.writes();
     if (response.status() != BulkSender.TOO_LARGE || writes.isEmpty()) {
       return Connection.expectOk(response).path("taken_down").asInt();
@@ -176,11 +174,7 @@ record RestoreRequests(Session session) {
     return Request.write("POST", target, bundle.encode());
   }
 
-  void endRestore(Progress progress) throws IOException, InterruptedException {
-    session.insist(
-        Request.write(
-            "DELETE",
-            progress.ofWholeCluster ? "/_cluster/restoring" : session.path() + "/_restore",
-            new byte[0]));
+  void endRestore() throws IOException, InterruptedException {
+    session.insist(Request.write("DELETE", session.path() + "/_restore?" + sameIndex, new byte[0]));
   }
 }

@@ -8,7 +8,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.mapping.MappingJson;
 import quillstone.api.mapping.PutValidator;
 import quillstone.cli.text.Terminal;
@@ -45,30 +49,78 @@ record RestoredMapping(JsonNode definition, Path file, boolean isOther, boolean 
     }
   }
 
-  /** Fails, before anything is written, if a document of the backup does not fit. */
-  void requireFitOfDocuments(Backup backup, int shards, int parallel)
+  /**
+   * Fails if a document of the backup does not fit another mapping. It gives that with the fields
+   * which the documents add, or null if they add none.
+   *
+   * <p>The first value of a field decides its type. So fields are added in the backup's order,
+   * which is the same for every command, and the index must get them before any document.
+   */
+  @Nullable Mapping grownBy(Backup backup, JsonNode start)
       throws IOException, InterruptedException {
-    var puts = new PutValidator(parse(definition));
+    if (!isOther) {
+      return null;
+    }
+    var growth = new Growth(parse(start));
+    var adding = new ConcurrentSkipListSet<Integer>();
     ParallelWork.forEach(
-        shards,
-        parallel,
+        backup.manifest().shards(),
+        ParallelWork.localParallel(),
         shard ->
-            backup.read(
+            checkPuts(
+                backup,
                 shard,
-                (_, bundle) -> {
-                  for (Write write : bundle.writes()) {
-                    try {
-                      var _ =
-                          write.action() == Action.PUT ? puts.checkRestored(write, false) : write;
-                    } catch (ApiException e) {
-                      throw new IOException(
-                          Terminal.safe(
-                              "[%s] does not fit %s: %s"
-                                  .formatted(write.id(), file, e.getMessage())),
-                          e);
-                    }
+                put -> {
+                  if (growth.lacksFieldsOf(put)) {
+                    adding.add(shard);
                   }
                 }));
+    for (int shard : adding) {
+      checkPuts(backup, shard, growth::admit);
+    }
+    return adding.isEmpty() ? null : growth.mapping;
+  }
+
+  /** A mapping that gains documents' fields. While it gains none, any thread may use it. */
+  private static final class Growth {
+    Mapping mapping;
+    PutValidator puts;
+
+    Growth(Mapping start) {
+      mapping = start;
+      puts = new PutValidator(start);
+    }
+
+    boolean lacksFieldsOf(Write put) {
+      return PutValidator.awaitsFields(puts.checkRestored(put, false));
+    }
+
+    void admit(Write put) {
+      if (lacksFieldsOf(put)) {
+        mapping = PutValidator.extendedFor(mapping, List.of(put));
+        puts = new PutValidator(mapping);
+      }
+    }
+  }
+
+  private void checkPuts(Backup backup, int shard, Consumer<Write> check)
+      throws IOException, InterruptedException {
+    backup.read(
+        shard,
+        (_, bundle) -> {
+          for (Write write : bundle.writes()) {
+            try {
+              if (write.action() == Action.PUT) {
+                check.accept(write);
+              }
+            } catch (ApiException e) {
+              throw new IOException(
+                  Terminal.safe(
+                      "[%s] does not fit %s: %s".formatted(write.id(), file, e.getMessage())),
+                  e);
+            }
+          }
+        });
   }
 
   /** Fails unless the index was created with it. That may have gained fields since. */

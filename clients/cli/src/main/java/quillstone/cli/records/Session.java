@@ -107,11 +107,13 @@ final class Session implements AutoCloseable {
 
   /** Those that an operator has set. */
   Map<String, String> clusterSettings() throws IOException, InterruptedException {
+    return settingsIn(
+        insist(Request.read(SETTINGS + "?flat_settings=true")).json().required("persistent"));
+  }
+
+  static Map<String, String> settingsIn(JsonNode flat) {
     var settings = new TreeMap<String, String>();
-    insist(Request.read(SETTINGS + "?flat_settings=true"))
-        .json()
-        .required("persistent")
-        .forEachEntry((name, value) -> settings.put(name, value.asText()));
+    flat.forEachEntry((name, value) -> settings.put(name, value.asText()));
     return settings;
   }
 

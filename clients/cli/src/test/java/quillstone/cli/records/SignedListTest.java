@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.api.document.Receipt;
 import quillstone.control.state.SigningKey;
+import quillstone.model.schema.LineageIdentity;
 import quillstone.records.backup.Manifest;
 import quillstone.records.backup.Origin;
 import quillstone.records.signing.ListChain;
@@ -26,8 +27,10 @@ class SignedListTest {
   private static final Instant BACKED_UP = Instant.parse("2027-01-05T09:00:00Z");
   private static final SigningKey KEY = SigningKey.generate();
   private static final SigningKey OTHER_KEY = SigningKey.generate();
-  private static final Origin CLUSTER = new Origin("aa", List.of(), KEY.publicText());
-  private static final Origin BEFORE_UPGRADE = new Origin("aa", List.of(), null);
+  private static final Origin CLUSTER =
+      new Origin("aa", List.of(), KEY.publicText(), LineageIdentity.NONE);
+  private static final Origin BEFORE_UPGRADE =
+      new Origin("aa", List.of(), null, LineageIdentity.NONE);
   private static final Receipt RECEIPT = new Receipt(BACKED_UP, "sealed?\n\"§\" 𝄞", "clerk", null);
 
   @TempDir Path folder;
@@ -77,7 +80,9 @@ class SignedListTest {
 
   @Test
   void soIsAListThatItsForgerHasSignedAnew() {
-    String forged = listOf(new Origin("aa", List.of(), OTHER_KEY.publicText()), OTHER_KEY);
+    String forged =
+        listOf(
+            new Origin("aa", List.of(), OTHER_KEY.publicText(), LineageIdentity.NONE), OTHER_KEY);
     assertThatThrownBy(() -> restore(CLUSTER, forged, null)).hasMessageContaining("another key");
     assertThatThrownBy(() -> verify(forged)).hasMessageContaining("another key");
   }
@@ -100,7 +105,10 @@ class SignedListTest {
 
   @Test
   void aSuccessorsListIsVerifiedOnlyByAKeyThatTheOperatorGives() throws IOException {
-    String later = listOf(new Origin("bb", List.of("aa"), OTHER_KEY.publicText()), OTHER_KEY);
+    String later =
+        listOf(
+            new Origin("bb", List.of("aa"), OTHER_KEY.publicText(), LineageIdentity.NONE),
+            OTHER_KEY);
     assertThat(restore(CLUSTER, later, null).verified()).isFalse();
     assertThat(restore(CLUSTER, later, OTHER_KEY.publicText()).verified()).isTrue();
   }
@@ -158,7 +166,11 @@ class SignedListTest {
             null,
             null);
     return ReceiptList.readFor(
-        backup, Files.writeString(folder.resolve("list"), text), true, key, _ -> {});
+        backup,
+        Files.writeString(folder.resolve("list"), text),
+        new ReceiptList.Word(true, null),
+        key,
+        _ -> {});
   }
 
   private String verify(String text) throws IOException {

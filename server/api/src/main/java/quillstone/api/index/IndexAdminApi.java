@@ -51,7 +51,9 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
     var purpose =
         new CollectionAdmin.Purpose(
             request.parameters().flag("restoring", false),
-            predecessor == null ? "" : Names.requireIndexName(predecessor));
+            predecessor != null && isOrWasInUse(Names.requireIndexName(predecessor), names)
+                ? predecessor
+                : "");
     // A backup's mapping is to stay as it is.
     byte[] definition =
         purpose.restoring()
@@ -76,6 +78,11 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
               }
               return ControlFailures.explain(failure);
             });
+  }
+
+  private static boolean isOrWasInUse(String name, IndexNames names) {
+    return names.catalog().byName().containsKey(name)
+        || names.catalog().formerNames().containsKey(name);
   }
 
   private static void requireFree(String name, IndexNames names) {

@@ -27,7 +27,9 @@ public record IndexEditApi(Indices indices, CollectionAdmin admin) {
                     request,
                     chosen,
                     mapping ->
-                        MappingJson.extend(mapping, Options.parse("mapping", request.body())))),
+                        MappingJson.requireRestorable(
+                            MappingJson.extend(
+                                mapping, Options.parse("mapping", request.body()))))),
         route(
             "PUT",
             "/_settings /{index}/_settings",

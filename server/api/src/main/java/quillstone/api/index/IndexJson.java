@@ -44,6 +44,11 @@ public final class IndexJson {
         + HexFormat.of().toHexDigits(entry.createdMillis());
   }
 
+  /** The id of the index that has this UUID. */
+  public static int idIn(String uuid) {
+    return HexFormat.fromHexDigits(uuid, 0, 2 * Integer.BYTES);
+  }
+
   static Definition parse(String name, byte[] body) {
     Options root = Options.parse("create index", body);
     ObjectNode settings = MappingJson.flatSettings(root.object("settings"));

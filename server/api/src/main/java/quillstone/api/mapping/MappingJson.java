@@ -20,6 +20,9 @@ import quillstone.model.schema.Mapping.Field;
 
 /** Reads and writes OpenSearch's mapping JSON. */
 public final class MappingJson {
+  /** Each takes two of the 100 levels that a request may have. */
+  private static final int MAX_NESTED_OBJECTS = 40;
+
   private MappingJson() {}
 
   /**
@@ -104,12 +107,28 @@ public final class MappingJson {
     return named;
   }
 
+  /**
+   * Throws an {@link ApiException} unless a backup of an index with the mapping could be restored.
+   */
+  public static Mapping requireRestorable(Mapping mapping) {
+    try {
+      var _ = Options.parse("mapping", definitionOf(mapping, formatSettings(mapping)));
+      return mapping;
+    } catch (ApiException e) {
+      throw ApiException.badRequest(
+          "a backup could not hold the whole of this mapping: " + e.getMessage());
+    }
+  }
+
+  private static byte[] definitionOf(Mapping mapping, ObjectNode settings) {
+    return "{\"settings\":%s,\"mappings\":%s}"
+        .formatted(settings, new String(format(mapping), UTF_8))
+        .getBytes(UTF_8);
+  }
+
   private static Mapping reread(Mapping mapping, ObjectNode settings) {
     try {
-      return parseCreated(
-          "{\"settings\":%s,\"mappings\":%s}"
-              .formatted(settings, new String(format(mapping), UTF_8))
-              .getBytes(UTF_8));
+      return parseCreated(definitionOf(mapping, settings));
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }
@@ -190,12 +209,19 @@ public final class MappingJson {
     return root;
   }
 
-  /** A field or a disabled object has no properties, so what is under one gets a dotted name. */
+  /**
+   * A field or a disabled object has no properties, so what is under one gets a dotted name. So
+   * does the rest of a path that would nest too deeply to be read back.
+   */
   private static ObjectNode property(ObjectNode root, String path, Set<String> leaves) {
     ObjectNode node = root;
     int start = 0;
-    for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+    int levels = 0;
+    for (int dot = path.indexOf('.');
+        dot >= 0 && levels < MAX_NESTED_OBJECTS;
+        dot = path.indexOf('.', dot + 1)) {
       if (!leaves.contains(path.substring(0, dot))) {
+        levels++;
         node = node.withObjectProperty("properties").withObjectProperty(path.substring(start, dot));
         start = dot + 1;
       }

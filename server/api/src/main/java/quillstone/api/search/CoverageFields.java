@@ -19,6 +19,9 @@ final class CoverageFields {
     json.writeBooleanField("partial", partial);
     json.writeStringField("covered", coverage.covered().toString());
     json.writeStringField("missing", partial ? coverage.missing().toString() : "");
+    if (!coverage.restoring().isEmpty()) {
+      json.writeStringField("restoring", coverage.restoring().toString());
+    }
     json.writeEndObject();
   }
 

@@ -46,21 +46,18 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
   private Answer join(Search whole, List<Answer> answers) {
     var task = new Task.Rank(whole, Statistics.NONE, 0);
     Finding all = Finding.empty(task);
-    ShardSet covered = ShardSet.EMPTY;
-    int shards = 0;
+    var coverage = new Coverage(0, ShardSet.EMPTY);
     long cutTerms = 0;
     for (int i = 0; i < answers.size(); i++) {
       if (!(answers.get(i) instanceof Answer.Found found)) {
         return answers.get(i);
       }
-      all = Finding.merge(task, all, found.ranked().shifted(shards));
-      covered = covered.union(found.coverage().covered().shifted(shards));
-      shards += found.coverage().shardCount();
+      all = Finding.merge(task, all, found.ranked().shifted(coverage.shardCount()));
+      coverage = coverage.followedBy(found.coverage());
       cutTerms += found.cutTerms();
     }
     return all instanceof Finding.Rejected(String reason)
         ? new Answer.Rejected(reason)
-        : new Answer.Found(
-            (Finding.Ranked) all, new Coverage(shards, covered), Statistics.NONE, cutTerms);
+        : new Answer.Found((Finding.Ranked) all, coverage, Statistics.NONE, cutTerms);
   }
 }

@@ -103,7 +103,7 @@ record SearchPolicy(
         || switch (partials) {
           case NONE -> false;
           case WITH_A_HIT -> !found.ranked().hits().isEmpty();
-          case WITH_A_SHARD -> !found.coverage().covered().isEmpty();
+          case WITH_A_SHARD -> found.coverage().anyAnswered();
           case ALL -> true;
         };
   }

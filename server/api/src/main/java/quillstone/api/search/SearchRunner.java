@@ -136,10 +136,13 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
   /** Stock clients send a search again after a 503, which would feed an overload. */
   private static Result refusedAsPartial(Coverage coverage, boolean overloaded) {
     String reason =
-        coverage.covered().isEmpty()
-            ? "no shard answered in time"
-            : "shards [%s] did not answer in time, and partial results are not allowed"
-                .formatted(coverage.missing());
+        !coverage.restoring().isEmpty()
+            ? "shards [%s] are being restored, and partial results are not allowed"
+                .formatted(coverage.restoring())
+            : coverage.covered().isEmpty()
+                ? "no shard answered in time"
+                : "shards [%s] did not answer in time, and partial results are not allowed"
+                    .formatted(coverage.missing());
     ApiException error =
         overloaded
             ? ApiException.overloaded("the cluster is overloaded: " + reason)

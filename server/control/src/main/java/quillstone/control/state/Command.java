@@ -36,6 +36,16 @@ public sealed interface Command {
       @Added(3) int collection)
       implements Command {}
 
+  /**
+   * Begins a restore, and joins its collection to the lineages that {@link RestorePlacement} finds.
+   *
+   * @param checked the collections of which the coordinator has seen that none would lose a
+   *     document
+   */
+  @Tag(13)
+  record PlaceRestore(BeginRestore begin, BackupDescent descent, List<Integer> checked)
+      implements Command {}
+
   /** Every write of a bundle is on a majority, or has yielded to a version that is. */
   @Tag(12)
   record SettleBundle(int part, int bundle, boolean last, @Added(1) int collection)

@@ -1,5 +1,7 @@
 package quillstone.control.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -18,7 +20,9 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.LineageIdentity;
 import quillstone.model.wire.Added;
 
 /**
@@ -78,11 +82,19 @@ public record Ledger(
             Map.of(),
             ShardLedger.initial(found.copysets()),
             Map.of(),
-            null,
+            firstCatalog(found),
             Map.of(),
             null);
     return empty.withRoster(
         roster -> found.members().forEach(m -> roster.put(m.id(), new Enrolment(m, false))));
+  }
+
+  /** A stored identity says that no backup of the first release can be of this collection. */
+  private static @Nullable CollectionCatalog firstCatalog(Command.Found found) {
+    return FeatureVersion.of(found.members().stream()) < FeatureVersion.PROVENANCE
+        ? null
+        : CollectionCatalog.of(found.collection())
+            .with(Map.of(found.collection().firstShard(), LineageIdentity.NONE), List.of());
   }
 
   public CollectionCatalog catalog() {
@@ -123,6 +135,7 @@ public record Ledger(
     return switch (command) {
       case Command.Found _ -> rejected("the cluster exists already");
       case Command.BeginRestore begin -> beginRestore(begin);
+      case Command.PlaceRestore place -> placeRestore(place, era);
       case Command.SettleBundle settled -> settleBundle(settled);
       case Command.EndRestore(int collection) -> endRestore(collection);
       case Command.Configure change -> configure(change);
@@ -131,8 +144,7 @@ public record Ledger(
       case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
       case Command.Forget(NodeId node) -> forget(node);
       case Command.OnShards(ShardCommand onShards) -> applyToShards(onShards);
-      case Command.OnCollections(CollectionCommand change) ->
-          new CatalogTransition(this, era).apply(change);
+      case Command.OnCollections(CollectionCommand change) -> applyToCatalog(change, era);
     };
   }
 
@@ -154,6 +166,56 @@ public record Ledger(
     copy.changedCatalog = catalog;
     copy.laterRestores = restores;
     return copy.build();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An untouched catalog is the same instance.
+  private Applied applyToCatalog(CollectionCommand change, long era) {
+    Applied applied = new CatalogTransition(this, era).apply(change);
+    Ledger after = applied.ledger;
+    if (after.changedCatalog == changedCatalog || featureVersion() < FeatureVersion.PROVENANCE) {
+      return applied;
+    }
+    after = after.with(LineageIdentities.in(this).carryInto(after.catalog()));
+    int firstNew = catalog().nextShard();
+    for (CollectionEntry entry : after.catalog().entries()) {
+      if (entry.id() >= firstNew) {
+        after = after.with(LineageIdentities.in(after).reviving(entry));
+      }
+    }
+    return new Applied(after, applied.outcome);
+  }
+
+  private Applied placeRestore(Command.PlaceRestore place, long era) {
+    int id = place.begin().collection();
+    CollectionEntry target = catalog().ownerOf(id);
+    if (target == null || !target.isListed()) {
+      return rejected("the index has been deleted meanwhile");
+    }
+    Applied applied = beginRestore(place.begin());
+    if (applied.outcome instanceof ShardOutcome.Rejected) {
+      return applied;
+    }
+    RestorePlacement placement;
+    try {
+      placement =
+          new RestorePlacement(
+              LineageIdentities.in(this), target.name(), place.begin().backup(), place.descent());
+    } catch (IllegalArgumentException refusal) {
+      return rejected(String.valueOf(refusal.getMessage()));
+    }
+    Restore begun = requireNonNull(applied.ledger.restorationOf(id).restore());
+    Ledger bound = applied.ledger.progress(id, new Restoration(true, begun.asPlaced())).ledger;
+    bound = bound.with(LineageIdentities.in(bound).adding(target.lineage(), placement.gained()));
+    if (placement.lineages().size() == 1) {
+      return new Applied(bound, DONE);
+    }
+    if (!place.checked().containsAll(placement.members())) {
+      return rejected(RestorePlacement.OUTDATED);
+    }
+    Applied joined = bound.applyToCatalog(new CollectionCommand.Join(placement.members()), era);
+    return joined.outcome instanceof ShardOutcome.Rejected
+        ? new Applied(this, joined.outcome)
+        : joined;
   }
 
   private Applied beginRestore(Command.BeginRestore begin) {
@@ -275,6 +337,10 @@ public record Ledger(
     var copy = new Draft(this);
     copy.shards = changed;
     return copy.build();
+  }
+
+  private Ledger with(CollectionCatalog changed) {
+    return changed.equals(changedCatalog) ? this : with(shards, changed, laterRestores);
   }
 
   private Ledger withRoster(Consumer<Map<NodeId, Enrolment>> edit) {

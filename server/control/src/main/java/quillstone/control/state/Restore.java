@@ -17,6 +17,7 @@ import quillstone.model.wire.Added;
  * @param listMillis when the latest list of takedowns that it was given was exported, or 0
  * @param takedownsInPlace whether those of that list and of the backup are all settled. Settled
  *     bundles do not show it: f9b1651 wrote a backup's takedowns among its documents.
+ * @param placed whether its lineage was chosen by the backup's identity, and so has that
  */
 public record Restore(
     String backup,
@@ -25,7 +26,8 @@ public record Restore(
     ShardSet finished,
     Map<Integer, Integer> nextBundles,
     @Added(1) long listMillis,
-    @Added(2) boolean takedownsInPlace) {
+    @Added(2) boolean takedownsInPlace,
+    @Added(3) boolean placed) {
   static Restore of(Command.BeginRestore begin) {
     return new Restore(
         begin.backup(),
@@ -34,7 +36,13 @@ public record Restore(
         ShardSet.EMPTY,
         Map.of(),
         begin.listMillis(),
-        begin.takedownsInPlace());
+        begin.takedownsInPlace(),
+        false);
+  }
+
+  Restore asPlaced() {
+    return new Restore(
+        backup, parts, ancestors, finished, nextBundles, listMillis, takedownsInPlace, true);
   }
 
   public boolean isComplete() {
@@ -62,7 +70,8 @@ public record Restore(
         finished,
         nextBundles,
         again.listMillis(),
-        again.takedownsInPlace());
+        again.takedownsInPlace(),
+        placed);
   }
 
   Restore after(Command.SettleBundle settled) {
@@ -82,7 +91,8 @@ public record Restore(
         nowFinished,
         Collections.unmodifiableMap(next),
         listMillis,
-        takedownsInPlace);
+        takedownsInPlace,
+        placed);
   }
 
   private int nextBundleOf(int part) {

@@ -115,8 +115,9 @@ class CatalogTransitionTest {
     assertThat(create("last", 1).id()).isEqualTo(1_000_004);
     apply(CollectionCommand.Rename.deleting(List.of(1_000_004)));
     settle(1_000_004, false);
-    assertThat(Codec.of(CollectionCatalog.class).encode(ledger.catalog()))
-        .hasSizeLessThan(bytes + 10);
+    // The record of ended lineages has a bound of its own.
+    CollectionCatalog rest = ledger.catalog().with(ledger.catalog().identities(), List.of());
+    assertThat(Codec.of(CollectionCatalog.class).encode(rest)).hasSizeLessThan(bytes + 10);
   }
 
   @Test

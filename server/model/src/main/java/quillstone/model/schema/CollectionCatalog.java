@@ -23,6 +23,8 @@ import quillstone.model.wire.Added;
  * @param era of the controllers when the last number was given out
  * @param templates the JSON of each index template, in order of name
  * @param copyRecord null until the first change at feature version 5. Use {@link #copies}
+ * @param identities by lineage, the marks that do not follow from its present members
+ * @param ended the latest lineages that left no takedown, the earliest first
  */
 public record CollectionCatalog(
     List<CollectionEntry> entries,
@@ -33,7 +35,9 @@ public record CollectionCatalog(
     int nextShard,
     long era,
     @Added(2) Map<String, String> templates,
-    @Added(3) @Nullable CopyRecord copyRecord) {
+    @Added(3) @Nullable CopyRecord copyRecord,
+    @Added(6) Map<Integer, LineageIdentity> identities,
+    @Added(7) List<EndedLineage> ended) {
   /** Every node is sent them all whenever one changes. */
   public static final int MAX_COLLECTIONS = 1000;
 
@@ -53,6 +57,47 @@ public record CollectionCatalog(
       int nextShard,
       long era) {
     this(entries, unsettled, formerNames, leftBehind, dropped, nextShard, era, Map.of(), null);
+  }
+
+  /** One that has yet to be given its lineages' identities. */
+  public CollectionCatalog(
+      List<CollectionEntry> entries,
+      List<Integer> unsettled,
+      Map<String, Integer> formerNames,
+      Map<String, List<Integer>> leftBehind,
+      ShardSet dropped,
+      int nextShard,
+      long era,
+      Map<String, String> templates,
+      @Nullable CopyRecord copyRecord) {
+    this(
+        entries,
+        unsettled,
+        formerNames,
+        leftBehind,
+        dropped,
+        nextShard,
+        era,
+        templates,
+        copyRecord,
+        Map.of(),
+        List.of());
+  }
+
+  public CollectionCatalog with(
+      Map<Integer, LineageIdentity> newIdentities, List<EndedLineage> newEnded) {
+    return new CollectionCatalog(
+        entries,
+        unsettled,
+        formerNames,
+        leftBehind,
+        dropped,
+        nextShard,
+        era,
+        templates,
+        copyRecord,
+        newIdentities,
+        newEnded);
   }
 
   /** That of a cluster which has only the collection that it was created with. */

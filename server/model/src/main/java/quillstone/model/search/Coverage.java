@@ -2,8 +2,33 @@ package quillstone.model.search;
 
 import quillstone.model.cluster.ShardSet;
 
-/** The shards that a proven replica searched in full. */
-public record Coverage(int shardCount, ShardSet covered) {
+/**
+ * What an answer rests on.
+ *
+ * @param covered the shards that a proven replica searched in full
+ * @param restoring those that were searched too, and have yet to get some of their documents
+ */
+public record Coverage(int shardCount, ShardSet covered, ShardSet restoring) {
+  public Coverage(int shardCount, ShardSet covered) {
+    this(shardCount, covered, ShardSet.EMPTY);
+  }
+
+  public Coverage whileRestoring() {
+    return new Coverage(shardCount, ShardSet.EMPTY, covered);
+  }
+
+  /** With the shards of another collection, numbered after these. */
+  public Coverage followedBy(Coverage next) {
+    return new Coverage(
+        shardCount + next.shardCount,
+        covered.union(next.covered.shifted(shardCount)),
+        restoring.union(next.restoring.shifted(shardCount)));
+  }
+
+  public boolean anyAnswered() {
+    return !covered.isEmpty() || !restoring.isEmpty();
+  }
+
   public ShardSet missing() {
     return ShardSet.range(0, shardCount).minus(covered);
   }

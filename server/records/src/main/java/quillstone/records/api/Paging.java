@@ -27,10 +27,7 @@ import quillstone.records.listing.Selection;
  * but for those of the changes.
  */
 record Paging(CollectionEntry collection, Listings listings, Controllers controllers) {
-  /**
-   * A walk names its cluster and its index, since others may come to answer under the same names.
-   */
-  static final String PARAMETERS = "after cluster_uuid index_uuid";
+  static final String PARAMETERS = "after " + SameIndex.PARAMETERS;
 
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -69,15 +66,7 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
   /** Where the request wants to go on. */
   Key after(Request request) {
     Parameters url = request.parameters();
-    String index = IndexJson.uuidOf(collection);
-    if (!url.text("index_uuid", index).equals(index)) {
-      throw ApiException.badRequest(
-          "the index was deleted or replaced while it was being read: start again");
-    }
-    String cluster = Origin.of(controllers.state(), collection.id()).cluster();
-    if (!url.text("cluster_uuid", cluster).equals(cluster)) {
-      throw url.invalid("cluster_uuid", "that of this cluster, " + cluster);
-    }
+    SameIndex.require(url, collection, controllers.state());
     Matcher parts = CURSOR.matcher(url.text("after", Page.cursor(Listings.START)));
     if (!parts.matches() || Integer.parseInt(parts.group(1)) >= shardCount()) {
       throw url.invalid("after", "the [next] of an earlier page");
@@ -86,16 +75,21 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
   }
 
   CompletableFuture<Response> describeOrigin(Export export) {
-    return stateUnless(Restoration::running)
+    boolean ofBackup = export.equals(Export.BACKUP);
+    return stateUnless(known -> ofBackup || known.running())
         .thenApply(
             state -> {
               export.requireWhole(state);
               // A backup that named no key would let a restore take an unsigned list.
               var _ = ReceiptSigner.keyIn(controllers.state());
-              ObjectNode origin = Origin.of(controllers.state(), collection.id()).toJson();
+              ObjectNode origin = Origin.ofExport(controllers.state(), collection).toJson();
               origin.put("index_uuid", IndexJson.uuidOf(collection));
               if (state.running()) {
                 origin.put("restoring", true);
+              }
+              if (ofBackup) {
+                // As this node last heard them, if the controllers have no majority.
+                origin.set("settings", JSON.valueToTree(controllers.state().settings()));
               }
               return Response.jsonValue(200, json -> JSON.writeValue(json, origin));
             });

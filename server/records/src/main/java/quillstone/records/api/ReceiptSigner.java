@@ -34,7 +34,7 @@ record ReceiptSigner(ClusterState state, CollectionEntry collection) {
       return;
     }
     receipt.put("signed", true);
-    SignedJson.sign(receipt.set("origin", origin().toJson()), key);
+    SignedJson.sign(receipt.set("origin", Origin.of(state, collection.id()).toJson()), key);
   }
 
   /**
@@ -57,14 +57,13 @@ record ReceiptSigner(ClusterState state, CollectionEntry collection) {
   void signPage(ObjectNode page, ListChain before, @Nullable Key next) {
     ListChain chain = before.plus(page.required("receipts"));
     if (next == null) {
-      page.set("seal", chain.seal(page.required("_index").asText(), origin(), keyIn(state)));
+      page.set(
+          "seal",
+          chain.seal(
+              page.required("_index").asText(), Origin.ofExport(state, collection), keyIn(state)));
     } else {
       page.put("chain", chain.token(placeOf(next), keyIn(state)));
     }
-  }
-
-  private Origin origin() {
-    return Origin.of(state, collection.id());
   }
 
   private String placeOf(Key after) {

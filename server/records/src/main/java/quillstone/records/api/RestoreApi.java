@@ -2,6 +2,7 @@ package quillstone.records.api;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import quillstone.api.document.Receipt;
@@ -9,11 +10,15 @@ import quillstone.api.document.Timeouts;
 import quillstone.api.document.WriteResult;
 import quillstone.api.index.ControlFailures;
 import quillstone.api.index.Index;
+import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
 import quillstone.api.input.Names;
+import quillstone.api.input.Options;
 import quillstone.api.mapping.PutValidator;
 import quillstone.control.ControlClient;
 import quillstone.control.RestoreProgress;
+import quillstone.control.state.BackupDescent;
+import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
@@ -30,9 +35,12 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.LineageIdentity;
+import quillstone.model.store.CollectionAdmin;
 import quillstone.model.wire.MalformedException;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleWriter;
+import quillstone.records.jobs.JobStart;
 import quillstone.records.legacy.UnboundWrites;
 import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Listings;
@@ -44,56 +52,129 @@ public final class RestoreApi {
   /** A page, and one document of the largest size after it. */
   private static final int BUNDLE_BYTES = 64 << 20;
 
+  private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final Indices indices;
   private final Listings listings;
   private final ControlClient controllers;
+  private final RestoreBinding binding;
 
-  public RestoreApi(Indices indices, Listings listings, ControlClient controllers) {
+  public RestoreApi(Indices indices, Listings listings, RestoreBinding binding) {
     this.indices = indices;
     this.listings = listings;
-    this.controllers = controllers;
+    this.controllers = binding.controllers();
+    this.binding = binding;
   }
 
   public List<Route> routes() {
     return List.of(
-        Route.of("PUT", "/{index}/_restore", Access.ADMIN, on(this::begin))
-            .taking("backup parts restored_from list_as_of takedowns_in_place"),
+        Route.of("PUT", "/{index}/_restore", Access.ADMIN, this::beginOrCheck)
+            .taking("backup parts restored_from list_as_of takedowns_in_place dry_run")
+            .taking(SameIndex.PARAMETERS),
         Route.of("GET", "/{index}/_restore", Access.ADMIN, on(this::listUnbound))
             .taking(Paging.PARAMETERS),
         Route.of("POST", "/{index}/_restore", Access.ADMIN, on(this::restore))
             .taking("timeout backup part bundle more other_mapping verified")
+            .taking(SameIndex.PARAMETERS)
             .in(Lane.BULKS)
             .withBodyUpTo(BUNDLE_BYTES),
         Route.of(
-            "DELETE", "/{index}/_restore", Access.ADMIN, on((_, index) -> end(index.entry().id()))),
+                "DELETE",
+                "/{index}/_restore",
+                Access.ADMIN,
+                onConfirmed((_, index) -> end(index.entry().id())))
+            .taking(SameIndex.PARAMETERS),
         Route.of(
             "DELETE",
             "/_cluster/restoring",
             Access.ADMIN,
-            _ -> end(controllers.state().founding().firstShard())));
+            request ->
+                JobStart.confirmed(
+                    indices, request, _ -> end(controllers.state().founding().firstShard()))));
   }
 
   private Route.Handler on(BiFunction<Request, Index, CompletableFuture<Response>> handler) {
+    return request -> indices.attempt(names -> handler.apply(request, indexOf(request, names)));
+  }
+
+  /** For a request that gives the controllers a command. */
+  private Route.Handler onConfirmed(
+      BiFunction<Request, Index, CompletableFuture<Response>> handler) {
     return request ->
-        indices.attempt(
-            names ->
-                handler.apply(
-                    request, names.toExport(request.parameters().text("index"), request.caller())));
+        JobStart.confirmed(
+            indices, request, names -> handler.apply(request, indexOf(request, names)));
+  }
+
+  private Index indexOf(Request request, IndexNames names) {
+    Index index = names.toExport(request.parameters().text("index"), request.caller());
+    SameIndex.require(request.parameters(), index.entry(), controllers.state());
+    return index;
   }
 
   private RestoreProgress progressOf(Index index) {
     return new RestoreProgress(controllers, index.entry().id());
   }
 
+  private CompletableFuture<Response> beginOrCheck(Request request) {
+    Parameters url = request.parameters();
+    if (!url.flag("dry_run", false)) {
+      return onConfirmed(this::begin).handle(request);
+    }
+    String name = Names.requireIndexName(url.required("index"));
+    return indices.withLatest(
+        names -> {
+          boolean isNew =
+              IndexNames.permits(request.caller(), name)
+                  && !names.catalog().byName().containsKey(name);
+          String target = isNew ? name : names.toExport(name, request.caller()).name();
+          return binding
+              .check(target, url.required("backup"), descentIn(request, target))
+              .thenApply(_ -> Response.acknowledged())
+              .exceptionally(ControlFailures::explain);
+        });
+  }
+
+  /** With no body, the index stays where it was created, and joins only copies of that backup. */
+  private static BackupDescent descentIn(Request request, String target) {
+    Parameters url = request.parameters();
+    if (request.body().length == 0) {
+      LineageIdentity known =
+          LineageIdentity.ofBackup(url.required("backup"))
+              .plus(LineageIdentity.ofSomeIndexOf(url.list("restored_from")));
+      return new BackupDescent(known, target, target, false);
+    }
+    Options body = Options.parse("restore", request.body());
+    BackupDescent descent;
+    try {
+      descent =
+          new BackupDescent(
+              new LineageIdentity(body.texts("lineage")),
+              body.text("collection", target),
+              body.text("copy_of", ""),
+              body.flag("separate", false));
+    } catch (IllegalArgumentException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
+    }
+    body.finish();
+    return descent;
+  }
+
   private CompletableFuture<Response> begin(Request request, Index index) {
     Parameters url = request.parameters();
-    return progressOf(index)
-        .begin(
+    var begin =
+        new Command.BeginRestore(
             url.required("backup"),
             number(url, "parts", 1, ShardSet.MAX_SHARDS),
             url.list("restored_from"),
             url.number("list_as_of", 0, 0, Long.MAX_VALUE),
-            url.flag("takedowns_in_place", false))
+            url.flag("takedowns_in_place", false),
+            index.entry().id());
+    return binding
+        .bind(
+            index.entry(),
+            begin,
+            descentIn(request, index.name()),
+            new CollectionAdmin.Terms(SETTLING_NANOS, request.sender()))
         .thenApply(
             restore ->
                 Response.json(

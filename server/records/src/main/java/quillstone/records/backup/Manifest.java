@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.index.IndexJson;
+import quillstone.model.schema.LineageIdentity;
 
 /**
  * The last file that a backup writes. Without it a folder is no backup.
@@ -32,6 +34,9 @@ public record Manifest(
     @Nullable String index,
     @Nullable Base base) {
   public static final int FORMAT = 4;
+
+  /** Until then a cluster had only the index that it was created with. */
+  private static final int LAST_FORMAT_OF_SOLE_INDICES = 2;
 
   /**
    * One shard's files. The counts include what an incremental backup leaves to its base.
@@ -66,8 +71,26 @@ public record Manifest(
   }
 
   /** What a cluster that is restored from it descends from, even if that has no name. */
-  public List<String> lineage() {
-    return origin == null ? List.of("unknown") : origin.lineage();
+  public List<String> clusters() {
+    return origin == null ? List.of(LineageIdentity.UNKNOWN_CLUSTER) : origin.clusters();
+  }
+
+  /** That of its index's lineage. An earlier release recorded none, so its backups tell less. */
+  public LineageIdentity identity() {
+    if (origin != null && !origin.lineage().isEmpty()) {
+      return origin.lineage();
+    }
+    LineageIdentity vague = LineageIdentity.ofSomeIndexOf(clusters());
+    if (origin != null && index != null) {
+      return LineageIdentity.ofIndex(origin.cluster(), IndexJson.idIn(index)).plus(vague);
+    }
+    if (origin != null && format <= LAST_FORMAT_OF_SOLE_INDICES) {
+      return clusters().stream()
+          .filter(cluster -> !cluster.equals(LineageIdentity.UNKNOWN_CLUSTER))
+          .map(cluster -> LineageIdentity.ofIndex(cluster, 0))
+          .reduce(vague, LineageIdentity::plus);
+    }
+    return LineageIdentity.ofBackup(fingerprint()).plus(vague);
   }
 
   public long total(ToLongFunction<Part> count) {

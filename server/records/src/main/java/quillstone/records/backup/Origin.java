@@ -5,33 +5,46 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.index.IndexNames;
 import quillstone.control.state.ClusterState;
+import quillstone.control.state.LineageIdentities;
 import quillstone.control.state.Restore;
 import quillstone.control.state.SigningKey;
+import quillstone.model.cluster.ClusterIds;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.LineageIdentity;
 
 /**
  * The cluster that a backup or a list of takedowns was read from.
  *
  * @param restoredFrom the cluster whose backup filled it, then the one that filled that, and so on
  * @param publicKey what it signs with. Null in the files of earlier releases
+ * @param lineage that of the index. Empty in those files, and in a single receipt
  */
-public record Origin(String cluster, List<String> restoredFrom, @Nullable String publicKey) {
+public record Origin(
+    String cluster,
+    List<String> restoredFrom,
+    @Nullable String publicKey,
+    LineageIdentity lineage) {
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   static Origin fromJson(JsonNode json) {
     return new Origin(
         json.required("cluster_uuid").asText(),
         json.required("restored_from").valueStream().map(JsonNode::asText).toList(),
-        json.path("public_key").textValue());
+        json.path("public_key").textValue(),
+        new LineageIdentity(json.path("lineage").valueStream().map(JsonNode::asText).toList()));
   }
 
   @JsonValue
   public ObjectNode toJson() {
     ObjectNode json = JsonNodeFactory.instance.objectNode().put("cluster_uuid", cluster);
     restoredFrom.forEach(json.putArray("restored_from")::add);
+    if (!lineage.isEmpty()) {
+      lineage.marks().forEach(json.putArray("lineage")::add);
+    }
     return publicKey == null ? json : json.put("public_key", publicKey);
   }
 
@@ -45,18 +58,28 @@ public record Origin(String cluster, List<String> restoredFrom, @Nullable String
         own != null ? own : state.restorationOf(state.founding().firstShard()).restore();
     SigningKey key = state.signingKey();
     return new Origin(
-        uuidOf(state.cluster()),
+        ClusterIds.textOf(state.cluster()),
         restore == null ? List.of() : restore.ancestors(),
-        key == null ? null : key.publicText());
+        key == null ? null : key.publicText(),
+        LineageIdentity.NONE);
   }
 
-  /** A cluster's id, as users see it. */
-  public static String uuidOf(long cluster) {
-    return HexFormat.of().toHexDigits(cluster);
+  /** The same with the collection's lineage, for a backup or a list. */
+  public static Origin ofExport(ClusterState state, CollectionEntry collection) {
+    CollectionEntry now = state.catalog().ownerOf(collection.id());
+    if (now == null) {
+      throw IndexNames.replaced(collection.name());
+    }
+    Origin plain = of(state, now.id());
+    return new Origin(
+        plain.cluster,
+        plain.restoredFrom,
+        plain.publicKey,
+        LineageIdentities.in(state).of(now.lineage()));
   }
 
   /** This cluster, and those that it descends from. */
-  public List<String> lineage() {
+  public List<String> clusters() {
     return Stream.concat(Stream.of(cluster), restoredFrom.stream()).toList();
   }
 }

@@ -174,6 +174,12 @@ public final class Matches {
         continue;
       }
       switch (answer) {
+        case Answer.Found found when !found.coverage().restoring().isEmpty() ->
+            throw new ApiException(
+                409,
+                "restore_in_progress_exception",
+                "[%s] is being restored, and may lack some matches: send this again once that has ended. Takedowns by id work meanwhile"
+                    .formatted(index.name()));
         case Answer.Found found when found.coverage().partial() ->
             retries.pause(
                 new ApiException(

@@ -1,0 +1,146 @@
+package quillstone.control.state;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import quillstone.model.cluster.ClusterIds;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.EndedLineage;
+import quillstone.model.schema.LineageIdentity;
+
+/**
+ * The identities of a cluster's lineages. The catalog stores one only from the first change of the
+ * lineage's members, and the rest follows from those members. So a catalog of an earlier release
+ * has identities too.
+ *
+ * @param founding the id of the collection that the cluster was created with
+ */
+public record LineageIdentities(
+    String cluster,
+    int founding,
+    CollectionCatalog catalog,
+    IntFunction<Restoration> restorations) {
+  /** Names and marks of ended lineages, some 50 KB. The earliest are then forgotten. */
+  static final int MAX_ENDED_WEIGHT = 2000;
+
+  public static LineageIdentities in(ClusterState state) {
+    return new LineageIdentities(
+        ClusterIds.textOf(state.cluster()),
+        state.founding().firstShard(),
+        state.catalog(),
+        state::restorationOf);
+  }
+
+  static LineageIdentities in(Ledger ledger) {
+    return new LineageIdentities(
+        ClusterIds.textOf(ledger.cluster()),
+        ledger.founding().firstShard(),
+        ledger.catalog(),
+        ledger::restorationOf);
+  }
+
+  /** It is empty if no member has done more than await its backup. */
+  public LineageIdentity of(int lineage) {
+    LineageIdentity stored = catalog.identities().get(lineage);
+    return catalog.membersOf(lineage).stream()
+        .filter(member -> !member.isKeeper())
+        .map(member -> ofMember(member.id()))
+        .reduce(stored == null ? ofFirstMember(lineage) : stored, LineageIdentity::plus);
+  }
+
+  /** A lineage has the number of its first member, which may be gone. */
+  private LineageIdentity ofFirstMember(int id) {
+    return id == founding && restorations.apply(id).equals(Restoration.NONE)
+        ? ofMember(id).plus(LineageIdentity.ofOldFirstIndex(cluster))
+        : ofMember(id);
+  }
+
+  private LineageIdentity ofMember(int id) {
+    Restoration restoration = restorations.apply(id);
+    Restore restore = restoration.restore();
+    LineageIdentity own = LineageIdentity.ofIndex(cluster, id);
+    if (restore == null) {
+      return restoration.running() ? LineageIdentity.NONE : own;
+    }
+    return restore.placed()
+        ? own
+        : own.plus(LineageIdentity.ofBackup(restore.backup()))
+            .plus(LineageIdentity.ofSomeIndexOf(restore.ancestors()));
+  }
+
+  /** The catalog in which the lineage has these marks too, and those of any that ended with one. */
+  CollectionCatalog adding(int lineage, LineageIdentity marks) {
+    var stored = new TreeMap<>(catalog.identities());
+    stored.put(
+        lineage,
+        catalog.ended().stream()
+            .map(EndedLineage::identity)
+            .filter(marks::overlaps)
+            .reduce(of(lineage).plus(marks), LineageIdentity::plus));
+    return catalog.with(Collections.unmodifiableMap(stored), catalog.ended());
+  }
+
+  /** Gives the catalog that one command has made of this one its identities. */
+  CollectionCatalog carryInto(CollectionCatalog next) {
+    var successors = new TreeMap<Integer, Integer>();
+    var changed = new TreeSet<Integer>();
+    for (CollectionEntry entry : catalog.entries()) {
+      CollectionEntry now = next.ownerOf(entry.id());
+      if (now != null) {
+        successors.put(entry.lineage(), now.lineage());
+      }
+      if (now == null || now.lineage() != entry.lineage()) {
+        changed.add(entry.lineage());
+        changed.add(now == null ? entry.lineage() : now.lineage());
+      }
+    }
+    var stored = new TreeMap<>(catalog.identities());
+    var ended = new ArrayList<>(catalog.ended());
+    stored.keySet().removeAll(changed);
+    for (int lineage : changed) {
+      Integer successor = successors.get(lineage);
+      if (successor != null) {
+        stored.merge(successor, of(lineage), LineageIdentity::plus);
+      } else if (!of(lineage).isEmpty()) {
+        end(lineage, ended);
+      }
+    }
+    return next.with(Collections.unmodifiableMap(stored), List.copyOf(ended));
+  }
+
+  /** The catalog in which a new collection continues the lineage that ended under its name. */
+  CollectionCatalog reviving(CollectionEntry created) {
+    return catalog.ended().reversed().stream()
+        .filter(ended -> ended.names().contains(created.name()))
+        .findFirst()
+        // One that is to be restored is of its backup's lineage.
+        .filter(
+            _ -> created.lineage() == created.id() && !restorations.apply(created.id()).running())
+        .map(ended -> adding(created.lineage(), ended.identity()))
+        .orElse(catalog);
+  }
+
+  private void end(int lineage, List<EndedLineage> ended) {
+    LineageIdentity identity = of(lineage);
+    var names = new TreeSet<String>();
+    for (Map.Entry<String, Integer> former : catalog.formerNames().entrySet()) {
+      if (former.getValue() == lineage) {
+        names.add(former.getKey());
+      }
+    }
+    ended.removeIf(
+        earlier -> earlier.identity().overlaps(identity) && names.containsAll(earlier.names()));
+    ended.add(new EndedLineage(List.copyOf(names), identity));
+    while (ended.stream()
+            .mapToInt(each -> each.names().size() + each.identity().marks().size())
+            .sum()
+        > MAX_ENDED_WEIGHT) {
+      ended.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package quillstone.records.lineage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.state.Restoration;
+import quillstone.http.ApiException;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.records.listing.Selection;
+
+/**
+ * Refuses a join that a request only implies, if it would take down a live document. A join cannot
+ * be undone, and two lineages may give one id to different documents. Thread-safe, and no call
+ * blocks.
+ */
+public record JoinCheck(CollectionService.Means means) {
+  private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int IDS_PER_READ = 250;
+
+  /**
+   * Fails with an {@link IllegalArgumentException} if an id that one of the lineages has taken down
+   * is live in another, and with a 503 if it cannot tell.
+   */
+  public CompletableFuture<@Nullable Void> requireHarmless(
+      CollectionCatalog catalog, Collection<Integer> lineages) {
+    return requireHarmless(catalog, lineages, _ -> false);
+  }
+
+  /** The same, where some collections are known to be copies, and may lose documents. */
+  public CompletableFuture<@Nullable Void> requireHarmless(
+      CollectionCatalog catalog, Collection<Integer> lineages, Predicate<CollectionEntry> isCopy) {
+    // One that has not opened has no document, and no takedown of its own.
+    List<CollectionEntry> members =
+        catalog.entries().stream()
+            .filter(each -> lineages.contains(each.lineage()))
+            .filter(each -> each.phase() != CollectionEntry.Phase.OPENING)
+            .toList();
+    CompletableFuture<@Nullable Void> steps = completedFuture(null);
+    for (CollectionEntry source : members) {
+      List<CollectionEntry> exposed =
+          members.stream()
+              .filter(each -> each.isListed() && each.lineage() != source.lineage())
+              .filter(isCopy.negate())
+              .toList();
+      if (!exposed.isEmpty()) {
+        steps = steps.thenCompose(_ -> walk(source, new Key(source.id(), ""), exposed));
+      }
+    }
+    return steps;
+  }
+
+  private CompletableFuture<@Nullable Void> walk(
+      CollectionEntry source, @Nullable Key after, List<CollectionEntry> exposed) {
+    if (after == null) {
+      return completedFuture(null);
+    }
+    return means
+        .listings()
+        .page(Selection.TAKEDOWNS, after, source.id() + source.spec().shardCount())
+        .exceptionally(
+            _ -> {
+              throw unreadable(source);
+            })
+        .thenCompose(
+            page -> {
+              CompletableFuture<@Nullable Void> steps = completedFuture(null);
+              for (List<String> ids :
+                  page.changes().stream()
+                      .map(change -> change.key().id())
+                      .gather(Gatherers.windowFixed(IDS_PER_READ))
+                      .toList()) {
+                for (CollectionEntry holder : exposed) {
+                  steps = steps.thenCompose(_ -> requireNoneLive(ids, source, holder));
+                }
+              }
+              return steps.thenCompose(_ -> walk(source, page.next(), exposed));
+            });
+  }
+
+  private CompletableFuture<@Nullable Void> requireNoneLive(
+      List<String> ids, CollectionEntry source, CollectionEntry holder) {
+    Restoration restoration = means.controllers().state().restorationOf(holder.id());
+    boolean filling = restoration.running() && restoration.restore() != null;
+    return means
+        .documents()
+        .apply(holder)
+        .getWithoutSources(ids, READ_NANOS)
+        .thenAccept(
+            outcomes -> {
+              for (Outcome outcome : outcomes) {
+                if (!(outcome instanceof Outcome.Found(Change held))) {
+                  throw unreadable(holder);
+                }
+                if (held.action() == Action.PUT || (filling && !held.version().takenDown())) {
+                  throw new IllegalArgumentException(
+                      "this would join two lineages, and take down the document [%s] %s [%s] for good, since that id is taken down in %s. If an id means the same in both, join them first, with POST /A,B/_lineage. If they are unrelated, add ?lineage=separate, or to a restore --lineage separate"
+                          .formatted(
+                              held.key().id(),
+                              held.action() == Action.PUT ? "of" : "that a restore may bring to",
+                              holder.name(),
+                              describe(source)));
+                }
+              }
+            });
+  }
+
+  private static ApiException unreadable(CollectionEntry member) {
+    return new ApiException(
+        503,
+        "unavailable_shards_exception",
+        "this would join two lineages, and %s could not be read to see what that would take down: send the request again"
+            .formatted(describe(member)));
+  }
+
+  private static String describe(CollectionEntry member) {
+    return member.isListed() ? "[" + member.name() + "]" : "a deleted index";
+  }
+}
