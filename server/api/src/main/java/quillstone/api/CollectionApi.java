@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import quillstone.api.document.BulkApi;
 import quillstone.api.document.GetApi;
+import quillstone.api.document.UpdateRoom;
 import quillstone.api.document.WriteApi;
 import quillstone.api.index.IndexApi;
 import quillstone.api.index.Indices;
@@ -36,10 +37,11 @@ public final class CollectionApi {
    */
   public static List<Route> routes(
       Indices indices, Supplier<SearchDefaults> defaults, ScrollTokens tokens) {
+    var updates = new UpdateRoom();
     return Stream.of(
             new SearchApi(indices, defaults, tokens).routes(),
-            new WriteApi(indices).routes(),
-            new BulkApi(indices).routes(),
+            new WriteApi(indices, updates).routes(),
+            new BulkApi(indices, updates).routes(),
             new GetApi(indices).routes(),
             new IndexApi(indices).routes())
         .flatMap(List::stream)

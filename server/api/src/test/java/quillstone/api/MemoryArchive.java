@@ -48,6 +48,9 @@ final class MemoryArchive implements Documents, Searches {
   /** If set, what every write and read comes to. */
   volatile Outcome forcedOutcome;
 
+  /** If set, what all the writes of a call come to, unless they are all takedowns. */
+  volatile Outcome forcedBesideOthers;
+
   /** If set, what every read comes to. */
   volatile Outcome forcedRead;
 
@@ -107,8 +110,10 @@ final class MemoryArchive implements Documents, Searches {
 
   private synchronized CompletableFuture<List<Outcome>> store(
       List<Write> writes, WriteTerms terms) {
+    boolean others = writes.stream().anyMatch(write -> write.action() != Action.TAKEDOWN);
+    Outcome forced = others && forcedBesideOthers != null ? forcedBesideOthers : forcedOutcome;
     List<Outcome> outcomes =
-        writes.stream().map(write -> forcedOutcome == null ? apply(write) : forcedOutcome).toList();
+        writes.stream().map(write -> forced == null ? apply(write) : forced).toList();
     if (slowness == null) {
       return completedFuture(outcomes);
     }
@@ -197,6 +202,15 @@ final class MemoryArchive implements Documents, Searches {
     Outcome.Refused conflict = write.conflictWith(old.head());
     if (conflict != null) {
       return conflict;
+    }
+    if (write.isChecking()) {
+      return new Outcome.Found(old);
+    }
+    if (write.isKeeping()) {
+      var kept =
+          new Change(old.key(), old.version().underBallot(new Stamp(1, ++clock, 0)), old.body());
+      changes.put(write.id(), kept);
+      return new Outcome.Written(kept.head(), true, new byte[0]);
     }
     long external = Math.max(write.externalVersion(), old.version().external());
     var version = new Version(takedown, external, new Stamp(1, ++clock, clock));

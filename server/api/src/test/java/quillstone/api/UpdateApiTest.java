@@ -153,6 +153,66 @@ class UpdateApiTest {
     assertThat(statuses(reply)).isEqualTo("503 503 200 201");
   }
 
+  @Test
+  void aNoopIsStoredAgainAndKeepsItsSeqNo() throws IOException {
+    Reply put = client.call("PUT /archive/_doc/1", "{'a':1}");
+    var before = served.collection.stored("1").version();
+    Reply noop = client.call(UPDATE, "{'doc':{'a':1}}");
+    assertThat(noop.at("/result").asText()).isEqualTo("noop");
+    assertThat(conditionOf(noop)).isEqualTo(conditionOf(put));
+    assertThat(served.collection.stored("1").version()).isGreaterThan(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "1 | {'a':1} | 200",
+        "2 | {'a':1} | 404",
+        "1?if_seq_no=99&if_primary_term=1 | {'a':2} | 409",
+        "1 | {'pages':'many'} | 400"
+      })
+  void noUpdateIsAnsweredWhileWritesAreRefused(String target, String doc, int usually)
+      throws IOException {
+    client.call("PUT /archive/_doc/1", "{'a':1}");
+    String update = "POST /archive/_update/" + target;
+    assertThat(client.call(update, "{'doc':" + doc + "}").status()).isEqualTo(usually);
+    served.collection.forcedBesideOthers = new Outcome.Refused(Outcome.Reason.RESTORING, "wait");
+    assertThat(client.call(update, "{'doc':" + doc + "}").status()).isEqualTo(503);
+    assertThat(stored()).isEqualTo("{'a':1}");
+  }
+
+  @Test
+  void aDocumentThatIsRestoredJustAfterItsUpdateFoundNoneIsUpdated() throws IOException {
+    served.collection.afterReads.add(new Write(Action.PUT, "1", 0, "{\"a\":1}".getBytes(UTF_8)));
+    assertThat(client.call(UPDATE, "{'doc':{'a':2}}").status()).isEqualTo(200);
+    assertThat(stored()).isEqualTo("{'a':2}");
+  }
+
+  @Test
+  void anUpdateWhoseSourceHasNoRoomInTheAnswerHoldsUpItsId() throws IOException {
+    client.call("PUT /archive/_doc/1", "{'scan':'" + "x".repeat(3 << 20) + "'}");
+    String update = "{'update':{'_id':1,'_source':true}}\n{'doc':{}}\n";
+    Reply reply =
+        client.call(
+            "POST /archive/_bulk?timeout=60s", update.repeat(11) + "{'delete':{'_id':1}}\n");
+    assertThat(statuses(reply)).startsWith("200").endsWith("429 429");
+    assertThat(served.collection.stored("1").action()).isEqualTo(Action.PUT);
+    assertThat(statuses(client.call("POST /archive/_bulk?timeout=60s", update))).isEqualTo("200");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"update", "index"})
+  void aTakedownIsNotRefusedForTheCompanyThatItKeeps(String action) throws IOException {
+    served.collection.forcedBesideOthers = new Outcome.Refused(Outcome.Reason.OVERLOADED, "full");
+    Reply reply =
+        client.call(
+            "POST /archive/_bulk",
+            "{'%s':{'_id':2}}\n{'doc':{}}\n{'takedown':{'_id':1}}\n".formatted(action));
+    assertThat(statuses(reply)).isEqualTo("429 200");
+  }
+
   private static String statuses(Reply bulk) {
     return String.join(" ", bulk.at("/items").findValuesAsText("status"));
   }

@@ -236,6 +236,18 @@ class WritesTest {
     assertThat(trio.get("e").action()).isEqualTo(Action.TAKEDOWN);
   }
 
+  @Test
+  void nearlyFullDisksTakeADeleteThatAPutOfItsIdFollows() {
+    var trio = new Trio();
+    trio.mustWrite(put("d", "first"));
+    List.of(A, B, C).forEach(node -> trio.drive(node).fillUp(1 << 20));
+    trio.world.runFor(3 * SECONDS);
+
+    assertThat(trio.write(List.of(delete("d"), put("d", "second"))))
+        .map(WritesTest::describe)
+        .containsExactly("over a document", "DISK_FULL");
+  }
+
   /** A client may send only those with 429 again, or only those with 503. */
   @Test
   void everyLaterWriteOfAnIdIsRefusedForTheSameReason() {

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Change;
 import quillstone.model.document.Condition;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
@@ -65,6 +66,19 @@ class BallotRulesTest {
     script.world.await(updated);
 
     assertThat(script.get().body()).isEqualTo(redaction.body());
+  }
+
+  @ParameterizedTest(name = "conditional: {0}")
+  @ValueSource(booleans = {false, true})
+  void aWriteThatWasGivenUpOnDoesNotUndoALaterNoop(boolean conditional) {
+    Condition unchanged = putAndRead();
+    Change sealed = script.get();
+    script.strandOn(C, script.put().onCondition(conditional ? unchanged : null));
+    fabric.drop(any(Request.ReadVersions.class).and(to(C)));
+    script.acknowledge(Write.keeping(sealed));
+    script.healAndRecover();
+    assertThat(script.get().body()).isEqualTo(sealed.body());
+    script.acknowledge(script.put().onCondition(unchanged));
   }
 
   @Test

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Condition;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.replication.message.Request;
@@ -50,6 +52,44 @@ class OverrideRulesTest {
     script.healAndRecover();
 
     assertThat(script.get().action()).isEqualTo(Action.DELETE);
+  }
+
+  @Test
+  void noConditionHoldsOrFailsWhileACopyIsLeftOut() {
+    script.acknowledge(script.put());
+    Runnable returnOfC = overrideWithout(script.put());
+    Change stale = script.get();
+    List<Write> writes =
+        List.of(
+            Write.keeping(stale),
+            Write.checking(stale.head()),
+            script.put().onCondition(new Condition.Absent()));
+    writes.forEach(write -> assertRefused(write, Outcome.Reason.NO_MAJORITY));
+    bringBack(returnOfC);
+    writes.forEach(write -> assertRefused(write, Outcome.Reason.VERSION_CONFLICT));
+  }
+
+  @Test
+  void aDocumentThatOnlyTheLeftOutCopyHasIsNotFoundMissing() {
+    overrideWithout(script.put());
+    assertRefused(Write.checking(script.get().head()), Outcome.Reason.NO_MAJORITY);
+  }
+
+  @Test
+  void aNoopTakesItsDocumentIntoTheEpochOfAWriteThatWasGivenUpOn() {
+    bringBack(overrideWithout(script.put()));
+    Change sealed = script.get();
+    script.strandOn(C, script.put());
+    script.fabric.drop(any(Request.ReadVersions.class).and(to(C)));
+    script.acknowledge(Write.keeping(sealed));
+    script.healAndRecover();
+    assertThat(script.get().body()).isEqualTo(sealed.body());
+  }
+
+  private void assertRefused(Write write, Outcome.Reason reason) {
+    assertThat(script.send(write))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class, no -> assertThat(no.reason()).isEqualTo(reason));
   }
 
   @Test

@@ -28,10 +28,12 @@ public final class BulkApi {
   private static final long ITEM_RESPONSE_BYTES = 200;
 
   private final Indices indices;
+  private final UpdateRoom room;
 
   private record Row(String action, String index, @Nullable String id, WriteResult result) {}
 
-  public BulkApi(Indices indices) {
+  public BulkApi(Indices indices, UpdateRoom room) {
+    this.room = room;
     this.indices = indices;
   }
 
@@ -118,6 +120,7 @@ public final class BulkApi {
               long leftNanos = patient ? nanos : nanos - (request.clock().nanos() - askedNanos);
               return new BulkRun(
                       indices,
+                      room,
                       request.caller(),
                       request.clock()::nanos,
                       items,

@@ -4,16 +4,21 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.document.BulkParser.Invalid;
 import quillstone.api.document.BulkParser.Item;
 import quillstone.api.document.BulkParser.Sendable;
 import quillstone.api.document.BulkParser.Valid;
+import quillstone.api.document.WriteResult.Failed;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
@@ -26,7 +31,11 @@ import quillstone.model.document.WriteTerms;
  * began.
  */
 final class BulkRun {
+  /** Of a bulk that mixes takedowns with other actions, this share of the time is theirs alone. */
+  private static final int TAKEDOWNS_DIVISOR = 4;
+
   private final Indices indices;
+  private final UpdateRoom room;
   private final Caller caller;
   private final List<Item> items;
   private final @Nullable WriteResult[] results;
@@ -34,10 +43,18 @@ final class BulkRun {
   private final LongSupplier clock;
   private final long startNanos;
   private int outdated;
+  private long reservedNanos;
 
   /** It replaces an item in the list if its name comes to stand for another index. */
-  BulkRun(Indices indices, Caller caller, LongSupplier clock, List<Item> items, WriteTerms terms) {
+  BulkRun(
+      Indices indices,
+      UpdateRoom room,
+      Caller caller,
+      LongSupplier clock,
+      List<Item> items,
+      WriteTerms terms) {
     this.indices = indices;
+    this.room = room;
     this.caller = caller;
     this.clock = clock;
     this.startNanos = clock.getAsLong();
@@ -48,17 +65,85 @@ final class BulkRun {
 
   /** Gives the results of the items that are valid in the end, in order. */
   CompletableFuture<List<WriteResult>> run() {
-    return send(1).thenApply(_ -> Arrays.stream(results).filter(Objects::nonNull).toList());
+    long takedowns = IntStream.range(0, items.size()).filter(this::isTakedown).count();
+    boolean mixed =
+        takedowns > 0 && takedowns < items.stream().filter(Sendable.class::isInstance).count();
+    reservedNanos = mixed && !terms.patient() ? terms.timeoutNanos() / TAKEDOWNS_DIVISOR : 0;
+    CompletableFuture<Void> sent = send(1);
+    return (mixed ? sent.thenComposeAsync(_ -> sendTakedownsAlone(), Indices.OFF_LOOP) : sent)
+        .thenApply(_ -> Arrays.stream(results).filter(Objects::nonNull).toList());
+  }
+
+  /**
+   * The other actions may have used up a takedown's time, or shared with it a room that was full.
+   */
+  private CompletableFuture<Void> sendTakedownsAlone() {
+    List<Integer> places =
+        IntStream.range(0, items.size())
+            .filter(i -> isTakedown(i) && results[i] instanceof Failed failed && failed.isPassing())
+            .boxed()
+            .toList();
+    reservedNanos = 0;
+    if (places.isEmpty() || leftNanos() <= 0) {
+      return completedFuture(null);
+    }
+    var again = new ArrayList<>(places.stream().map(items::get).toList());
+    var alone = new BulkRun(indices, room, caller, clock, again, terms.withTimeout(leftNanos()));
+    return alone
+        .send(1)
+        .thenRun(
+            () -> {
+              for (int i = 0; i < places.size(); i++) {
+                // A refusal of this try does not say that the first had no effect.
+                WriteResult result = alone.results[i];
+                if (result != null && (result.status() == 200 || result.status() == 500)) {
+                  results[places.get(i)] = result;
+                  items.set(places.get(i), again.get(i));
+                }
+              }
+            });
+  }
+
+  /** An item that got 429 or 503 before it could be sent holds up the later ones of its id too. */
+  private void refuseThoseBehindUnsent() {
+    var unsent = new HashMap<String, Map<String, Failed>>();
+    for (int i = 0; i < items.size(); i++) {
+      if (items.get(i) instanceof Invalid bad && new Failed(bad.error()).isPassing()) {
+        unsent
+            .computeIfAbsent(bad.id(), _ -> new HashMap<>())
+            .computeIfAbsent(bad.index(), _ -> new Failed(bad.error()).ofLaterActions());
+      } else if (results[i] == null
+          && items.get(i) instanceof Sendable later
+          && !later.isTakedown()) {
+        Map<String, Failed> byName = unsent.get(later.id());
+        if (byName != null) {
+          results[i] =
+              Stream.concat(
+                      Stream.of(later.index().name()),
+                      later.index().entry().aliases().keySet().stream())
+                  .map(byName::get)
+                  .filter(Objects::nonNull)
+                  .findFirst()
+                  .orElse(null);
+        }
+      }
+    }
+  }
+
+  private boolean isTakedown(int place) {
+    return items.get(place) instanceof Sendable item && item.isTakedown();
   }
 
   private CompletableFuture<Void> send(int tries) {
+    refuseThoseBehindUnsent();
     var placesById = new LinkedHashMap<Integer, List<Integer>>();
     for (int i = 0; i < items.size(); i++) {
       if (results[i] == null && items.get(i) instanceof Sendable valid) {
         placesById.computeIfAbsent(valid.index().entry().id(), _ -> new ArrayList<>()).add(i);
       }
     }
-    WriteTerms left = tries == 1 ? terms : terms.withTimeout(leftNanos());
+    WriteTerms left =
+        terms.withTimeout(tries == 1 ? terms.timeoutNanos() - reservedNanos : leftNanos());
     return CompletableFuture.allOf(
             placesById.values().stream()
                 .map(places -> send(places, left))
@@ -85,7 +170,7 @@ final class BulkRun {
   private CompletableFuture<List<WriteResult>> resultsOf(List<Sendable> own, WriteTerms left) {
     Index index = own.getFirst().index();
     if (!own.stream().allMatch(Valid.class::isInstance)) {
-      return new UpdateRounds(index, own, left, clock).run();
+      return new UpdateRounds(index, own, left, clock, room).run();
     }
     List<Write> writes = own.stream().map(item -> ((Valid) item).write()).toList();
     return index
@@ -94,7 +179,7 @@ final class BulkRun {
         .thenApplyAsync(
             outcomes ->
                 IntStream.range(0, writes.size())
-                    .mapToObj(i -> WriteResult.of(writes.get(i).action(), outcomes.get(i)))
+                    .mapToObj(i -> WriteResult.of(writes.get(i), outcomes.get(i)))
                     .toList(),
             Indices.OFF_LOOP);
   }
@@ -120,7 +205,7 @@ final class BulkRun {
   }
 
   private long leftNanos() {
-    return terms.nanosLeftAfter(clock.getAsLong() - startNanos);
+    return terms.nanosLeftAfter(clock.getAsLong() - startNanos) - reservedNanos;
   }
 
   private Sendable sendable(int place) {

@@ -33,6 +33,8 @@ record Update(
     boolean detectNoop,
     Condition.@Nullable Unchanged condition,
     SourceChoice shown) {
+  /** Looking for a repeated key takes a set of all of an object's keys. */
+  private static final long WORK_PER_BYTE = 12;
 
   /** Takes the options of the URL or the action line, and the choice of source that those make. */
   static Update parse(
@@ -83,11 +85,12 @@ record Update(
   }
 
   /**
-   * The put that applies it to this very version and to no other, or null if nothing would change.
+   * The put that applies it to this very version and to no other. It {@linkplain Write#keeping
+   * keeps} that version if nothing would change.
    *
    * @throws ApiException if it cannot follow that version
    */
-  @Nullable Write putAfter(Change read) {
+  Write putAfter(Change read) {
     if (read.action() == Action.TAKEDOWN) {
       throw WriteResult.errorOf(Outcome.Refused.takenDown(id));
     }
@@ -103,8 +106,14 @@ record Update(
     }
     byte[] merged = doc.mergedInto(read.body());
     return merged == null && detectNoop
-        ? null
+        ? Write.keeping(read)
         : put(merged == null ? read.body() : merged, Condition.Unchanged.since(read.version()));
+  }
+
+  /** About the most heap that merging it into so long a source, and checking the result, take. */
+  long workingBytes(int sourceBytes) {
+    return WORK_PER_BYTE
+        * (sourceBytes + Math.max(doc.length(), upsert == null ? 0 : upsert.length()));
   }
 
   /** What the answer shows of the resulting source, which is empty for nothing. */

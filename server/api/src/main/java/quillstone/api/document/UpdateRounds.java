@@ -1,5 +1,7 @@
 package quillstone.api.document;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.document.BulkParser.Sendable;
 import quillstone.api.document.BulkParser.Updating;
 import quillstone.api.document.BulkParser.Valid;
@@ -24,8 +27,11 @@ import quillstone.model.document.WriteTerms;
 /**
  * Runs actions on one index among which are updates. An update is a read, and then a put on the
  * condition that nothing has changed. One that loses a race starts again, for as long as there is
- * time. Each round takes the next update of an id, or all its other actions up to one, so the
- * actions of an id keep their order. One step runs at a time, on any thread but a core's loop.
+ * time. One that changes nothing, or cannot follow what it read, goes the way of a write too, so no
+ * answer rests on the read alone.
+ *
+ * <p>Each round takes the next update of an id, or all its other actions up to one, so the actions
+ * of an id keep their order. One step runs at a time, on any thread but a core's loop.
  */
 final class UpdateRounds {
   private static final int MOST_READS = 1000;
@@ -36,10 +42,13 @@ final class UpdateRounds {
   private static final Outcome NO_TIME =
       new Outcome.Refused(Reason.OVERLOADED, "the timeout passed before the action could begin");
 
+  private static final byte[] NOTHING = {};
+
   private final Index index;
   private final List<? extends Sendable> items;
   private final WriteTerms terms;
   private final LongSupplier clock;
+  private final UpdateRoom.Lease room;
   private final List<WriteResult> results;
 
   /** For each id, the places of its actions that have no final result yet. */
@@ -49,12 +58,22 @@ final class UpdateRounds {
   private long startNanos;
   private boolean progressed;
   private boolean failing;
-  private long shownBytes;
 
-  /** A write of a round, and what its answer will show of the source. */
-  private record Step(int place, Write write, byte[] shown) {}
+  /**
+   * A write of a round.
+   *
+   * @param shown what its answer will show of the source
+   * @param objection an update's answer, if the write shows that what it read still stands
+   */
+  private record Step(int place, Write write, byte[] shown, @Nullable ApiException objection) {}
 
-  UpdateRounds(Index index, List<? extends Sendable> items, WriteTerms terms, LongSupplier clock) {
+  UpdateRounds(
+      Index index,
+      List<? extends Sendable> items,
+      WriteTerms terms,
+      LongSupplier clock,
+      UpdateRoom room) {
+    this.room = room.new Lease();
     this.index = index;
     this.items = items;
     this.terms = terms;
@@ -69,11 +88,11 @@ final class UpdateRounds {
   CompletableFuture<List<WriteResult>> run() {
     var done = new CompletableFuture<List<WriteResult>>();
     runRounds(done);
-    return done;
+    return done.whenComplete((_, _) -> room.close());
   }
 
   private void runRounds(CompletableFuture<List<WriteResult>> done) {
-    if (waiting.isEmpty() || leftNanos() < terms.timeoutNanos() / LAST_START_DIVISOR) {
+    if (waiting.isEmpty() || leftNanos() <= lastStartNanos()) {
       done.complete(results);
       return;
     }
@@ -101,21 +120,51 @@ final class UpdateRounds {
         if (!(items.get(place) instanceof Valid valid)) {
           break;
         }
-        steps.add(new Step(place, valid.write(), new byte[0]));
+        steps.add(new Step(place, valid.write(), NOTHING, null));
       }
     }
     // A shard that does not answer must leave the others time for their puts.
     return index
         .documents()
         .get(updates.stream().map(place -> items.get(place).id()).toList(), leftNanos() / 2)
-        .thenComposeAsync(
+        .thenCompose(
             read -> {
-              for (int i = 0; i < updates.size(); i++) {
-                follow(updates.get(i), read.get(i), updates.size(), steps);
-              }
-              return write(steps);
-            },
-            Indices.OFF_LOOP);
+              long bytes = bytesToMerge(updates, read);
+              return room.tryHold(bytes)
+                  ? completedFuture(read)
+                      .thenComposeAsync(
+                          held -> mergeAndWrite(updates, held, steps), Indices.OFF_LOOP)
+                  // What was read is dropped, since nothing counts it. The next round has the room.
+                  : CompletableFuture.runAsync(
+                      () -> room.await(bytes, leftNanos() - lastStartNanos()), Indices.OFF_LOOP);
+            });
+  }
+
+  /** Each source and its successor, and the work on one at a time. */
+  private long bytesToMerge(List<Integer> updates, List<Outcome> read) {
+    long sources = 0;
+    long work = 0;
+    for (int i = 0; i < updates.size(); i++) {
+      if (read.get(i) instanceof Outcome.Found(Change change)) {
+        sources += change.body().length;
+        work = Math.max(work, updateAt(updates.get(i)).workingBytes(change.body().length));
+      }
+    }
+    return 2 * sources + work;
+  }
+
+  private CompletableFuture<Void> mergeAndWrite(
+      List<Integer> updates, List<Outcome> read, List<Step> steps) {
+    for (int i = 0; i < updates.size(); i++) {
+      follow(updates.get(i), read.get(i), updates.size(), steps);
+    }
+    // The coordinator counts the writes from here on.
+    room.endMerging();
+    return write(steps);
+  }
+
+  private Update updateAt(int place) {
+    return ((Updating) items.get(place)).update();
   }
 
   private void follow(int place, Outcome read, int readTogether, List<Step> steps) {
@@ -124,27 +173,27 @@ final class UpdateRounds {
       // The documents may be too large to be read together.
       case Outcome.Refused(Reason reason, _) when reason == Reason.OVERLOADED && readTogether > 1 ->
           mostReads = readTogether / 2;
-      default -> end(place, WriteResult.failure(read), read);
+      default -> end(place, WriteResult.failure(read));
     }
   }
 
   private void merge(int place, Change read, List<Step> steps) {
-    Update update = ((Updating) items.get(place)).update();
+    Update update = updateAt(place);
     try {
       Write merged = update.putAfter(read);
-      Write put = merged == null ? null : new Writes(index).checked(merged);
-      byte[] shown = update.shownOf(put == null ? read.body() : put.body());
-      if (shownBytes + shown.length > Writes.DOCUMENT_BYTES) {
+      Write put = merged.isKeeping() ? merged : new Writes(index).checked(merged);
+      byte[] shown = update.shownOf(put.body());
+      if (!room.tryShow(shown.length)) {
         throw ApiException.overloaded("the answer has no room for more sources: send this again");
       }
-      shownBytes += shown.length;
-      if (put == null) {
-        end(place, WriteResult.noop(read.head()).showing(shown));
-      } else {
-        steps.add(new Step(place, put, shown));
-      }
+      steps.add(new Step(place, put, shown, null));
     } catch (ApiException error) {
-      end(place, new WriteResult.Failed(error));
+      var failed = new WriteResult.Failed(error);
+      if (failed.isPassing()) {
+        end(place, failed);
+      } else {
+        steps.add(new Step(place, Write.checking(read.head()), NOTHING, error));
+      }
     }
   }
 
@@ -166,33 +215,38 @@ final class UpdateRounds {
   }
 
   private void written(Step step, Outcome outcome) {
-    WriteResult result = WriteResult.of(step.write.action(), outcome).showing(step.shown);
+    WriteResult result =
+        step.objection != null && outcome instanceof Outcome.Found
+            ? new WriteResult.Failed(step.objection)
+            : WriteResult.of(step.write, outcome).showing(step.shown);
+    if (result instanceof WriteResult.Failed) {
+      room.unshow(step.shown.length);
+    }
     if (items.get(step.place) instanceof Updating
         && outcome instanceof Outcome.Refused(Reason reason, _)
         && reason == Reason.VERSION_CONFLICT) {
       results.set(step.place, result); // It stands only if time runs out.
     } else {
-      end(step.place, result, outcome);
+      end(step.place, result);
     }
   }
 
   /** If the action has failed for the moment, only takedowns of its id go on. */
-  private void end(int place, WriteResult result, Outcome outcome) {
-    end(place, result);
-    Outcome.Refused refusal = outcome.refusalOfLaterWrites();
-    if (refusal != null) {
+  private void end(int place, WriteResult result) {
+    record(place, result);
+    if (result instanceof WriteResult.Failed failed && failed.isPassing()) {
       failing = true;
-      WriteResult failure = WriteResult.failure(refusal);
+      WriteResult refusal = failed.ofLaterActions();
       for (int later :
           List.copyOf(waiting.getOrDefault(items.get(place).id(), new ArrayDeque<>()))) {
         if (!items.get(later).isTakedown()) {
-          end(later, failure);
+          record(later, refusal);
         }
       }
     }
   }
 
-  private void end(int place, WriteResult result) {
+  private void record(int place, WriteResult result) {
     results.set(place, result);
     progressed = true;
     String id = items.get(place).id();
@@ -200,6 +254,10 @@ final class UpdateRounds {
     if (places != null && places.remove(place) && places.isEmpty()) {
       waiting.remove(id);
     }
+  }
+
+  private long lastStartNanos() {
+    return terms.timeoutNanos() / LAST_START_DIVISOR;
   }
 
   private long leftNanos() {

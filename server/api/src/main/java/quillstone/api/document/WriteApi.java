@@ -28,9 +28,11 @@ public final class WriteApi {
       ApiException.overloaded("the cluster is past its capacity: try again shortly").toResponse();
 
   private final Indices indices;
+  private final UpdateRoom room;
   private final UpdateTurns turns = new UpdateTurns();
 
-  public WriteApi(Indices indices) {
+  public WriteApi(Indices indices, UpdateRoom room) {
+    this.room = room;
     this.indices = indices;
   }
 
@@ -106,9 +108,9 @@ public final class WriteApi {
         });
   }
 
-  private static CompletableFuture<List<WriteResult>> run(Request request, Updating item) {
+  private CompletableFuture<List<WriteResult>> run(Request request, Updating item) {
     WriteTerms terms = Timeouts.termsOfOne(request, /* takedown= */ false);
-    return new UpdateRounds(item.index(), List.of(item), terms, request.clock()::nanos).run();
+    return new UpdateRounds(item.index(), List.of(item), terms, request.clock()::nanos, room).run();
   }
 
   private CompletableFuture<Response> delete(Request request) {
@@ -143,8 +145,7 @@ public final class WriteApi {
           Write write = build.apply(new Writes(index));
           return store
               .apply(request, index, write)
-              .thenApply(
-                  outcome -> respond(index, write.id(), WriteResult.of(write.action(), outcome)));
+              .thenApply(outcome -> respond(index, write.id(), WriteResult.of(write, outcome)));
         });
   }
 

@@ -5,10 +5,9 @@ import java.io.IOException;
 import java.util.function.BiFunction;
 import quillstone.http.ApiException;
 import quillstone.http.Response;
-import quillstone.model.document.Action;
-import quillstone.model.document.Head;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Version;
+import quillstone.model.document.Write;
 
 /** What the client is told of one write. */
 public sealed interface WriteResult {
@@ -35,6 +34,21 @@ public sealed interface WriteResult {
     @Override
     public int status() {
       return error.status();
+    }
+
+    /** Whether its client is to send it again. */
+    boolean isPassing() {
+      return status() == 429 || status() >= 500;
+    }
+
+    /** What the later puts, updates and deletes of its id get, if it is passing. */
+    Failed ofLaterActions() {
+      String why = Outcome.EARLIER_FAILED + error.getMessage();
+      return new Failed(
+          status() == 500
+              ? ApiException.overloaded(why)
+              : new ApiException(status(), error.type(), why),
+          indexChanged);
     }
   }
 
@@ -70,13 +84,16 @@ public sealed interface WriteResult {
     }
   }
 
-  static WriteResult of(Action action, Outcome outcome) {
+  static WriteResult of(Write write, Outcome outcome) {
     if (!(outcome instanceof Outcome.Written written)) {
       return failure(outcome);
     }
     BiFunction<Integer, String, WriteResult> done =
         (status, result) -> new Acknowledged(status, result, written, new byte[0]);
-    return switch (action) {
+    if (write.isKeeping()) {
+      return done.apply(200, Acknowledged.NOOP);
+    }
+    return switch (write.action()) {
       case PUT -> written.wasLive() ? done.apply(200, "updated") : done.apply(201, "created");
       case DELETE -> written.wasLive() ? done.apply(200, "deleted") : done.apply(404, "not_found");
       case TAKEDOWN -> done.apply(200, "taken_down");
@@ -85,12 +102,6 @@ public sealed interface WriteResult {
 
   static WriteResult failure(Outcome outcome) {
     return new Failed(errorOf(outcome), outcome.isIndexChanged());
-  }
-
-  /** That of an update which would not have changed this document. */
-  static WriteResult noop(Head head) {
-    return new Acknowledged(
-        200, Acknowledged.NOOP, new Outcome.Written(head, true, new byte[0]), new byte[0]);
   }
 
   /** The error for a write or read that was refused, or whose fate is unknown. */

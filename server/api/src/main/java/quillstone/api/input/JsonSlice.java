@@ -22,6 +22,9 @@ import quillstone.model.schema.Json;
  * none of the memory that a tree of a large document would.
  */
 public final class JsonSlice {
+  /** Far more than any request has options. */
+  private static final int MAX_MEMBERS = 1000;
+
   private final byte[] bytes;
   private final int from;
   private final int to;
@@ -51,6 +54,10 @@ public final class JsonSlice {
     return bytes[from] == 'n';
   }
 
+  public int length() {
+    return to - from;
+  }
+
   public byte[] toBytes() {
     return Arrays.copyOfRange(bytes, from, to);
   }
@@ -60,43 +67,7 @@ public final class JsonSlice {
    * replaces the old one. Gives null if that changes nothing.
    */
   public byte @Nullable [] mergedInto(byte[] source) {
-    var merge = new Merge(source.length + to - from);
-    merge.write(new JsonSlice(source, 0, source.length), this);
-    return merge.changed ? merge.out.toByteArray() : null;
-  }
-
-  private static final class Merge {
-    private final ByteArrayOutputStream out;
-    private boolean changed;
-
-    Merge(int mostBytes) {
-      out = new ByteArrayOutputStream(mostBytes);
-    }
-
-    void write(JsonSlice object, JsonSlice changes) {
-      try {
-        Map<String, JsonSlice> before = object.members();
-        var after = new LinkedHashMap<>(before);
-        after.putAll(changes.members());
-        writeObject(
-            after.keySet(),
-            out,
-            key -> writeValue(before.get(key), requireNonNull(after.get(key))));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-
-    private void writeValue(@Nullable JsonSlice old, JsonSlice value) {
-      if (value.equals(old)) {
-        value.writeTo(out);
-      } else if (old != null && old.isObject() && value.isObject()) {
-        write(old, value);
-      } else {
-        changed = changed || old == null || !old.hasTheTokensOf(value);
-        value.writeTo(out);
-      }
-    }
+    return JsonMerge.apply(source, bytes, from, to);
   }
 
   private Map<String, JsonSlice> members() throws IOException {
@@ -107,6 +78,9 @@ public final class JsonSlice {
         throw new JsonParseException(json, "it must be an object, in UTF-8");
       }
       for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+        if (members.size() == MAX_MEMBERS) {
+          throw new JsonParseException(json, "it has more than " + MAX_MEMBERS + " options");
+        }
         json.nextToken();
         int start = from + (int) json.currentTokenLocation().getByteOffset();
         json.skipChildren().finishToken();
@@ -118,20 +92,6 @@ public final class JsonSlice {
       }
     }
     return members;
-  }
-
-  private boolean hasTheTokensOf(JsonSlice other) {
-    try (JsonParser own = parser();
-        JsonParser others = other.parser()) {
-      while (own.nextToken() != null) {
-        if (own.currentToken() != others.nextToken() || !own.getText().equals(others.getText())) {
-          return false;
-        }
-      }
-      return true;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private JsonParser parser() throws IOException {

@@ -26,4 +26,11 @@ public sealed interface Condition {
    */
   @Tag(4)
   record Follows(long writeId) implements Condition {}
+
+  /**
+   * As {@link Follows}, for a request that changes nothing, and yet must pass all that a write
+   * must. See {@link Write#keeping} and {@link Write#checking}.
+   */
+  @Tag(6)
+  record Stands(long writeId) implements Condition {}
 }

@@ -4,6 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What became of a write or a read of one id. */
 public sealed interface Outcome {
+  String EARLIER_FAILED = "an earlier action on this id must be sent again first: ";
+
   /**
    * The write is durable on a majority, and every later query honours it.
    *
@@ -37,11 +39,10 @@ public sealed interface Outcome {
    * A client sends again what failed for the moment, which would undo any of them that was stored.
    */
   default @Nullable Refused refusalOfLaterWrites() {
-    String detail = "an earlier action on this id must be sent again first: ";
     return switch (this) {
       case Refused(Reason reason, String why) ->
-          reason.isPassing() ? new Refused(reason, detail + why) : null;
-      case Unknown(String why) -> new Refused(Reason.OVERLOADED, detail + why);
+          reason.isPassing() ? new Refused(reason, EARLIER_FAILED + why) : null;
+      case Unknown(String why) -> new Refused(Reason.OVERLOADED, EARLIER_FAILED + why);
       case Written _, Found _ -> null;
     };
   }

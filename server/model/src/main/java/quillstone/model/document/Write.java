@@ -39,6 +39,34 @@ public record Write(
     this(action, id, externalVersion, body, false, 0, null);
   }
 
+  /**
+   * Stores a put that was read again, as the same write under a new ballot. Once that is
+   * acknowledged, no write that was given up on before can replace it.
+   */
+  public static Write keeping(Change read) {
+    Version version = read.version();
+    return new Write(Action.PUT, read.key().id(), 0, read.body())
+        .withFields(version.fields())
+        .onCondition(new Condition.Stands(version.writeId()));
+  }
+
+  /**
+   * Writes nothing. It is refused wherever a write on that version would be, and otherwise its
+   * outcome is {@link Outcome.Found}, with no source.
+   */
+  public static Write checking(Head read) {
+    return new Write(Action.DELETE, read.key().id(), 0, new byte[0])
+        .onCondition(new Condition.Stands(read.version().writeId()));
+  }
+
+  public boolean isKeeping() {
+    return condition instanceof Condition.Stands && action == Action.PUT;
+  }
+
+  public boolean isChecking() {
+    return condition instanceof Condition.Stands && action == Action.DELETE;
+  }
+
   /** Whether it is a client's put or delete with no version of its own. */
   public boolean isUnversioned() {
     return action != Action.TAKEDOWN && externalVersion == 0 && !restored;
@@ -82,6 +110,8 @@ public record Write(
               : "current version [%d] is higher than the one provided [%d]"
                   .formatted(read.external(), externalVersion);
       case Condition.Follows(long writeId) ->
+          read.writeId() == writeId ? null : "it has been written since it was read";
+      case Condition.Stands(long writeId) ->
           read.writeId() == writeId ? null : "it has been written since it was read";
       case Condition.Absent() ->
           live ? "document already exists (current version [%d])".formatted(read.number()) : null;

@@ -12,6 +12,8 @@ public enum HeapShare {
   WRITE_REQUESTS(20),
   /** Documents that a coordinator is reading by id. */
   READ_REQUESTS(8),
+  /** Documents that a coordinator is merging updates into, or will show in their answers. */
+  UPDATES(2),
   /** Large responses that clients have yet to read. */
   RESPONSES(8),
   /** Findings that wait for the rest of their {@code _msearch}. */
@@ -37,7 +39,7 @@ public enum HeapShare {
   HISTORY(4),
   /** Write buffers, with the flushed ones that searches still read. */
   WRITE_BUFFERS(24),
-  MERGES(25);
+  MERGES(23);
 
   private static final int PARTS = 128;
 

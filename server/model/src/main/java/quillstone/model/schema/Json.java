@@ -32,4 +32,13 @@ public final class Json {
       FACTORY.rebuild().disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
   private Json() {}
+
+  /** Of a valid string. A parser would decode it to find its end, in twice its length of heap. */
+  public static int endOfString(byte[] json, int start) {
+    int at = start + 1;
+    while (json[at] != '"') {
+      at += json[at] == '\\' ? 2 : 1;
+    }
+    return at + 1;
+  }
 }

@@ -177,16 +177,10 @@ public final class SourceFilter {
       return path.isIncluded();
     }
 
-    /** The parser would decode a string to find its end, in twice its length of heap. */
     private int endOfScalar(int start) throws IOException {
-      if (json.currentToken() != JsonToken.VALUE_STRING) {
-        return start + json.getTextLength();
-      }
-      int at = start + 1;
-      while (source[at] != '"') {
-        at += source[at] == '\\' ? 2 : 1;
-      }
-      return at + 1;
+      return json.currentToken() == JsonToken.VALUE_STRING
+          ? Json.endOfString(source, start)
+          : start + json.getTextLength();
     }
 
     private int tokenStart() {

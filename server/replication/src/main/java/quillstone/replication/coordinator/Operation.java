@@ -47,6 +47,7 @@ final class Operation {
   private long silentSinceNanos;
   private int versionRounds;
   private int versionRoundsWhenAwaited;
+  private boolean hasPut;
   private boolean exposed;
   private boolean done;
 
@@ -58,10 +59,15 @@ final class Operation {
 
   /**
    * Takes the next write of the same id, if it simply overwrites this one. Only the last of such a
-   * run is stored, so a bulk that repeats an id does not pay a round of messages each time.
+   * run is stored, so a bulk that repeats an id does not pay a round of messages each time. Deletes
+   * that come first are not tied to a put, which a full disk would refuse.
    */
   boolean absorb(int index, Write write) {
-    boolean both = requireNonNull(last.write).isPlain() && write.isPlain();
+    hasPut |= isPut(last);
+    boolean both =
+        requireNonNull(last.write).isPlain()
+            && write.isPlain()
+            && (hasPut || write.action() != Action.PUT);
     if (both) {
       last = new Item(index, write, last);
     }

@@ -148,6 +148,10 @@ final class Proposer {
       resumePlain(plain, reading, repairs);
     } else if (sent != null) {
       resume(sent, reading, repairs);
+    } else if (write.isConditional() && mayLackLaterVersion(reading)) {
+      refuseForLackOfCopies();
+    } else if (write.isChecking()) {
+      decide(reading, repairs, this::report);
     } else if (operation.refusal(reading.head()) == null) {
       propose(reading, repairs);
     } else if (write.isConditional()) {
@@ -171,6 +175,8 @@ final class Proposer {
       }
     } else if (reading.version().writeId() == writeId) {
       decide(reading, repairs, this::acknowledge);
+    } else if (requireNonNull(write).isConditional() && mayLackLaterVersion(reading)) {
+      refuseForLackOfCopies();
     } else if (hasHadNoEffect(reading.head())) {
       propose(reading, repairs);
     } else if (++doubts < MAX_DOUBTS) {
@@ -205,19 +211,30 @@ final class Proposer {
         : operation.refusal(read) == null;
   }
 
+  /** Nothing that an override has left out can replace a takedown. */
+  private static boolean mayLackLaterVersion(Reading reading) {
+    return reading.group().versionedEpoch() < reading.group().epoch()
+        && !reading.version().takenDown();
+  }
+
+  private void refuseForLackOfCopies() {
+    operation.finish(
+        new Outcome.Refused(
+            Reason.NO_MAJORITY,
+            "an override has left out a copy of shard %d, so no condition can be checked until that is merged in or wiped"
+                .formatted(operation.key().shard())));
+  }
+
+  private void report(Change decided) {
+    Outcome refusal = operation.refusal(decided.head());
+    operation.progressed();
+    operation.finish(refusal == null ? new Outcome.Found(decided) : refusal);
+  }
+
   private void propose(Reading reading, Consumer<ReadRepair.Item> repairs) {
     Write own = requireNonNull(write);
     Version read = reading.version();
     Group group = reading.group();
-    boolean awaitsCopies = group.versionedEpoch() < group.epoch();
-    if (own.isConditional() && awaitsCopies) {
-      operation.finish(
-          new Outcome.Refused(
-              Reason.NO_MAJORITY,
-              "an override has left out a copy of shard %d, so no condition can be checked until that is merged in or wiped"
-                  .formatted(operation.key().shard())));
-      return;
-    }
     Stamp ballot =
         ballotFor(own.isConditional() ? read.external() : own.externalVersion(), reading);
     if (ballot == null) {
@@ -227,7 +244,10 @@ final class Proposer {
     // A new number builds on no plain write: one that has this number must still follow it.
     Stamp origin = (own.isConditional() ? read : Version.NONE).plainStamp();
     Change unranked =
-        operation.change(read, new Stamp(origin.view(), origin.clock(), writeId), group);
+        operation.change(
+            read,
+            new Stamp(origin.view(), origin.clock(), own.isKeeping() ? read.writeId() : writeId),
+            group);
     var change =
         new Change(unranked.key(), unranked.version().underBallot(ballot), unranked.body());
     if (!change.version().isAbove(read) || (external == 0 && ballot.clock() <= read.number())) {
@@ -258,7 +278,12 @@ final class Proposer {
 
   private void send(Change change, Reading reading) {
     base = reading.head();
-    store(change, reading, /* own= */ true, this::acknowledge);
+    if (requireNonNull(write).isKeeping()) {
+      // It changes no document, so it can still be refused once it has been sent.
+      store(change, reading, /* own= */ false, kept -> operation.acknowledge(kept, true));
+    } else {
+      store(change, reading, /* own= */ true, this::acknowledge);
+    }
   }
 
   /** Gives the version that was read, or a later one, once it is decided. */

@@ -29,7 +29,13 @@ public record RaceStep(
     UPDATE_LEFT,
     UPSERT_RIGHT,
     PUT_EXTERNAL,
-    PUT_EXTERNAL_GTE;
+    PUT_EXTERNAL_GTE,
+    /** An update that changes nothing, and is as final as any other. */
+    NOOP;
+
+    public boolean isUpdate() {
+      return this == UPDATE_LEFT || this == UPSERT_RIGHT || this == NOOP;
+    }
 
     public boolean isVersioned() {
       return this == PUT_EXTERNAL || this == PUT_EXTERNAL_GTE;

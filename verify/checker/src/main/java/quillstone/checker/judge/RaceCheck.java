@@ -73,7 +73,7 @@ final class RaceCheck {
   }
 
   private static boolean isRefused(RaceStep step) {
-    return step.status() == 409 || (step.status() == 404 && step.kind() == Kind.UPDATE_LEFT);
+    return step.status() == 409 || (step.status() == 404 && step.kind().isUpdate());
   }
 
   /** What the step leaves, or null if it cannot have had its answer in this state. */
@@ -96,6 +96,7 @@ final class RaceCheck {
     boolean unchanged = old != null && old.writer() == step.argument();
     return switch (step.kind()) {
       case GET -> state;
+      case NOOP -> old == null ? null : state;
       case PUT -> put;
       case DELETE -> deleted;
       case CREATE -> old == null ? put : null;
@@ -116,7 +117,7 @@ final class RaceCheck {
   private static boolean isSure(RaceStep step) {
     return switch (step.status()) {
       case 200, 201, 404 -> true;
-      case 409 -> step.kind() != Kind.UPDATE_LEFT && step.kind() != Kind.UPSERT_RIGHT;
+      case 409 -> !step.kind().isUpdate();
       default -> false;
     };
   }

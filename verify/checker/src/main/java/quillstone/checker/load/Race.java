@@ -137,6 +137,7 @@ final class Race {
               update,
               "{\"doc\":{\"writer\":%1$d,\"right\":%1$d},\"doc_as_upsert\":true}"
                   .formatted(number));
+      case NOOP -> new Call("POST", update, "{\"doc\":{}}");
       case PUT_EXTERNAL -> new Call("PUT", versioned, whole);
       case PUT_EXTERNAL_GTE -> new Call("PUT", versioned + "_gte", whole);
     };

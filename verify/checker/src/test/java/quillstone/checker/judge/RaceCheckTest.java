@@ -49,6 +49,14 @@ class RaceCheckTest {
   }
 
   @Test
+  void norMayItReplaceOneThatChangedNothing() {
+    add(Kind.PUT, 0, 0, 201, null);
+    add(Kind.PUT, 0, 1, 500, null);
+    add(Kind.NOOP, 0, 2, 200, new Fields(1, 1, 1));
+    breaks(Kind.GET, 0, 3, 200, new Fields(2, 2, 2));
+  }
+
+  @Test
   void aConflictNeedsACauseThatWasNotRefused() {
     add(Kind.PUT, 0, 0, 201, null);
     add(Kind.DELETE, 0, 1, 429, null);

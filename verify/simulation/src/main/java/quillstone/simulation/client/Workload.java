@@ -140,15 +140,21 @@ public final class Workload {
             outcomes -> {
               if (outcomes.getFirst() instanceof Outcome.Found(Change read)) {
                 for (int rivals = dice.below(4); rivals > 0; rivals--) {
-                  cluster.world().after(dice.nanos(THINKING_TIME), () -> replace(read.head()));
+                  cluster.world().after(dice.nanos(THINKING_TIME), () -> replace(read));
                 }
               }
             });
   }
 
-  private void replace(Head read) {
+  private void replace(Change found) {
+    Head read = found.head();
     List<Client> clients = Client.all(cluster);
     if (clients.isEmpty()) {
+      return;
+    }
+    if (!read.version().takenDown() && dice.oneIn(4)) {
+      Write noop = read.live() && !dice.oneIn(4) ? Write.keeping(found) : Write.checking(read);
+      var _ = send(dice.among(clients), List.of(noop));
       return;
     }
     String id = read.key().id();

@@ -74,7 +74,9 @@ final class Attempt {
   /** Deletes have no body to tell them by, so one may be the author of several changes. */
   boolean mayHaveMade(Change change) {
     long external = write.externalVersion();
-    return write.action() == change.action()
+    return !write.isKeeping()
+        && !write.isChecking()
+        && write.action() == change.action()
         && Arrays.equals(write.body(), change.body())
         && (external == 0 || external == change.version().external());
   }

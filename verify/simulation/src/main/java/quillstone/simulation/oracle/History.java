@@ -97,6 +97,10 @@ final class History {
   /** Checks a write that has just been answered. */
   void judge(Attempt attempt) {
     switch (requireNonNull(attempt.outcome)) {
+      case Outcome.Written written when attempt.write.isKeeping() ->
+          stood(attempt, new Change(key, written.head().version(), attempt.write.body()));
+      case Outcome.Found(Change read) when attempt.write.isChecking() ->
+          stood(attempt, versions.getOrDefault(read.version(), read));
       case Outcome.Written written -> acknowledged(attempt, written);
       case Outcome.Refused refused -> refused(attempt, refused.reason());
       case Outcome.Unknown _ -> {}
@@ -138,7 +142,9 @@ final class History {
   }
 
   private boolean isEarlierYetAbove(Change change, Attempt other, Version ofOther) {
-    if (ofOther.takenDown() || !change.version().isAbove(ofOther)) {
+    if (ofOther.takenDown()
+        || (other.write.isKeeping() && isSameWrite(change.version(), ofOther))
+        || !change.version().isAbove(ofOther)) {
       return false;
     }
     List<Attempt> authors = authorsOf(change);
@@ -166,6 +172,14 @@ final class History {
           Describe.change(change) + " has the version of " + Describe.change(known));
     }
     return known == null;
+  }
+
+  /** It makes no write of its own. {@link #undoesLaterWrite} holds a noop to a write's promise. */
+  private void stood(Attempt attempt, Change change) {
+    if (!Succession.mayFollow(attempt.write, change.head())) {
+      throw Promise.CONDITIONS_HOLD.broken(attempt + " found " + Describe.change(change));
+    }
+    found(change, attempt.floorAtStart, attempt.started);
   }
 
   private void acknowledged(Attempt attempt, Outcome.Written written) {

@@ -38,6 +38,7 @@ final class Succession {
     long held = head.version().external();
     return switch (write.condition()) {
       case Condition.Follows _ -> throw new IllegalArgumentException("no client can ask for it");
+      case Condition.Stands(long writeId) -> head.version().writeId() == writeId;
       case null -> write.externalVersion() == 0 || write.externalVersion() > held;
       case Condition.NotNewer() -> write.externalVersion() >= held;
       case Condition.Absent() -> !head.live();
