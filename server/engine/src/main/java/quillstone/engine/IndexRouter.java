@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -45,14 +44,7 @@ import quillstone.store.state.NotHeldException;
  * that it concerns.
  */
 public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
-  /**
-   * The other collections' write buffers may keep this part of the heap for them all, even from a
-   * load.
-   */
-  private static final int SPARED_PART = 8;
-
   private final OpenCollections open;
-  private final long bufferBytes;
   private final CachedUnion whole;
   private final CachedUnion incomplete;
   private final ErasureTurns erasures;
@@ -71,7 +63,6 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
       IndexSettings settings,
       MeterRegistry meters)
       throws IOException {
-    bufferBytes = settings.store().bufferBytes();
     open = new OpenCollections(folder, catalogs, gate, settings, meters);
     whole = new CachedUnion(open, SegmentStore::shards);
     incomplete = new CachedUnion(open, SegmentStore::incomplete);
@@ -322,24 +313,7 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
   private CompletableFuture<Void> prepare(SegmentStore target, List<Change> changes) {
     return changes.stream().noneMatch(change -> change.action() == Action.PUT)
         ? completedFuture(null)
-        : target.saveMapping().thenCompose(_ -> makeRoom(target));
-  }
-
-  /**
-   * Each store keeps within the heap for write buffers by itself. So puts wait only for the others
-   * to flush.
-   */
-  private CompletableFuture<Void> makeRoom(SegmentStore target) {
-    long all = sum(SegmentStore::bufferedBytes);
-    if (all <= bufferBytes || all - target.bufferedBytes() <= bufferBytes / SPARED_PART) {
-      return completedFuture(null);
-    }
-    return open.all().stream()
-        .map(CollectionIndex::store)
-        .filter(store -> !store.equals(target))
-        .max(Comparator.comparingLong(SegmentStore::bufferedBytes))
-        .map(SegmentStore::checkpoint)
-        .orElse(completedFuture(null));
+        : target.saveMapping();
   }
 
   /** Reads the next run of one collection's keys, unless enough has been found. */

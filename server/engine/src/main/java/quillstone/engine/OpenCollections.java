@@ -50,7 +50,7 @@ final class OpenCollections implements AutoCloseable {
   private final DiskGate gate;
   private final StoreSettings settings;
   private final MeterRegistry meters;
-  private final StoreCommons commons = new StoreCommons();
+  private final StoreCommons commons;
   private final SearchThreads searchThreads;
 
   /** Makes every change to the list, once the node has started. */
@@ -75,6 +75,7 @@ final class OpenCollections implements AutoCloseable {
     this.gate = gate;
     this.settings = settings.store();
     this.meters = meters;
+    commons = new StoreCommons(settings.store().bufferBytes());
     searchThreads =
         new SearchThreads(settings.searchThreads(), settings.costlySearchCores(), meters);
   }

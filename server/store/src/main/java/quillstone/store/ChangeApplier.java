@@ -1,9 +1,8 @@
 package quillstone.store;
 
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.store.disk.VersionKey;
@@ -16,11 +15,6 @@ import quillstone.store.upkeep.Workers;
 
 /** Analyzes changes and hands them to the index. Removals never queue behind puts. Thread-safe. */
 final class ChangeApplier implements AutoCloseable {
-  /** A large batch is cut into pieces of about this weight, which threads prepare side by side. */
-  private static final int PIECE_BYTES = 64 << 10;
-
-  private static final int PIECE_CHANGES = 64;
-
   private final IndexState state;
   private final Preparer preparer;
   private final Pace pace;
@@ -50,17 +44,23 @@ final class ChangeApplier implements AutoCloseable {
 
   private CompletableFuture<Void> apply(List<Change> changes, Workers usual) {
     boolean onlyRemovals = changes.stream().noneMatch(change -> change.action() == Action.PUT);
-    var pieces = new ArrayList<CompletableFuture<Void>>();
-    for (int from = 0, to = 0; from < changes.size(); from = to) {
-      long bytes = 0;
-      while (to < Math.min(changes.size(), from + PIECE_CHANGES) && bytes < PIECE_BYTES) {
-        bytes += preparer.weightOf(changes.get(to++));
-      }
-      Workers threads = onlyRemovals ? removals : bytes > Preparer.LARGE_WEIGHT ? largePuts : usual;
-      List<Change> piece = List.copyOf(changes.subList(from, to));
-      pieces.add(threads.run(() -> keep(piece)));
-    }
-    return CompletableFuture.allOf(pieces.toArray(CompletableFuture<?>[]::new));
+    Workers threads = onlyRemovals ? removals : usual;
+    return forAll(
+        Preparer.piecesOf(changes),
+        piece ->
+            threads
+                .call(() -> preparer.addLight(unlessHeld(piece), state::apply))
+                .thenCompose(heavy -> forAll(heavy, this::applyHeavy)));
+  }
+
+  /** It waits on a thread of its own, so that light puts pass it. */
+  private CompletableFuture<Void> applyHeavy(Change put) {
+    return largePuts.run(() -> preparer.add(put, state::apply));
+  }
+
+  private static <T> CompletableFuture<Void> forAll(
+      List<T> items, Function<T, CompletableFuture<Void>> work) {
+    return CompletableFuture.allOf(items.stream().map(work).toArray(CompletableFuture<?>[]::new));
   }
 
   @Override
@@ -70,19 +70,6 @@ final class ChangeApplier implements AutoCloseable {
     fewPuts.close();
     largePuts.close();
     removals.close();
-  }
-
-  private void keep(List<Change> changes) throws IOException, InterruptedException {
-    List<Change> fresh = unlessHeld(changes);
-    long weight =
-        fresh.stream().filter(c -> c.action() == Action.PUT).mapToLong(preparer::weightOf).sum();
-    if (weight > Preparer.LARGE_WEIGHT) {
-      // Otherwise its analysis would share the heap with the flush of the last large one.
-      state.awaitRoomFor(Preparer.HEAP_PER_WEIGHT * weight);
-    }
-    if (!fresh.isEmpty()) {
-      preparer.add(fresh, state::apply);
-    }
   }
 
   /**

@@ -43,6 +43,7 @@ import quillstone.store.disk.StoredVersion;
 import quillstone.store.disk.VersionKey;
 import quillstone.store.legacy.LegacyMigration;
 import quillstone.store.legacy.UnindexedFile;
+import quillstone.store.state.BufferBudget;
 import quillstone.store.state.BufferLimits;
 import quillstone.store.state.Catalog;
 import quillstone.store.state.FieldsUnknownException;
@@ -54,6 +55,7 @@ import quillstone.store.state.SegmentBuilder;
 import quillstone.store.state.Unindexed;
 import quillstone.store.upkeep.CatalogLoader;
 import quillstone.store.upkeep.Pace;
+import quillstone.store.upkeep.StoreCommons;
 import quillstone.store.upkeep.Upkeep;
 import quillstone.store.upkeep.Workers;
 
@@ -64,6 +66,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
 
   private final StoreSettings settings;
   private final SegmentFiles files;
+  private final BufferBudget buffers;
   private final IndexState state;
   private final Pace pace;
   private final Upkeep upkeep;
@@ -104,12 +107,12 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     var folder = new IndexFolder(path, Pace.restingAt(gate), device);
     files = new SegmentFiles(folder, collection.mapping(), settings.pool(), janitor);
     pace = new Pace(settings.upkeepShare(), settings.threadsBesideSearches());
+    buffers = StoreCommons.bufferBudget(settings.bufferBytes());
     CatalogLoader.Loaded loaded;
     try {
-      preparer = new Preparer(files::mapping, unindexed);
+      preparer = new Preparer(files::mapping, unindexed, buffers);
       LegacyMigration.run(collection, files, preparer, settings);
-      var limits =
-          new BufferLimits(settings.bufferBytes(), settings.flushThreads(), pace::isSearched);
+      var limits = new BufferLimits(buffers, settings.flushThreads(), pace::isSearched);
       loaded =
           new CatalogLoader(collection, files, settings.badSectorAge(), settings.applyThreads())
               .load();
@@ -313,7 +316,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   @Override
   public ShardImport receive(ShardSet shards) {
     // Several peers may send shards at once.
-    var builder = new SegmentBuilder(files, settings.bufferBytes() / 8);
+    var builder = new SegmentBuilder(files, settings.bufferBytes() / 8, buffers.importedBytes());
     return new ShardImporter(shards, preparer, files, builder, upkeep.committer(), imports);
   }
 

@@ -85,7 +85,7 @@ public final class DecodedFiles {
       text.add(new String(version.body(), UTF_8));
     }
     for (int field = 0; file.index() != null && field < mapping.fields().size(); field++) {
-      if (mapping.fields().get(field).type().isTextual()) {
+      if (mapping.fields().get(field).type().isTextual() && file.index().field(field) != null) {
         addTerms(file.index().field(field), text);
       }
     }

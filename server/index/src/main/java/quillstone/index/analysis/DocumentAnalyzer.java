@@ -2,6 +2,7 @@ package quillstone.index.analysis;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -14,6 +15,9 @@ public final class DocumentAnalyzer {
   /** For each field of the mapping, the first that indexes the same values in the same way. */
   private final List<Mapping.Field> fields;
 
+  /** The fields that are not that first one. A write buffer shares nothing between them. */
+  private final BitSet sharing = new BitSet();
+
   private final SourceParser parser;
 
   public DocumentAnalyzer(Mapping mapping) {
@@ -22,12 +26,21 @@ public final class DocumentAnalyzer {
         mapping.fields().stream()
             .map(field -> first.computeIfAbsent(field.indexing(), _ -> field))
             .toList();
+    for (int i = 0; i < fields.size(); i++) {
+      sharing.set(i, !fields.get(i).name().equals(mapping.fields().get(i).name()));
+    }
     parser = new SourceParser(mapping, new HashSet<>(fields)::contains);
   }
 
   /** Analyzes a source that has passed {@link SourceParser#validate}. */
   public AnalyzedDocument analyze(byte[] source) {
-    var values = new Values();
+    return analyze(source, AnalysisMeter.unlimited());
+  }
+
+  /** The same, unless it throws {@link AnalysisMeter.Exhausted}. */
+  public AnalyzedDocument analyze(byte[] source, AnalysisMeter meter) {
+    meter.charge(0, (long) source.length + fields.size());
+    var values = new Values(meter);
     parser.parse(source, values);
     var analyzed = new AnalyzedDocument.Field[fields.size()];
     for (int i = 0; i < analyzed.length; i++) {
@@ -37,6 +50,12 @@ public final class DocumentAnalyzer {
         analyzed[i] = terms.tokens();
       } else if (numbers != null) {
         analyzed[i] = new AnalyzedDocument.Numbers(numbers.sort().toArray());
+      } else {
+        continue;
+      }
+      meter.chargeField();
+      if (sharing.get(i)) {
+        meter.charge(analyzed[i].length(), terms == null ? 0 : terms.tokens().textBytes());
       }
     }
     return new AnalyzedDocument(analyzed);
@@ -58,14 +77,20 @@ public final class DocumentAnalyzer {
   private static final class Values implements SourceParser.Sink {
     final IdentityHashMap<Mapping.Field, FieldAnalyzer> terms = new IdentityHashMap<>(4);
     final IdentityHashMap<Mapping.Field, LongArrayList> numbers = new IdentityHashMap<>(2);
+    private final AnalysisMeter meter;
+
+    Values(AnalysisMeter meter) {
+      this.meter = meter;
+    }
 
     @Override
     public void text(Mapping.Field field, String value) {
-      terms.computeIfAbsent(field, FieldAnalyzer::new).add(value);
+      terms.computeIfAbsent(field, _ -> new FieldAnalyzer(field, meter)).add(value);
     }
 
     @Override
     public void number(Mapping.Field field, long value) {
+      meter.charge(1, 0);
       numbers.computeIfAbsent(field, _ -> new LongArrayList()).add(value);
     }
   }

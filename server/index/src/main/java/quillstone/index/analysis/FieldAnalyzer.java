@@ -14,22 +14,27 @@ import quillstone.model.schema.Mapping;
 /** Gathers the values of one text or keyword field of one document. */
 final class FieldAnalyzer {
   private final Mapping.Field field;
+  private final AnalysisMeter meter;
   private final TokenList tokens = new TokenList();
   private final Set<String> keywords = new HashSet<>(2);
+  private int chargedTokens;
 
-  FieldAnalyzer(Mapping.Field field) {
+  FieldAnalyzer(Mapping.Field field, AnalysisMeter meter) {
+    this.meter = meter;
     this.field = field;
   }
 
   void add(String value) {
     if (field.type() == Mapping.Type.KEYWORD) {
       if (keywords.add(value)) {
-        tokens.add(new BytesRef(value));
+        addToken(new BytesRef(value));
       }
       return;
     }
     if (field.analysis().keepsPlainWords()) {
+      charge(value.length());
       AsciiWords.cut(value, field.analysis() == Mapping.Analysis.FOLDED, tokens, this::addByLucene);
+      charge(0);
     } else {
       addByLucene(value);
     }
@@ -40,6 +45,16 @@ final class FieldAnalyzer {
     return tokens;
   }
 
+  private void addToken(BytesRef text) {
+    tokens.add(text);
+    charge(text.length);
+  }
+
+  private void charge(int textBytes) {
+    meter.charge(tokens.length() - chargedTokens, textBytes);
+    chargedTokens = tokens.length();
+  }
+
   private void addByLucene(String value) {
     try (TokenStream stream = Analyzers.of(field).tokenStream("", value)) {
       var text = stream.getAttribute(TermToBytesRefAttribute.class);
@@ -47,7 +62,7 @@ final class FieldAnalyzer {
       stream.reset();
       while (stream.incrementToken()) {
         tokens.skip(step.getPositionIncrement() - 1);
-        tokens.add(text.getBytesRef());
+        addToken(text.getBytesRef());
       }
       stream.end();
       tokens.skip(step.getPositionIncrement());

@@ -69,6 +69,10 @@ public final class TokenList implements AnalyzedDocument.Field {
     return ~entry - 1;
   }
 
+  int textBytes() {
+    return textEnd;
+  }
+
   void add(BytesRef text) {
     int start = appendText(text.bytes, text.offset, text.length);
     boundsWithRoom(2 * size + 2, 0)[2 * size] = start;

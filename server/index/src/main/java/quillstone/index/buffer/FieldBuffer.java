@@ -14,13 +14,23 @@ import quillstone.model.schema.Mapping;
 
 /** The writer's side of one field of the write buffer. */
 final class FieldBuffer {
+  /** A document's length and the start of its ordinals, whether or not it has a value. */
+  static final int BYTES_PER_DOCUMENT = 8;
+
+  /** Its scale, its other objects, and those of a snapshot. */
+  private static final int FIXED_BYTES = 2000;
+
+  /** So few terms are quickly read, and take less heap than an index of their prefixes would. */
+  private static final int FEW_TERMS = 64;
+
   private final Mapping.Type type;
   private final ImpactScale scale;
   private final IntArrayList lengths = new IntArrayList();
 
   private final TermTable terms = new TermTable(0);
   private volatile TermTable shownTerms = terms.snapshot();
-  private final @Nullable PrefixIndex prefixes;
+  private final boolean forLoad;
+  private @Nullable PrefixIndex prefixes;
   private final PostingsBuffer postings;
 
   private final IntArrayList ordinalStarts = IntArrayList.from(0);
@@ -31,7 +41,7 @@ final class FieldBuffer {
   FieldBuffer(Mapping.Type type, ImpactScale scale, boolean forLoad) {
     this.type = type;
     this.scale = scale;
-    prefixes = forLoad ? null : new PrefixIndex();
+    this.forLoad = forLoad;
     postings = forLoad ? new TermRows(scale) : new TermLists(scale);
   }
 
@@ -53,10 +63,11 @@ final class FieldBuffer {
   }
 
   long heapBytes() {
-    return postings.heapBytes()
+    return FIXED_BYTES
+        + postings.heapBytes()
         + terms.heapBytes()
         + (prefixes == null ? 0 : prefixes.heapBytes())
-        + 8L * lengths.buffer.length
+        + (long) BYTES_PER_DOCUMENT * lengths.buffer.length
         + 4L * ordinals.buffer.length
         + 8L * numbers.buffer.length
         + 12L * ordinalsByNumber.keys.length;
@@ -87,6 +98,10 @@ final class FieldBuffer {
   private void addTokens(int doc, TokenList tokens) {
     int known = terms.list().size();
     int[] added = terms.addAll(tokens);
+    if (prefixes == null && !forLoad && terms.list().size() > FEW_TERMS) {
+      prefixes = new PrefixIndex();
+      known = 0;
+    }
     var text = new BytesRef();
     for (int term = known; prefixes != null && term < terms.list().size(); term++) {
       prefixes.add(term, terms.list().textOf(term, text));

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.RamUsageEstimator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +26,13 @@ final class PrefixIndex {
       new AtomicReferenceArray<>(BUCKETS);
 
   private final int[] filled = new int[BUCKETS];
-  private long heapBytes;
+  private long heapBytes = 2L * Integer.BYTES * BUCKETS;
 
   void add(int term, BytesRef text) {
     int bucket = bucketOf(text);
     int[] entries = buckets.get(bucket);
     if (entries == null || filled[bucket] == entries.length) {
+      heapBytes += entries == null ? RamUsageEstimator.NUM_BYTES_ARRAY_HEADER : 0;
       entries = entries == null ? new int[4] : Arrays.copyOf(entries, 2 * entries.length);
       buckets.set(bucket, entries);
       heapBytes += (long) Integer.BYTES * (entries.length - filled[bucket]);

@@ -80,6 +80,7 @@ final class TermLists implements PostingsBuffer {
   public long heapBytes() {
     return pages.heapBytes()
         + rowBytes
+        + 4L * rows.length
         + 8L * states.length
         + 4L * repeats.buffer.length
         + 12L * terms.length;

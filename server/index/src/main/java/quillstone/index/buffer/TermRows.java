@@ -35,7 +35,7 @@ final class TermRows implements PostingsBuffer {
 
   @Override
   public long heapBytes() {
-    return heapBytes;
+    return heapBytes + 4L * rows.length + norms.length;
   }
 
   @Override

@@ -3,9 +3,9 @@ package quillstone.index.buffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +32,19 @@ public final class WriteBuffer {
   /** An id's array, and its entry in the map. */
   private static final int BYTES_PER_ID = 120;
 
+  /** A field's place in the buffer and in a snapshot. */
+  private static final int BYTES_PER_FIELD = 8;
+
   private final Object identity = new Object();
-  private final FieldBuffer[] fields;
+  private final Mapping mapping;
+  private final boolean forLoad;
+
+  /** By field, the average length to expect. It is empty if nothing is known. */
+  private final float[] similarLengths;
+
+  /** Each is made for the first document that has a value in it. */
+  private final AtomicReferenceArray<@Nullable FieldBuffer> fields;
+
   private final Map<BytesRef, Integer> lastDocs = new ConcurrentHashMap<>();
   private byte[][] ids = new byte[0][];
   private int[] shards = new int[0];
@@ -51,17 +62,10 @@ public final class WriteBuffer {
   }
 
   private WriteBuffer(Mapping mapping, @Nullable Segment similar, boolean forLoad) {
-    fields = new FieldBuffer[mapping.fields().size()];
-    for (int i = 0; i < fields.length; i++) {
-      Mapping.Type type = mapping.fields().get(i).type();
-      FieldIndex known = similar == null ? null : similar.field(i);
-      float guess = type == Mapping.Type.TEXT ? GUESSED_TEXT_LENGTH : 1;
-      fields[i] =
-          new FieldBuffer(
-              type,
-              known == null ? new ImpactScale(mapping.b(), guess) : known.impactScale(),
-              forLoad);
-    }
+    this.mapping = mapping;
+    this.forLoad = forLoad;
+    similarLengths = similar == null ? new float[0] : similar.averageLengths();
+    fields = new AtomicReferenceArray<>(mapping.fields().size());
   }
 
   /**
@@ -74,8 +78,11 @@ public final class WriteBuffer {
 
   /** Makes a later {@link #add} of the document quicker. Any thread that has it may call this. */
   public void prepare(AnalyzedDocument document) {
-    for (int i = 0; i < fields.length; i++) {
-      fields[i].prepare(document.field(i));
+    for (int i = 0; i < fields.length(); i++) {
+      FieldBuffer field = fields.get(i);
+      if (field != null) {
+        field.prepare(document.field(i));
+      }
     }
   }
 
@@ -84,8 +91,13 @@ public final class WriteBuffer {
     if (size == Segment.MAX_DOCUMENTS) {
       throw new IllegalStateException("the write buffer is full");
     }
-    for (int i = 0; i < fields.length; i++) {
-      fields[i].add(size, document.field(i));
+    for (int i = 0; i < fields.length(); i++) {
+      FieldBuffer field = fields.get(i);
+      if (field != null) {
+        field.add(size, document.field(i));
+      } else if (document.field(i) != null) {
+        begin(i).add(size, document.field(i));
+      }
     }
     ids = ArrayUtil.grow(ids, size + 1);
     shards = ArrayUtil.grow(shards, size + 1);
@@ -100,15 +112,24 @@ public final class WriteBuffer {
     return size;
   }
 
+  /** An unused field counts for each document too, since the next one may bring it into use. */
   public long heapBytes() {
-    return idBytes + Arrays.stream(fields).mapToLong(FieldBuffer::heapBytes).sum();
+    long bytes = idBytes + (long) BYTES_PER_FIELD * fields.length();
+    for (int i = 0; i < fields.length(); i++) {
+      FieldBuffer field = fields.get(i);
+      bytes += field == null ? (long) FieldBuffer.BYTES_PER_DOCUMENT * size : field.heapBytes();
+    }
+    return bytes;
   }
 
   /** The documents so far. */
   public Segment snapshot() {
-    var snapshots = new FieldIndex[fields.length];
-    Arrays.setAll(snapshots, i -> fields[i].snapshot(size));
-    return new Snapshot(size, List.of(snapshots), ids, shards, lastDocs, identity);
+    @Nullable FieldIndex[] snapshots = new FieldIndex[size == 0 ? 0 : fields.length()];
+    for (int i = 0; i < snapshots.length; i++) {
+      FieldBuffer field = fields.get(i);
+      snapshots[i] = field == null ? null : field.snapshot(size);
+    }
+    return new Snapshot(size, snapshots, similarLengths, ids, shards, lastDocs, identity);
   }
 
   public static boolean isSnapshot(Segment segment) {
@@ -120,9 +141,22 @@ public final class WriteBuffer {
     return segment instanceof Snapshot snapshot ? snapshot.identity : segment;
   }
 
+  private FieldBuffer begin(int number) {
+    Mapping.Type type = mapping.fields().get(number).type();
+    float known = number < similarLengths.length ? similarLengths[number] : 0;
+    float length = known > 0 ? known : type == Mapping.Type.TEXT ? GUESSED_TEXT_LENGTH : 1;
+    var field = new FieldBuffer(type, new ImpactScale(mapping.b(), length), forLoad);
+    for (int doc = 0; doc < size; doc++) {
+      field.add(doc, null);
+    }
+    fields.set(number, field);
+    return field;
+  }
+
   private record Snapshot(
       int size,
-      List<FieldIndex> fields,
+      @Nullable FieldIndex[] fields,
+      float[] averageLengths,
       byte[][] ids,
       int[] shards,
       Map<BytesRef, Integer> lastDocs,
@@ -130,7 +164,7 @@ public final class WriteBuffer {
       implements Segment {
     @Override
     public @Nullable FieldIndex field(int number) {
-      return number < fields.size() ? fields.get(number) : null;
+      return number < fields.length ? fields[number] : null;
     }
 
     @Override

@@ -39,6 +39,10 @@ final class IdTable implements IdOrder {
     docsByKey = sorted ? PackedArray.read(section, directory) : null;
   }
 
+  long heapBytes() {
+    return (long) Integer.BYTES * shardStarts.length;
+  }
+
   static void write(DocOrder order, SectionOutput out, DataOutput directory) throws IOException {
     int size = order.size();
     long[] idStarts = new long[size + 1];

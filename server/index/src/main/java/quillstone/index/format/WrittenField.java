@@ -88,6 +88,11 @@ final class WrittenField implements FieldIndex {
         + (type.isTextual() ? 4 : 32) * values;
   }
 
+  /** Whether no document has a value in it. */
+  boolean isUnused() {
+    return lengths.width() == 0;
+  }
+
   long pairingBytes() {
     return pairingBytes;
   }

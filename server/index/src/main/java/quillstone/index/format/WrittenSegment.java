@@ -1,6 +1,5 @@
 package quillstone.index.format;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Section;
 import quillstone.index.io.SectionInput;
@@ -23,17 +22,29 @@ public final class WrittenSegment implements Segment {
   /** It has {@link BucketPostings}, fewer pairs, and no order but that of keys. There is no 5. */
   static final int OLDEST_VERSION = 4;
 
+  private static final int UNUSED = -1;
+
+  private final Mapping mapping;
   private final Section section;
   private final int version;
   private final int size;
   private final boolean hasZones;
-  private final WrittenField[] fields;
+
+  /** Where each field is in the directory, unless it is unused. */
+  private final int[] places;
+
+  /** Those that are among the {@link OpenFields}. */
+  private final @Nullable WrittenField[] fields;
+
+  private final float[] averageLengths;
+  private final long scratchBytes;
   private final IdTable ids;
   private final long writerBytes;
   private final long pinnedBytes;
 
   /** The mapping may have more fields at its end than when the segment was written. */
   public WrittenSegment(Mapping mapping, Section section) {
+    this.mapping = mapping;
     this.section = section;
     section.pin(section.root(), section.size());
     var directory = new SectionInput(section, section.root());
@@ -45,16 +56,27 @@ public final class WrittenSegment implements Segment {
     }
     size = directory.readVInt();
     fields = new WrittenField[directory.readVInt()];
+    places = new int[fields.length];
+    averageLengths = new float[fields.length];
+    boolean anyZones = false;
+    long mostOfFields = 0;
+    long mostScratch = 0;
     for (int i = 0; i < fields.length; i++) {
       String name = directory.readString();
       if (i >= mapping.fields().size() || !mapping.fields().get(i).name().equals(name)) {
         throw new IllegalArgumentException("the mapping lacks the segment's field [" + name + "]");
       }
-      fields[i] = new WrittenField(section, version, size, mapping, i, directory);
+      int place = Math.toIntExact(directory.position() - section.root());
+      var field = new WrittenField(section, version, size, mapping, i, directory);
+      places[i] = field.isUnused() ? UNUSED : place;
+      averageLengths[i] = field.isUnused() ? 0 : field.impactScale().averageLength();
+      anyZones |= field.column().zones() != null;
+      mostOfFields = Math.max(mostOfFields, field.writerBytes());
+      mostScratch = Math.max(mostScratch, field.scratchBytes());
     }
     ids = new IdTable(section, version, directory);
-    hasZones = Arrays.stream(fields).anyMatch(field -> field.column().zones() != null);
-    long mostOfFields = Arrays.stream(fields).mapToLong(WrittenField::writerBytes).max().orElse(0);
+    hasZones = anyZones;
+    scratchBytes = mostScratch;
     writerBytes = 24L * size + Math.max(mostOfFields, ids.writerBytes(size));
     pinnedBytes = section.pinnedBytes();
   }
@@ -64,6 +86,11 @@ public final class WrittenSegment implements Segment {
     return pinnedBytes;
   }
 
+  /** The heap of its tables of fields and of shards. */
+  public long heapBytes() {
+    return 12L * fields.length + ids.heapBytes();
+  }
+
   /** About the heap that it takes to write it again. The fields are written one by one. */
   public long writerBytes() {
     return writerBytes;
@@ -71,7 +98,7 @@ public final class WrittenSegment implements Segment {
 
   /** About the memory of the pool that it takes besides. */
   public long scratchBytes() {
-    return Arrays.stream(fields).mapToLong(WrittenField::scratchBytes).max().orElse(0);
+    return scratchBytes;
   }
 
   /** Whether an earlier release wrote it, so that it would be searched faster if rewritten. */
@@ -95,7 +122,23 @@ public final class WrittenSegment implements Segment {
 
   @Override
   public @Nullable FieldIndex field(int number) {
-    return number < fields.length ? fields[number] : null;
+    if (number >= fields.length) {
+      return null;
+    }
+    WrittenField field = fields[number];
+    return field != null || places[number] == UNUSED ? field : open(number);
+  }
+
+  private WrittenField open(int number) {
+    var directory = new SectionInput(section, section.root() + places[number]);
+    var field = new WrittenField(section, version, size, mapping, number, directory);
+    OpenFields.keep(fields, number, field);
+    return field;
+  }
+
+  @Override
+  public float[] averageLengths() {
+    return averageLengths;
   }
 
   @Override

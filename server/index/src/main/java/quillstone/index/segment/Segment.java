@@ -11,8 +11,17 @@ public interface Segment {
   /** How many documents it has, dead ones included. */
   int size();
 
-  /** The field at this place in the mapping, or null if the mapping has grown since. */
+  /**
+   * The field at this place in the mapping, or null if no document here has a value in it. A later
+   * call may return another object.
+   */
   @Nullable FieldIndex field(int number);
+
+  /**
+   * For the first so many fields, about the average length, or 0 if that is unknown. The caller
+   * must not change it.
+   */
+  float[] averageLengths();
 
   int shard(int doc);
 

@@ -89,7 +89,9 @@ class AsciiWordsTest {
   }
 
   private static List<String> cut(Mapping.Analysis analysis, String text) {
-    var analyzer = new FieldAnalyzer(new Mapping.Field("a", "a", Mapping.Type.TEXT, analysis));
+    var analyzer =
+        new FieldAnalyzer(
+            new Mapping.Field("a", "a", Mapping.Type.TEXT, analysis), AnalysisMeter.unlimited());
     analyzer.add(text);
     TokenList tokens = analyzer.tokens();
     return IntStream.range(0, tokens.length())

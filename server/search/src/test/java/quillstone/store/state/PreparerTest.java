@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.index.analysis.AnalysisMeter;
 import quillstone.index.analysis.BrokenDocuments;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -30,18 +31,19 @@ class PreparerTest {
   void aDocumentOnWhichTheBufferThrowsHalfWayCostsNoOther(boolean empty)
       throws IOException, InterruptedException {
     var unindexed = new Unindexed();
-    var preparer = new Preparer(COLLECTION::mapping, unindexed);
+    var budget = new BufferBudget(1 << 20);
+    var preparer = new Preparer(COLLECTION::mapping, unindexed, budget);
     var held = new Catalog(ShardSet.of(0), List.of());
     var state =
         new IndexState(
             COLLECTION,
             held,
             FieldTotals.of(COLLECTION, List.of()),
-            new BufferLimits(1 << 20, 4, () -> false));
+            new BufferLimits(budget, 4, () -> false));
     if (!empty) {
-      preparer.add(List.of(put("odd"), put("earlier")), state::apply);
+      assertThat(preparer.addLight(List.of(put("odd"), put("earlier")), state::apply)).isEmpty();
     }
-    PreparedChange sound = preparer.prepare(put("odd"));
+    PreparedChange sound = preparer.prepare(put("odd"), AnalysisMeter.unlimited());
     var odd =
         new PreparedChange(
             sound.key(),
@@ -50,7 +52,10 @@ class PreparerTest {
             BrokenDocuments.failingAtThirdField(sound.document()));
 
     preparer.addPrepared(
-        List.of(preparer.prepare(put("before")), odd, preparer.prepare(put("after"))),
+        List.of(
+            preparer.prepare(put("before"), AnalysisMeter.unlimited()),
+            odd,
+            preparer.prepare(put("after"), AnalysisMeter.unlimited())),
         state::apply);
 
     try (IndexSnapshot snapshot = state.pin()) {

@@ -6,10 +6,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.store.ShardImport;
 import quillstone.store.disk.IndexFolder;
@@ -152,32 +152,28 @@ public final class ShardImporter implements ShardImport {
   }
 
   private void add(List<Change> changes) throws IOException {
-    var batch = new ArrayList<CompletableFuture<PreparedChange>>();
-    long batchWeight = 0;
-    for (Change change : changes) {
-      long weight = preparer.weightOf(change);
-      if (batchWeight + weight > Preparer.LARGE_WEIGHT) {
-        addAndClear(batch);
-        batchWeight = 0;
-      }
-      if (weight > Preparer.LARGE_WEIGHT) {
-        preparer.add(List.of(change), builder::add);
-      } else {
-        batchWeight += weight;
-        batch.add(
-            change.action() == Action.PUT
-                ? threads.analysts.call(() -> preparer.prepare(change))
-                : CompletableFuture.completedFuture(preparer.prepare(change)));
-      }
+    var heavy = new ConcurrentLinkedQueue<Change>();
+    CompletableFuture.allOf(
+            Preparer.piecesOf(changes).stream()
+                .map(
+                    piece ->
+                        threads.analysts.run(
+                            () -> heavy.addAll(preparer.addLight(piece, this::build))))
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+    for (Change put : heavy) {
+      preparer.add(put, this::build);
     }
-    addAndClear(batch);
   }
 
-  private void addAndClear(List<CompletableFuture<PreparedChange>> batch) throws IOException {
-    for (CompletableFuture<PreparedChange> prepared : batch) {
-      preparer.addPrepared(List.of(prepared.join()), builder::add);
-    }
-    batch.clear();
+  /** The analysts take turns at the builder, while the importing thread waits for them all. */
+  private synchronized void build(List<PreparedChange> changes) throws IOException {
+    var _ =
+        IndexFolder.packingTightly(
+            () -> {
+              builder.add(changes);
+              return changes;
+            });
   }
 
   private void end() {

@@ -156,7 +156,7 @@ public final class LegacyMigration {
         return;
       }
       for (LegacySegment segment : segments) {
-        segment.forEachCurrent(change -> preparer.add(List.of(change), builder::add));
+        segment.forEachCurrent(change -> preparer.add(change, builder::add));
       }
     } finally {
       IOUtils.close(segments);

@@ -1,7 +1,5 @@
 package quillstone.store.legacy;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -13,6 +11,7 @@ import quillstone.index.format.NumberCopies;
 import quillstone.index.format.WrittenSegment;
 import quillstone.index.segment.Bisection;
 import quillstone.index.segment.Column;
+import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.Segment;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
@@ -103,7 +102,11 @@ public final class LostRepeats implements SourceParser.Sink {
   @Override
   public void number(Mapping.Field field, long value) {
     int number = mapping.numberOf(field.name());
-    Column column = requireNonNull(segment.field(number)).column();
+    FieldIndex values = segment.field(number);
+    if (values == null) {
+      return;
+    }
+    Column column = values.column();
     int start = column.start(doc);
     int end = column.start(doc + 1);
     int index = Bisection.first(start, end, i -> column.number(column.ordinal(i)) >= value);

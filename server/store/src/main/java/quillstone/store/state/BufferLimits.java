@@ -7,13 +7,12 @@ import java.util.function.BooleanSupplier;
  * When a write buffer is frozen, and when writes wait. A search costs several times as much for a
  * document in a buffer as for one in a file, so buffers are kept small while searches come.
  *
- * @param totalBytes the heap for all buffers. Tombstones may take a quarter as much again, and
- *     {@link LingeringBuffers} half.
+ * @param budget the heap for the buffers of all stores
  * @param maxFrozen with so many frozen, the open buffer grows to its full share of that heap
  * @param loadBytesPerSecond an unsearched buffer that fills faster is taking a load
  */
 public record BufferLimits(
-    long totalBytes, int maxFrozen, BooleanSupplier searched, long loadBytesPerSecond) {
+    BufferBudget budget, int maxFrozen, BooleanSupplier searched, long loadBytesPerSecond) {
   private static final int SEARCHED_DOCUMENTS = 1 << 11;
 
   /** Under many writes, fewer flushes and merges are worth a dearer search of the buffer. */
@@ -33,10 +32,8 @@ public record BufferLimits(
   /** So that a load of long documents is soon noticed. */
   private static final long MAX_UNSEARCHED_BYTES = 32 << 20;
 
-  private static final long NEGLIGIBLE_BYTES = 8 << 20;
-
-  public BufferLimits(long totalBytes, int maxFrozen, BooleanSupplier searched) {
-    this(totalBytes, maxFrozen, searched, 4 << 20);
+  public BufferLimits(BufferBudget budget, int maxFrozen, BooleanSupplier searched) {
+    this(budget, maxFrozen, searched, 4 << 20);
   }
 
   boolean isDue(VersionBuffer open) {
@@ -44,7 +41,7 @@ public record BufferLimits(
     long mostBytes =
         open.isForLoad()
             ? MAX_LOAD_BYTES
-            : searched.getAsBoolean() ? totalBytes : MAX_UNSEARCHED_BYTES;
+            : searched.getAsBoolean() ? budget.totalBytes() : MAX_UNSEARCHED_BYTES;
     return open.heapBytes() >= Math.min(mostBytes, shareBytes())
         || open.documentCount()
             >= (open.ageNanos() > YOUNG_NANOS ? SEARCHED_DOCUMENTS : youngDocuments);
@@ -66,24 +63,14 @@ public record BufferLimits(
   }
 
   /** From 0, for empty buffers, to 1 or more, at which puts wait. */
-  double fill(long bytes, int documents) {
+  double fill(int documents) {
     int maxDocuments =
         searched.getAsBoolean() ? MAX_SEARCHED_DOCUMENTS : (maxFrozen + 1) * UNSEARCHED_DOCUMENTS;
-    return Math.max((double) bytes / totalBytes, (double) documents / maxDocuments);
-  }
-
-  /** Whether puts must wait for readers to let go of buffers that have been flushed. */
-  boolean isHeldUp(long bytes, long lingeringBytes) {
-    return lingeringBytes > NEGLIGIBLE_BYTES
-        && bytes + lingeringBytes >= totalBytes + totalBytes / 2;
-  }
-
-  /** Tombstones have room of their own, so that a takedown waits for no flush of puts. */
-  boolean isFullOfTombstones(long bytes, long tombstoneBytes) {
-    return bytes >= totalBytes && tombstoneBytes >= totalBytes / 4;
+    return Math.max(
+        (double) budget.held().bytes() / budget.totalBytes(), (double) documents / maxDocuments);
   }
 
   private long shareBytes() {
-    return totalBytes / (maxFrozen + 1);
+    return budget.totalBytes() / (maxFrozen + 1);
   }
 }

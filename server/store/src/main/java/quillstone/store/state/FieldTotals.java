@@ -1,153 +1,197 @@
 package quillstone.store.state;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.index.format.WrittenSegment;
+import quillstone.index.segment.Bisection;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.Segment;
-import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Statistics;
 
 /**
  * For each shard and field, how many live documents have terms in it, and how many terms.
- * Immutable. Neighbouring shards share a page, so that a write copies little and a sum over
- * hundreds of shards meets few cache misses.
+ * Immutable. A shard takes heap only for the fields that its documents use.
  */
 public final class FieldTotals {
-  private static final int SHARDS_PER_PAGE = 16;
+  /** So that a write copies little, however many shards there are. */
+  private static final int SHARDS_PER_PAGE = 64;
 
   /** A start counts in cold code, and many short calls get it compiled sooner than one long one. */
   private static final int MAX_RUN = 64;
 
-  private final int fields;
+  private static final int DOCUMENT_BITS = 40;
+  private static final long DOCUMENTS = (1L << DOCUMENT_BITS) - 1;
+  private static final long[] NO_FIELDS = new long[0];
+  private static final long[][] EMPTY_PAGE =
+      Collections.nCopies(SHARDS_PER_PAGE, NO_FIELDS).toArray(long[][]::new);
 
-  /** In each page: by field, then by shard, the documents and the terms. */
-  private final long[][] pages;
+  /**
+   * A page has a <em>row</em> for each shard. That has two longs for each field in use, in order:
+   * its number above its documents, and then its terms.
+   */
+  private final long[][][] pages;
 
-  private FieldTotals(int fields, long[][] pages) {
-    this.fields = fields;
+  /** It changes, as the pages do, only until the totals are returned. */
+  private long heapBytes;
+
+  private FieldTotals(long[][][] pages, long heapBytes) {
     this.pages = pages;
+    this.heapBytes = heapBytes;
   }
 
   /** Counts the live documents of these sources. */
   public static FieldTotals of(CollectionSpec collection, List<MaskedSource> sources) {
-    int fields = collection.mapping().fields().size();
-    int pages = Math.ceilDiv(collection.firstShard() + collection.shardCount(), SHARDS_PER_PAGE);
-    var totals = new FieldTotals(fields, new long[pages][2 * SHARDS_PER_PAGE * fields]);
-    for (MaskedSource masked : sources) {
-      Segment index = masked.source().index();
-      for (int from = 0, to; index != null && from < index.size(); from = to) {
-        int shard = index.shard(from);
-        to =
-            index instanceof WrittenSegment written
-                ? Math.min(from + MAX_RUN, written.start(shard + 1))
-                : from + 1;
-        for (int field = 0; field < fields; field++) {
-          totals.addRun(shard, field, masked.view(), from, to);
-        }
+    int shards = collection.firstShard() + collection.shardCount();
+    long[][][] pages = new long[Math.ceilDiv(shards, SHARDS_PER_PAGE)][][];
+    Arrays.fill(pages, EMPTY_PAGE);
+    var totals = new FieldTotals(pages, 0);
+    sources.forEach(source -> totals.count(source, collection.mapping()));
+    return totals;
+  }
+
+  /**
+   * Adds a source's live documents to totals that nobody reads yet. Several threads may call it. A
+   * start could not afford a copy for each segment.
+   */
+  public void count(MaskedSource source, Mapping mapping) {
+    Segment index = source.source().index();
+    if (index == null) {
+      return;
+    }
+    @Nullable FieldIndex[] fields = textualFields(index, mapping);
+    for (int from = 0, to; from < index.size(); from = to) {
+      int shard = index.shard(from);
+      to =
+          index instanceof WrittenSegment written
+              ? Math.min(from + MAX_RUN, written.start(shard + 1))
+              : from + 1;
+      long[] run = rowOf(fields, source.deletions(), from, to);
+      synchronized (this) {
+        set(shard, joined(row(shard), run, 1));
       }
     }
-    return totals;
   }
 
   /** The totals of a text or keyword field, given by its place in the mapping. */
   Statistics.Field sum(int field, ShardSet shards) {
     long documents = 0;
     long terms = 0;
-    for (int start = shards.next(0), end; start >= 0 && field < fields; start = shards.next(end)) {
+    int at = 0;
+    for (int start = shards.next(0), end; start >= 0; start = shards.next(end)) {
       end = shards.nextAbsent(start);
       for (int shard = start; shard < end; shard++) {
-        documents += pages[shard / SHARDS_PER_PAGE][indexOf(shard, field)];
-        terms += pages[shard / SHARDS_PER_PAGE][indexOf(shard, field) + 1];
+        long[] row = row(shard);
+        // Most shards use the same fields.
+        if (!has(row, at, field)) {
+          at = 2 * Bisection.first(0, row.length / 2, i -> fieldAt(row, 2 * i) >= field);
+        }
+        if (has(row, at, field)) {
+          documents += row[at] & DOCUMENTS;
+          terms += row[at + 1];
+        }
       }
     }
     return new Statistics.Field(documents, terms);
   }
 
-  /** These totals, with room for so many fields at least. */
-  FieldTotals widened(int count) {
-    if (count <= fields) {
-      return this;
-    }
-    return new FieldTotals(
-        count,
-        Arrays.stream(pages)
-            .map(page -> Arrays.copyOf(page, 2 * SHARDS_PER_PAGE * count))
-            .toArray(long[][]::new));
+  long heapBytes() {
+    return heapBytes;
   }
 
   /** These totals, with the other's for some shards. */
   FieldTotals with(ShardSet shards, FieldTotals other) {
-    FieldTotals result = widened(other.fields);
-    long[][] theirs = other.widened(fields).pages;
+    var result = new FieldTotals(pages.clone(), heapBytes);
     for (int shard : shards) {
-      result = result.copyOfPageOf(shard);
-      int page = shard / SHARDS_PER_PAGE;
-      for (int field = 0; field < result.fields; field++) {
-        int at = indexOf(shard, field);
-        System.arraycopy(theirs[page], at, result.pages[page], at, 2);
-      }
+      result.set(shard, other.row(shard));
     }
     return result;
   }
 
   /** These totals, with a document added (1) or taken away (-1). */
-  FieldTotals plus(int shard, Segment index, int doc, int sign) {
-    FieldTotals copy = copyOfPageOf(shard);
-    copy.add(shard, index, doc, sign);
-    return copy;
+  FieldTotals plus(int shard, Segment index, Mapping mapping, int doc, int sign) {
+    long[] own = rowOf(textualFields(index, mapping), Deletions.NONE, doc, doc + 1);
+    var result = new FieldTotals(pages.clone(), heapBytes);
+    result.set(shard, joined(row(shard), own, sign));
+    return result;
   }
 
-  /** The sum of these totals and others that have the same fields. */
-  public FieldTotals plus(FieldTotals other) {
-    long[][] sums = new long[pages.length][2 * SHARDS_PER_PAGE * fields];
-    for (int page = 0; page < sums.length; page++) {
-      for (int i = 0; i < sums[page].length; i++) {
-        sums[page][i] = pages[page][i] + other.pages[page][i];
+  private long[] row(int shard) {
+    return pages[shard / SHARDS_PER_PAGE][shard % SHARDS_PER_PAGE];
+  }
+
+  /** Other totals may share the page. */
+  private void set(int shard, long[] row) {
+    heapBytes += (long) Long.BYTES * (row.length - row(shard).length);
+    long[][] page = pages[shard / SHARDS_PER_PAGE].clone();
+    page[shard % SHARDS_PER_PAGE] = row;
+    pages[shard / SHARDS_PER_PAGE] = page;
+  }
+
+  private static @Nullable FieldIndex[] textualFields(Segment index, Mapping mapping) {
+    @Nullable FieldIndex[] fields = new FieldIndex[mapping.fields().size()];
+    for (int i = 0; i < fields.length; i++) {
+      fields[i] = mapping.fields().get(i).type().isTextual() ? index.field(i) : null;
+    }
+    return fields;
+  }
+
+  /** That of the live ones among some documents. */
+  private static long[] rowOf(@Nullable FieldIndex[] fields, Deletions dead, int from, int to) {
+    var row = new LongArrayList(8);
+    for (int field = 0; field < fields.length; field++) {
+      FieldIndex values = fields[field];
+      long documents = 0;
+      long terms = 0;
+      for (int doc = from; values != null && doc < to; doc++) {
+        int length = values.length(doc);
+        if (length > 0 && !dead.contains(doc)) {
+          documents++;
+          terms += length;
+        }
+      }
+      if (documents > 0) {
+        row.add((long) field << DOCUMENT_BITS | documents, terms);
       }
     }
-    return new FieldTotals(fields, sums);
+    return row.toArray();
   }
 
-  /** Adds one field of the live ones among some documents of one shard. */
-  private void addRun(int shard, int field, SegmentView view, int from, int to) {
-    FieldIndex values = view.segment().field(field);
-    Deletions dead = view.deletions();
-    long documents = 0;
-    long terms = 0;
-    for (int doc = from; values != null && doc < to; doc++) {
-      int length = values.length(doc);
-      if (length > 0 && !dead.contains(doc)) {
-        documents++;
-        terms += length;
+  /** One row, with another added (1) or taken away (-1). */
+  private static long[] joined(long[] row, long[] other, int sign) {
+    long[] sum = new long[row.length + other.length];
+    int size = 0;
+    for (int i = 0, k = 0; i < row.length || k < other.length; ) {
+      int field = Math.min(fieldAt(row, i), fieldAt(other, k));
+      long documents = 0;
+      long terms = 0;
+      if (has(row, i, field)) {
+        documents += row[i++] & DOCUMENTS;
+        terms += row[i++];
+      }
+      if (has(other, k, field)) {
+        documents += sign * (other[k++] & DOCUMENTS);
+        terms += sign * other[k++];
+      }
+      if (documents > 0) {
+        sum[size++] = (long) field << DOCUMENT_BITS | documents;
+        sum[size++] = terms;
       }
     }
-    pages[shard / SHARDS_PER_PAGE][indexOf(shard, field)] += documents;
-    pages[shard / SHARDS_PER_PAGE][indexOf(shard, field) + 1] += terms;
+    return Arrays.copyOf(sum, size);
   }
 
-  private void add(int shard, Segment index, int doc, long sign) {
-    long[] page = pages[shard / SHARDS_PER_PAGE];
-    for (int field = 0; field < fields; field++) {
-      FieldIndex values = index.field(field);
-      int length = values == null ? FieldIndex.ABSENT : values.length(doc);
-      if (length > 0) {
-        page[indexOf(shard, field)] += sign;
-        page[indexOf(shard, field) + 1] += sign * length;
-      }
-    }
+  private static boolean has(long[] row, int at, int field) {
+    return fieldAt(row, at) == field;
   }
 
-  private FieldTotals copyOfPageOf(int shard) {
-    long[][] copy = pages.clone();
-    copy[shard / SHARDS_PER_PAGE] = copy[shard / SHARDS_PER_PAGE].clone();
-    return new FieldTotals(fields, copy);
-  }
-
-  private static int indexOf(int shard, int field) {
-    return 2 * (field * SHARDS_PER_PAGE + shard % SHARDS_PER_PAGE);
+  private static int fieldAt(long[] row, int at) {
+    return at < row.length ? (int) (row[at] >>> DOCUMENT_BITS) : Integer.MAX_VALUE;
   }
 }

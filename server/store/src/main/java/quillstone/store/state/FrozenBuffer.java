@@ -8,6 +8,7 @@ import quillstone.store.disk.VersionSource;
 
 /** A write buffer that takes no more versions. It is searched until it has been flushed. */
 public final class FrozenBuffer {
+  private final Object name = new Object();
   private final MaskedSource content;
   private final long heapBytes;
   private final long tombstoneBytes;
@@ -31,6 +32,11 @@ public final class FrozenBuffer {
       state.install(flushed);
     }
     return flushed;
+  }
+
+  /** Stands for it, and keeps nothing of it in the heap. */
+  Object name() {
+    return name;
   }
 
   VersionSource source() {

@@ -63,6 +63,10 @@ public final class IndexSnapshot implements Snapshot {
     return totals.sum(field, shards.intersect(held()));
   }
 
+  long totalsBytes() {
+    return totals.heapBytes();
+  }
+
   @Override
   public IndexSnapshot pinAgain() {
     if (!tryPin()) {

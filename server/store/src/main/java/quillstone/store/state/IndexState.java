@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -34,15 +33,9 @@ public final class IndexState {
   /** A snapshot whose only versions outside files are in these buffers. It must be closed. */
   public record CommitPoint(IndexSnapshot snapshot, List<FrozenBuffer> frozen) {}
 
-  /** What all the buffers hold. */
-  private record Buffered(long bytes, int documents) {}
-
-  /** Readers take no lock, so they wake nobody when they leave. */
-  private static final long READERS_POLL_MILLIS = 20;
-
   private final BufferLimits limits;
   private final List<FrozenBuffer> frozen = new ArrayList<>();
-  private final LingeringBuffers lingering = new LingeringBuffers();
+  private final BufferBudget budget;
 
   /** Held from the indexing of some documents until they are shown. It is taken first. */
   private final Object indexing = new Object();
@@ -55,24 +48,25 @@ public final class IndexState {
   private VersionSource openSource;
   private Epoch epoch = new Epoch();
   private long openedInEpoch;
-  private int fieldsOfOpen;
   private long changeCount;
   private long removalCount;
   private boolean closed;
   private volatile @Nullable AssertionError broken;
   private volatile CollectionSpec collection;
   private volatile IndexSnapshot published;
-  private volatile Buffered buffered = new Buffered(0, 0);
+  private volatile Buffered buffered = Buffered.NONE;
 
   /** It takes over the first references of the catalog's files. */
   public IndexState(
       CollectionSpec collection, Catalog committed, FieldTotals ofCommitted, BufferLimits limits) {
     this.collection = collection;
     this.limits = limits;
+    budget = limits.budget();
     catalog = committed;
     totals = ofCommitted;
     openBuffer(false);
     published = new IndexSnapshot(catalog, totals, epoch);
+    budget.join(this);
   }
 
   /** Names who starts a flush. It is called under the lock, and must not block. */
@@ -111,17 +105,24 @@ public final class IndexState {
    * that is not held, or a damaged file, fails the call but not the other changes.
    */
   public void apply(List<PreparedChange> changes) throws InterruptedException {
-    if (changes.stream().allMatch(change -> change.document() == null)) {
-      applyTombstones(changes);
-      return;
+    try {
+      if (changes.stream().allMatch(change -> change.document() == null)) {
+        applyTombstones(changes);
+      } else {
+        applyDocuments(changes);
+      }
+    } finally {
+      budget.freezeExcess();
     }
+  }
+
+  private void applyDocuments(List<PreparedChange> changes) throws InterruptedException {
     open.prepare(changes);
     synchronized (indexing) {
       widenIfDue();
       while (true) {
         freezeIfDue();
-        awaitReaders();
-        VersionBuffer target = awaitRoom(() -> fill() >= 1);
+        VersionBuffer target = awaitRoom(() -> fill() >= 1 || budget.isHeldUpByReaders());
         List<PreparedChange> fresh = target.withoutStale(changes);
         if (keepUnlessFrozen(fresh, target, index(fresh, target))) {
           return;
@@ -130,25 +131,19 @@ public final class IndexState {
     }
   }
 
-  /**
-   * Waits until the buffers have room for so much more, or else until those that are frozen now
-   * have been flushed. Later puts cannot keep it waiting.
-   */
-  public synchronized void awaitRoomFor(long bytes) throws InterruptedException {
-    BooleanSupplier lacking = () -> bufferedBytes() + bytes > limits.totalBytes();
-    if (lacking.getAsBoolean()) {
-      freezeIfDue();
-      List<FrozenBuffer> earlier = frozen();
-      var _ = awaitRoom(() -> lacking.getAsBoolean() && !Collections.disjoint(earlier, frozen));
-    }
-    awaitReaders();
-  }
-
   /** Freezes the open buffer if it is large enough. */
   public synchronized void freezeIfDue() {
     if (limits.isOverdue(open) || (frozen.size() < limits.maxFrozen() && limits.isDue(open))) {
       freeze();
     }
+  }
+
+  synchronized void freezeNow() {
+    freeze();
+  }
+
+  long openBytes() {
+    return buffered.openBytes();
   }
 
   public synchronized CommitPoint freezeAndPin() {
@@ -167,7 +162,7 @@ public final class IndexState {
     List<FrozenBuffer> flushed =
         frozen.stream().filter(buffer -> catalog.maskOf(buffer.source()) == null).toList();
     frozen.removeAll(flushed);
-    flushed.forEach(buffer -> lingering.add(buffer, epoch.number() - 1));
+    flushed.forEach(buffer -> budget.lingering().add(this, buffer, epoch.number() - 1));
     countBuffered();
     freezeIfDue();
     notifyAll();
@@ -202,7 +197,7 @@ public final class IndexState {
             .without(dropped, System.currentTimeMillis())
             .edited(openSource, _ -> requireNonNull(catalog.maskOf(openSource)))
             .with(added.held(), added.sources());
-    totals = totals.with(added.held(), counted);
+    totals = totals.with(added.held().union(dropped.intersect(collection.shards())), counted);
     removalCount += dropped.size();
     publish(next, List.of());
   }
@@ -225,12 +220,16 @@ public final class IndexState {
    * all the time, and at its low priority would keep puts waiting whenever it lost the processor.
    */
   public double fill() {
-    Buffered now = buffered;
-    return limits.fill(now.bytes, now.documents);
+    return limits.fill(buffered.documents());
   }
 
   public long bufferedBytes() {
-    return buffered.bytes;
+    return buffered.bytes();
+  }
+
+  /** The heap of the fields' totals. It takes no lock. */
+  public long totalsBytes() {
+    return published.totalsBytes();
   }
 
   /** How many changes have been kept since the node started. */
@@ -246,18 +245,14 @@ public final class IndexState {
   /** Fails the calls that wait for room, and all later ones. */
   public synchronized void close() {
     closed = true;
+    countBuffered();
+    budget.leave(this);
     notifyAll();
   }
 
   private synchronized void applyTombstones(List<PreparedChange> changes)
       throws InterruptedException {
-    var _ =
-        awaitRoom(
-            () ->
-                limits.isFullOfTombstones(
-                    bufferedBytes(),
-                    open.tombstoneBytes()
-                        + frozen.stream().mapToLong(FrozenBuffer::tombstoneBytes).sum()));
+    var _ = awaitRoom(budget::isFullOfTombstones);
     int[] docs = new int[changes.size()];
     Arrays.fill(docs, StoredVersion.TOMBSTONE);
     keepAll(changes, docs, requireNonNull(openSource.index()));
@@ -274,9 +269,7 @@ public final class IndexState {
   }
 
   private synchronized void widenIfDue() {
-    int fields = collection.mapping().fields().size();
-    totals = totals.widened(fields);
-    if (fieldsOfOpen < fields) {
+    if (open.lacksFieldsOf(collection.mapping())) {
       abandon(open);
     }
   }
@@ -325,13 +318,15 @@ public final class IndexState {
   /** Returns why the held version could not be read, and then has changed nothing. */
   private @Nullable RuntimeException keep(StoredVersion change, Segment index, long nowMillis) {
     int shard = change.key().shard();
+    Mapping mapping = collection.mapping();
     Catalog.Located old;
     FieldTotals remaining = totals;
     try {
       old = catalog.locate(change.key());
       if (old != null && old.stored().isDocument()) {
         remaining =
-            totals.plus(shard, requireNonNull(old.source().index()), old.stored().doc(), -1);
+            totals.plus(
+                shard, requireNonNull(old.source().index()), mapping, old.stored().doc(), -1);
       }
     } catch (RuntimeException e) {
       mask(openSource, change, nowMillis);
@@ -346,7 +341,8 @@ public final class IndexState {
     }
     open.keep(change);
     refreshOpenSource();
-    totals = change.isDocument() ? remaining.plus(shard, index, change.doc(), 1) : remaining;
+    totals =
+        change.isDocument() ? remaining.plus(shard, index, mapping, change.doc(), 1) : remaining;
     changeCount++;
     removalCount += change.version().takenDown() ? 1 : 0;
     return null;
@@ -360,12 +356,17 @@ public final class IndexState {
 
   private void countBuffered() {
     long bytes = open.heapBytes();
+    long tombstoneBytes = open.tombstoneBytes();
     int documents = open.documentCount();
     for (FrozenBuffer buffer : frozen) {
       bytes += buffer.heapBytes();
+      tombstoneBytes += buffer.tombstoneBytes();
       documents += buffer.documentCount();
     }
-    buffered = new Buffered(bytes, documents);
+    Buffered now =
+        closed ? Buffered.NONE : new Buffered(bytes, open.heapBytes(), tombstoneBytes, documents);
+    budget.replace(buffered, now);
+    buffered = now;
   }
 
   private void refreshOpenSource() {
@@ -378,22 +379,13 @@ public final class IndexState {
 
   private synchronized VersionBuffer awaitRoom(BooleanSupplier full) throws InterruptedException {
     while (!closed && full.getAsBoolean()) {
-      if (frozen.isEmpty()) {
-        freeze();
-      }
-      wait();
+      freezeIfDue();
+      wait(BufferBudget.POLL_MILLIS);
     }
     if (closed) {
       throw new AlreadyClosedException("the index is closed");
     }
     return open;
-  }
-
-  private synchronized void awaitReaders() throws InterruptedException {
-    while (!closed && limits.isHeldUp(bufferedBytes(), lingering.heapBytes())) {
-      lingering.recallOldest();
-      wait(READERS_POLL_MILLIS);
-    }
   }
 
   private void freeze() {
@@ -411,6 +403,7 @@ public final class IndexState {
               openBuffer(limits.isLoading(open));
               return new IndexSnapshot(catalog, totals, epoch);
             });
+    countBuffered();
     onFrozen.run();
   }
 
@@ -418,9 +411,7 @@ public final class IndexState {
   private void openBuffer(boolean forLoad) {
     Segment largest =
         catalog.sources().isEmpty() ? null : catalog.sources().getFirst().source().index();
-    Mapping mapping = collection.mapping();
-    fieldsOfOpen = mapping.fields().size();
-    open = new VersionBuffer(mapping, largest, forLoad);
+    open = new VersionBuffer(collection.mapping(), largest, forLoad);
     openedInEpoch = epoch.number();
     openSource = open.snapshot();
     ShardSet any = collection.shards();
@@ -440,7 +431,7 @@ public final class IndexState {
     catalog = next;
     published = new IndexSnapshot(catalog, totals, epoch);
     ended.leave();
-    lingering.noteEnded(ended);
+    budget.lingering().noteEnded(this, ended);
   }
 
   /** The thread's handler stops the node, whether or not anyone waits for this call. */

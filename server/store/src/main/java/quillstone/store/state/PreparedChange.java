@@ -20,12 +20,14 @@ import quillstone.store.disk.VersionKey;
 public record PreparedChange(
     Key key, Version version, StoredVersion.InHeap content, @Nullable AnalyzedDocument document) {
   public static PreparedChange of(Change change, DocumentAnalyzer analyzer) throws IOException {
-    boolean put = change.action() == Action.PUT;
+    return analyzed(change, change.action() == Action.PUT ? analyzer.analyze(change.body()) : null);
+  }
+
+  static PreparedChange analyzed(Change change, @Nullable AnalyzedDocument document)
+      throws IOException {
+    byte[] summary = document == null ? new byte[0] : Summary.of(change.body());
     return new PreparedChange(
-        change.key(),
-        change.version(),
-        new StoredVersion.InHeap(put ? Summary.of(change.body()) : new byte[0], change.body()),
-        put ? analyzer.analyze(change.body()) : null);
+        change.key(), change.version(), new StoredVersion.InHeap(summary, change.body()), document);
   }
 
   /** A put that hides the id's older versions and can be read by id, but has no terms. */

@@ -1,10 +1,5 @@
 package quillstone.store.state;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.index.analysis.AnalysisMeter;
 import quillstone.index.analysis.AnalyzedDocument;
 import quillstone.index.analysis.DocumentAnalyzer;
 import quillstone.model.cluster.HealthProblem;
@@ -27,6 +23,9 @@ import quillstone.model.schema.Mapping;
  * Takes changes into a write buffer, for writes, replays, imports and migrations alike.
  * Thread-safe.
  *
+ * <p>Each thread may hold a small allowance of analyzed documents. A put whose analysis passes that
+ * is <em>heavy</em>: it is begun again, and a node has only one such under way.
+ *
  * <p>A put that gets here may have been acknowledged, and will come again at every start. So if it
  * fails to index, for a cause that nobody foresaw, it is kept with no terms and noted as {@link
  * Unindexed}.
@@ -34,60 +33,41 @@ import quillstone.model.schema.Mapping;
 public final class Preparer {
   private static final Logger LOG = LoggerFactory.getLogger(Preparer.class);
 
-  /** Analysis can take 20 times a change's weight in heap, so heavier ones go one at a time. */
-  public static final int LARGE_WEIGHT = 1 << 20;
-
-  public static final int HEAP_PER_WEIGHT = 20;
-
   /** Something with a write buffer. */
   public interface Target<E extends Exception> {
     void add(List<PreparedChange> changes) throws E;
   }
 
-  /** A collection can have had a thousand mappings, and an analyzer knows every field of one. */
-  private static final int KEPT_ANALYZERS = 64;
+  /** A large batch is cut into pieces of about this size, which threads prepare side by side. */
+  private static final int PIECE_BYTES = 64 << 10;
 
-  /** The analysis of the puts that were validated against one mapping. */
-  private record Stage(DocumentAnalyzer analyzer, long mostFieldsOfAValue) {
-    Stage(Mapping mapping) {
-      this(
-          new DocumentAnalyzer(mapping),
-          mapping.fields().stream()
-              .collect(groupingBy(Mapping.Field::path, counting()))
-              .values()
-              .stream()
-              .reduce(1L, Math::max));
-    }
-  }
-
-  /** By the count of added fields. */
-  private final LoadingCache<Integer, Stage> stages;
+  private static final int PIECE_CHANGES = 64;
 
   private final Unindexed unindexed;
-
-  private final Object large = new Object();
+  private final BufferBudget budget;
   private final Supplier<Mapping> latest;
   private final AtomicInteger mostFieldsAsked = new AtomicInteger();
 
   /**
    * Any call throws {@link FieldsUnknownException} for a put that is ahead of the latest mapping.
    */
-  public Preparer(Supplier<Mapping> latest, Unindexed unindexed) {
+  public Preparer(Supplier<Mapping> latest, Unindexed unindexed, BufferBudget budget) {
     this.unindexed = unindexed;
     this.latest = latest;
-    stages =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumSize(KEPT_ANALYZERS)
-            .build(
-                count -> {
-                  Mapping mapping = latest.get();
-                  if (count > mapping.added().size()) {
-                    mostFieldsAsked.accumulateAndGet(count, Math::max);
-                    throw new FieldsUnknownException();
-                  }
-                  return new Stage(mapping.asOf(count));
-                });
+    this.budget = budget;
+  }
+
+  /** Cuts a batch for several threads. */
+  public static List<List<Change>> piecesOf(List<Change> changes) {
+    var pieces = new ArrayList<List<Change>>();
+    for (int from = 0, to = 0; from < changes.size(); from = to) {
+      long bytes = 0;
+      while (to < Math.min(changes.size(), from + PIECE_CHANGES) && bytes < PIECE_BYTES) {
+        bytes += changes.get(to++).body().length;
+      }
+      pieces.add(List.copyOf(changes.subList(from, to)));
+    }
+    return pieces;
   }
 
   public Unindexed unindexed() {
@@ -105,29 +85,49 @@ public final class Preparer {
                     .formatted(lacking)));
   }
 
-  /** The most bytes of text that its fields and sub-fields can have between them. */
-  public long weightOf(Change change) {
-    return change.body().length
-        * (change.action() == Action.PUT ? stageOf(change).mostFieldsOfAValue : 1);
+  /** Prepares and adds the changes, except for the heavy ones, which it returns. */
+  public <E extends Exception> List<Change> addLight(List<Change> changes, Target<E> target)
+      throws E, IOException {
+    long allowance = budget.analysisBytes();
+    var heavy = new ArrayList<Change>();
+    var prepared = new ArrayList<PreparedChange>(changes.size());
+    long heldBytes = 0;
+    for (Change change : changes) {
+      var meter = new AnalysisMeter(_ -> allowance);
+      try {
+        prepared.add(prepare(change, meter));
+        heldBytes += meter.bytes();
+      } catch (AnalysisMeter.Exhausted _) {
+        heavy.add(change);
+      }
+      if (heldBytes >= allowance / 2) {
+        addPrepared(prepared, target);
+        prepared.clear();
+        heldBytes = 0;
+      }
+    }
+    if (!prepared.isEmpty()) {
+      addPrepared(prepared, target);
+    }
+    return heavy;
   }
 
-  /** Prepares and adds the changes, while no other large ones are if these are large. */
-  public <E extends Exception> void add(List<Change> changes, Target<E> target)
-      throws E, IOException {
-    boolean puts = changes.stream().anyMatch(change -> change.action() == Action.PUT);
-    if (puts && changes.stream().mapToLong(this::weightOf).sum() > LARGE_WEIGHT) {
-      synchronized (large) {
-        prepareAndAdd(changes, target);
-      }
-    } else {
-      prepareAndAdd(changes, target);
+  /** Prepares and adds a change of any weight, once it is the only such one on the node. */
+  public <E extends Exception> void add(Change change, Target<E> target) throws E, IOException {
+    try (BufferBudget.HeavyTurn turn = budget.awaitHeavyTurn()) {
+      addPrepared(List.of(prepare(change, new AnalysisMeter(turn::grant))), target);
     }
   }
 
-  public PreparedChange prepare(Change change) {
-    DocumentAnalyzer analyzer = stageOf(change).analyzer;
+  PreparedChange prepare(Change change, AnalysisMeter meter) throws IOException {
+    if (change.action() != Action.PUT) {
+      return PreparedChange.analyzed(change, null);
+    }
+    DocumentAnalyzer analyzer = analyzerOf(change.version().fields());
     try {
-      return PreparedChange.of(change, analyzer);
+      return PreparedChange.analyzed(change, analyzer.analyze(change.body(), meter));
+    } catch (AnalysisMeter.Exhausted e) {
+      throw e;
     } catch (IOException | RuntimeException | AssertionError | StackOverflowError e) {
       return withoutTerms(change, e);
     }
@@ -136,7 +136,7 @@ public final class Preparer {
   /**
    * A change that spoils a buffer is tried in one more, since the fault may have been another's.
    */
-  public <E extends Exception> void addPrepared(List<PreparedChange> changes, Target<E> target)
+  <E extends Exception> void addPrepared(List<PreparedChange> changes, Target<E> target)
       throws E, IOException {
     var latest = new ArrayList<>(changes);
     var failedOnce = new HashSet<PreparedChange>();
@@ -157,17 +157,13 @@ public final class Preparer {
     }
   }
 
-  private <E extends Exception> void prepareAndAdd(List<Change> changes, Target<E> target)
-      throws E, IOException {
-    var prepared = new ArrayList<PreparedChange>(changes.size());
-    for (Change change : changes) {
-      prepared.add(prepare(change));
+  private DocumentAnalyzer analyzerOf(int addedFields) {
+    Mapping mapping = latest.get();
+    if (addedFields > mapping.added().size()) {
+      mostFieldsAsked.accumulateAndGet(addedFields, Math::max);
+      throw new FieldsUnknownException();
     }
-    addPrepared(prepared, target);
-  }
-
-  private Stage stageOf(Change change) {
-    return stages.get(change.action() == Action.PUT ? change.version().fields() : 0);
+    return DocumentAnalyzers.of(mapping, addedFields);
   }
 
   private PreparedChange withoutTerms(Change change, Throwable cause) {

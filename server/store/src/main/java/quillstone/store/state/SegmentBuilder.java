@@ -3,29 +3,46 @@ package quillstone.store.state;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import quillstone.index.segment.Deletions;
 import quillstone.store.disk.SegmentFile;
 import quillstone.store.disk.SegmentFiles;
 
 /**
  * Turns changes of distinct ids into segment files that the index does not have yet, for an import
- * or a migration. Owned by one thread.
+ * or a migration. Owned by one thread at a time.
  */
 public final class SegmentBuilder {
   private static final int MAX_DOCUMENTS = 1 << 17;
 
+  /** However many builders a node has, they hold no more than so many full ones. */
+  private static final int FULL_BUILDERS = 4;
+
   private final SegmentFiles folder;
   private final long maxHeapBytes;
   private final List<SegmentFile> files = new ArrayList<>();
+  private final AtomicLong sharedBytes;
   private VersionBuffer buffer;
+  private long countedBytes;
 
   public SegmentBuilder(SegmentFiles folder, long maxHeapBytes) {
+    this(folder, maxHeapBytes, new AtomicLong());
+  }
+
+  /**
+   * @param sharedBytes what the node's builders hold together
+   */
+  public SegmentBuilder(SegmentFiles folder, long maxHeapBytes, AtomicLong sharedBytes) {
     this.folder = folder;
     this.maxHeapBytes = maxHeapBytes;
+    this.sharedBytes = sharedBytes;
     buffer = new VersionBuffer(folder.mapping(), null, true);
   }
 
   public void add(List<PreparedChange> changes) throws IOException {
+    if (buffer.lacksFieldsOf(folder.mapping())) {
+      flush();
+    }
     VersionBuffer.Indexed indexed;
     try {
       indexed = buffer.index(changes);
@@ -37,7 +54,10 @@ public final class SegmentBuilder {
     for (int i = 0; i < changes.size(); i++) {
       buffer.keep(changes.get(i).stored(indexed.docs()[i]));
     }
-    if (buffer.heapBytes() >= maxHeapBytes || buffer.documentCount() >= MAX_DOCUMENTS) {
+    count();
+    if (buffer.heapBytes() >= maxHeapBytes
+        || sharedBytes.get() / FULL_BUILDERS >= maxHeapBytes
+        || buffer.documentCount() >= MAX_DOCUMENTS) {
       flush();
     }
   }
@@ -55,12 +75,22 @@ public final class SegmentBuilder {
     files.forEach(SegmentFile::release);
     files.forEach(file -> file.removed().join());
     files.clear();
-    buffer = new VersionBuffer(folder.mapping(), null, true);
+    renewBuffer();
   }
 
   private void flush() throws IOException {
     var content = new MaskedSource(buffer.snapshot(), Deletions.NONE, buffer.shards(), 0);
     files.addAll(Rewrite.write(List.of(content), folder).files());
+    renewBuffer();
+  }
+
+  private void renewBuffer() {
     buffer = new VersionBuffer(folder.mapping(), null, true);
+    count();
+  }
+
+  private void count() {
+    sharedBytes.addAndGet(buffer.heapBytes() - countedBytes);
+    countedBytes = buffer.heapBytes();
   }
 }

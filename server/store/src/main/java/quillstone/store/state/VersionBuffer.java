@@ -49,6 +49,7 @@ final class VersionBuffer {
   private final long createdNanos = System.nanoTime();
   private final WriteBuffer writer;
   private final boolean forLoad;
+  private final int fieldCount;
   private final Map<VersionKey, Entry> entries = new ConcurrentHashMap<>();
 
   /** Those that have had a tombstone. Documents are seldom listed, so they are sorted only then. */
@@ -65,6 +66,7 @@ final class VersionBuffer {
   /** See {@link WriteBuffer#forLoad}. */
   VersionBuffer(Mapping mapping, @Nullable Segment similar, boolean forLoad) {
     this.forLoad = forLoad;
+    fieldCount = mapping.fields().size();
     writer = forLoad ? WriteBuffer.forLoad(mapping, similar) : new WriteBuffer(mapping, similar);
     index = writer.snapshot();
   }
@@ -143,6 +145,10 @@ final class VersionBuffer {
   /** The shards of the versions that were kept. */
   ShardSet shards() {
     return ShardSet.copyOf(shards);
+  }
+
+  boolean lacksFieldsOf(Mapping later) {
+    return fieldCount < later.fields().size();
   }
 
   boolean isForLoad() {

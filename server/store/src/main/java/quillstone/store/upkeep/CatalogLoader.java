@@ -57,20 +57,16 @@ public record CatalogLoader(
       ShardSet unaccounted,
       List<Head> unindexed) {}
 
-  private record Opened(MaskedSource source, FieldTotals totals) {}
-
   public Loaded load() throws IOException {
     Manifest manifest = readManifest();
     Manifest.Damage known = requireNonNullElse(manifest.damage(), Manifest.Damage.NONE);
     var intact = new ArrayList<MaskedSource>();
     var damaged = new ArrayList<>(known.files());
-    FieldTotals totals = totalsOf(List.of());
-    for (var opening : openAll(manifest.segments().reversed()).entrySet()) {
+    FieldTotals totals = FieldTotals.of(collection, List.of());
+    for (var opening : openAll(manifest.segments().reversed(), totals).entrySet()) {
       Manifest.Entry entry = opening.getKey();
       try {
-        Opened opened = resultOf(opening.getValue());
-        intact.add(opened.source);
-        totals = totals.plus(opened.totals);
+        intact.add(resultOf(opening.getValue()));
       } catch (CorruptSectionException e) {
         DamagedFiles.report(entry, e);
         damaged.add(entry);
@@ -105,9 +101,10 @@ public record CatalogLoader(
     }
   }
 
-  /** Returns once each is open or has failed. */
-  private Map<Manifest.Entry, Future<Opened>> openAll(List<Manifest.Entry> smallestFirst) {
-    var openings = new LinkedHashMap<Manifest.Entry, Future<Opened>>();
+  /** Returns once each is open and counted in the totals, or has failed. */
+  private Map<Manifest.Entry, Future<MaskedSource>> openAll(
+      List<Manifest.Entry> smallestFirst, FieldTotals totals) {
+    var openings = new LinkedHashMap<Manifest.Entry, Future<MaskedSource>>();
     var allowance = new AtomicLong(VERIFIED_BYTES);
     try (var loaders = new Workers("index-load", threads)) {
       for (Manifest.Entry entry : smallestFirst) {
@@ -122,24 +119,27 @@ public record CatalogLoader(
               return granted.get();
             };
         openings.put(
-            entry, loaders.call(() -> patiently(entry.file(), () -> open(entry, mayVerify))));
+            entry,
+            loaders.call(
+                () -> {
+                  MaskedSource opened = patiently(entry.file(), () -> open(entry, mayVerify));
+                  // This reads only what opening has pinned, so it meets no damage.
+                  totals.count(opened, files.mapping());
+                  return opened;
+                }));
       }
     }
     return openings;
   }
 
-  private static Opened resultOf(Future<Opened> done) throws IOException {
+  private static MaskedSource resultOf(Future<MaskedSource> done) throws IOException {
     if (done.state() == Future.State.FAILED) {
       throw IOUtils.rethrowAlways(done.exceptionNow());
     }
     return done.resultNow();
   }
 
-  private FieldTotals totalsOf(List<MaskedSource> sources) {
-    return FieldTotals.of(collection.with(files.mapping()), sources);
-  }
-
-  private Opened open(Manifest.Entry entry, LongPredicate mayVerify) throws IOException {
+  private MaskedSource open(Manifest.Entry entry, LongPredicate mayVerify) throws IOException {
     SegmentFile file = files.open(entry.file());
     try {
       if (file.identity() != entry.identity()) {
@@ -150,7 +150,7 @@ public record CatalogLoader(
       if (mayVerify.test(file.bytes())) {
         file.verify();
       }
-      return new Opened(masked, totalsOf(List.of(masked)));
+      return masked;
     } catch (IOException | RuntimeException | Error e) {
       files.close(file);
       throw e;

@@ -9,11 +9,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.store.state.BufferBudget;
 
 /**
- * What the stores of one node share: a pool of threads for each kind of work, and word of searches.
- * So a further store costs no thread, and merges need no more heap or disk than for one.
- * Thread-safe.
+ * What the stores of one node share: a pool of threads for each kind of work, the heap for write
+ * buffers, and word of searches. So a further store costs no thread, and merges need no more heap
+ * or disk than for one. Thread-safe.
  *
  * <p>No task waits for a pool whose tasks wait for its own, so sharing them cannot deadlock.
  */
@@ -28,6 +29,11 @@ public final class StoreCommons implements AutoCloseable {
   private final AtomicLong lastSearchNanos = Pace.noSearchYet();
   private final RewriteHeap rewriteHeap = new RewriteHeap();
   private final AtomicInteger stores = new AtomicInteger();
+  private final BufferBudget buffers;
+
+  public StoreCommons(long bufferBytes) {
+    buffers = new BufferBudget(bufferBytes);
+  }
 
   /** One store's part. */
   final class Share {
@@ -46,6 +52,10 @@ public final class StoreCommons implements AutoCloseable {
       if (workers.decrementAndGet() == 0) {
         stores.decrementAndGet();
       }
+    }
+
+    BufferBudget buffers() {
+      return buffers;
     }
 
     RewriteHeap rewriteHeap() {
@@ -74,6 +84,12 @@ public final class StoreCommons implements AutoCloseable {
   /** Opens a store, whose {@link Workers} and {@link Pace} then draw on these commons. */
   public <T> T open(IOSupplier<T> store) throws IOException {
     return ScopedValue.where(OPENING, new Share()).call(store::get);
+  }
+
+  /** For the store that this thread is opening. One that stands alone has so much to itself. */
+  public static BufferBudget bufferBudget(long ownBytes) {
+    Share share = current();
+    return share == null ? new BufferBudget(ownBytes) : share.buffers();
   }
 
   /** That of the store which this thread is opening, or null for a store that stands alone. */

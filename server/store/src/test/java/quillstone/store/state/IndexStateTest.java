@@ -29,7 +29,7 @@ class IndexStateTest {
             COLLECTION,
             held,
             FieldTotals.of(COLLECTION, List.of()),
-            new BufferLimits(1 << 20, 1, () -> false));
+            new BufferLimits(new BufferBudget(1 << 20), 1, () -> false));
     var put = new Change(KEY, version(false, 1), "{\"body\":\"sealed\"}".getBytes(UTF_8));
     state.apply(List.of(PreparedChange.of(put, new DocumentAnalyzer(Mapping.DEFAULT))));
     Catalog before = state.peek();

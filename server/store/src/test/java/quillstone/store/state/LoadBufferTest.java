@@ -24,7 +24,8 @@ class LoadBufferTest {
 
   private final DocumentAnalyzer analyzer = new DocumentAnalyzer(Mapping.DEFAULT);
   private final AtomicBoolean searched = new AtomicBoolean();
-  private final BufferLimits limits = new BufferLimits(1 << 30, 1, searched::get, 0);
+  private final BufferLimits limits =
+      new BufferLimits(new BufferBudget(1 << 30), 1, searched::get, 0);
   private final IndexState state =
       new IndexState(
           COLLECTION,

@@ -23,6 +23,7 @@ import quillstone.model.schema.Mapping;
 import quillstone.store.disk.IndexFolder;
 import quillstone.store.disk.Manifest;
 import quillstone.store.disk.SegmentFiles;
+import quillstone.store.state.BufferBudget;
 import quillstone.store.state.BufferLimits;
 import quillstone.store.state.Catalog;
 import quillstone.store.state.FieldTotals;
@@ -52,7 +53,7 @@ final class ManualIndex implements AutoCloseable {
             COLLECTION,
             Catalog.EMPTY,
             FieldTotals.of(COLLECTION, List.of()),
-            new BufferLimits(1 << 30, 1, () -> false));
+            new BufferLimits(new BufferBudget(1 << 30), 1, () -> false));
     committer =
         new Committer(
             COLLECTION,
