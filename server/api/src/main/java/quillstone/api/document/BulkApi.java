@@ -61,9 +61,7 @@ public final class BulkApi {
                           : Stream.empty())
               .distinct();
       return indices.afterCreating(
-          wanted,
-          request.caller(),
-          () -> indices.withLatest(names -> run(request, parse(request, names))));
+          wanted, request, () -> indices.withLatest(names -> run(request, parse(request, names))));
     }
     return run(request, items);
   }

@@ -55,6 +55,12 @@ public final class Timeouts {
     return request.sender().givingUpAfterSilenceOf(Duration.ofNanos(silenceNanos));
   }
 
+  /** What a request gets, before it has done anything, if its requester does not wait. */
+  public static ApiException abandoned() {
+    return ApiException.overloaded(
+        "the request waited for so long that its client may have given up: send it again");
+  }
+
   /** Whom a bulk is for. */
   static Requester requesterOfMany(Request request, boolean onlyTakedowns) {
     return onlyTakedowns

@@ -63,7 +63,7 @@ public final class WriteApi {
     return request ->
         indices.afterCreating(
             Stream.of(request.parameters().required("index")),
-            request.caller(),
+            request,
             () -> handler.handle(request));
   }
 

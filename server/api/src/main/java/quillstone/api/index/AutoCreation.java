@@ -24,8 +24,7 @@ import quillstone.model.store.CollectionAdmin;
 public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
   public static final String SETTING = "action.auto_create_index";
 
-  private static final CollectionAdmin.Terms TERMS =
-      new CollectionAdmin.Terms(TimeUnit.SECONDS.toNanos(10), Requester.INSIDE);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** The setting is true, false or a list of patterns, of which the first that fits decides. */
   boolean allows(String name) {
@@ -40,16 +39,17 @@ public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
   }
 
   /** It never fails: the write that follows finds out how the index stands. */
-  CompletableFuture<Boolean> create(String name, CollectionAccess access) {
+  CompletableFuture<Boolean> create(String name, CollectionAccess access, Requester requester) {
+    var terms = new CollectionAdmin.Terms(TIMEOUT_NANOS, requester);
     return access
-        .latest(TERMS.timeoutNanos())
+        .latest(TIMEOUT_NANOS)
         .thenComposeAsync(
             catalog ->
                 NewIndex.parse(
                         Names.requireIndexName(name),
                         IndexTemplate.applyTo(name, new byte[0], catalog),
                         catalog)
-                    .create(admin, access, CollectionAdmin.Purpose.PLAIN, TERMS),
+                    .create(admin, access, CollectionAdmin.Purpose.PLAIN, terms),
             Indices.OFF_LOOP)
         .thenApply(NewIndex.Created::opened)
         .exceptionallyCompose(
@@ -57,7 +57,7 @@ public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
               CollectionEntry rival = access.catalog().named(name);
               return rival == null
                   ? completedFuture(false)
-                  : admin.publish(List.of(rival.id()), TERMS);
+                  : admin.publish(List.of(rival.id()), terms);
             });
   }
 }

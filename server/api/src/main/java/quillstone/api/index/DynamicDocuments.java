@@ -36,7 +36,8 @@ record DynamicDocuments(Documents documents, CollectionAccess access, Collection
         access
             .remap(
                 collection.id(),
-                mapping -> PutValidator.extendedFor(mapping, awaiting),
+                IndexChanges.whileAwaited(
+                    terms.requester(), mapping -> PutValidator.extendedFor(mapping, awaiting)),
                 Math.min(terms.timeoutNanos(), LONGEST_WAIT_NANOS))
             .handle(
                 (_, failure) ->

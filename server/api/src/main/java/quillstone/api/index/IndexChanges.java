@@ -4,11 +4,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import quillstone.api.document.Timeouts;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
 import quillstone.http.Response;
+import quillstone.model.document.Requester;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Glob;
+import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
 
 /** What the calls that change indices and aliases share. */
@@ -24,6 +28,19 @@ final class IndexChanges {
   static CollectionAdmin.Terms termsOf(Request request) {
     return new CollectionAdmin.Terms(
         request.parameters().timeout(DEFAULT_TIMEOUT).toNanos(), request.sender());
+  }
+
+  /**
+   * The edit, refused once its requester has gone. It runs after the revision that it changes is
+   * fixed, so it undoes no edit that the requester makes after giving up.
+   */
+  static UnaryOperator<Mapping> whileAwaited(Requester requester, UnaryOperator<Mapping> edit) {
+    return mapping -> {
+      if (!requester.stillWaits(0).join()) {
+        throw Timeouts.abandoned();
+      }
+      return edit.apply(mapping);
+    };
   }
 
   /** Whether the caller says that the indices which an alias leaves and keeps are unrelated. */

@@ -76,10 +76,11 @@ public record IndexEditApi(Indices indices, CollectionAdmin admin) {
     }
     List<Integer> ids = chosen.stream().map(CollectionEntry::id).toList();
     CollectionAdmin.Terms terms = IndexChanges.termsOf(request);
+    UnaryOperator<Mapping> awaited = IndexChanges.whileAwaited(terms.requester(), edit);
     return IndexChanges.acknowledge(
         CompletableFuture.allOf(
                 ids.stream()
-                    .map(id -> indices.access().remap(id, edit, terms.timeoutNanos()))
+                    .map(id -> indices.access().remap(id, awaited, terms.timeoutNanos()))
                     .toArray(CompletableFuture<?>[]::new))
             .thenCompose(_ -> admin.publish(ids, terms)));
   }

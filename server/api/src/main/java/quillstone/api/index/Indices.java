@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.document.Timeouts;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Caller;
@@ -114,19 +115,19 @@ public final class Indices {
 
   /**
    * For a request that changes indices. Even its refusal must rest on the controllers' own names,
-   * so it gives them half of its time, which outlasts an election.
+   * so it gives them half of its time, which outlasts an election. Like a write, it is refused if
+   * its client has gone, or if it has been held up for so long that the client may have. The action
+   * may block.
    */
-  <T> CompletableFuture<T> withConfirmed(
-      Request request, Function<IndexNames, CompletableFuture<T>> action) {
-    return withConfirmed(IndexChanges.termsOf(request).timeoutNanos() / 2, action);
-  }
-
-  /** The same, where the controllers have so long. The action may block. */
   public <T> CompletableFuture<T> withConfirmed(
-      long timeoutNanos, Function<IndexNames, CompletableFuture<T>> action) {
+      Request request, Function<IndexNames, CompletableFuture<T>> action) {
+    CompletableFuture<Boolean> timely = Timeouts.requesterOfOne(request).stillWaits(0);
     return withLatest(
-        timeoutNanos,
+        IndexChanges.termsOf(request).timeoutNanos() / 2,
         latest -> {
+          if (!timely.join() || !request.sender().stillWaits(0).join()) {
+            throw Timeouts.abandoned();
+          }
           latest.requireConfirmed();
           return action.apply(latest);
         });
@@ -134,7 +135,8 @@ public final class Indices {
 
   /** Goes on at once, unless some of the names that the caller puts to are to be created first. */
   public <T> CompletableFuture<T> afterCreating(
-      Stream<String> wanted, Caller caller, Supplier<CompletableFuture<T>> action) {
+      Stream<String> wanted, Request request, Supplier<CompletableFuture<T>> action) {
+    Caller caller = request.caller();
     AutoCreation creator = creation;
     IndexNames now = known();
     CompletableFuture<?>[] created =
@@ -147,7 +149,7 @@ public final class Indices {
                             && IndexNames.permits(caller, name)
                             && creator.allows(name))
                 .limit(MAX_CREATED_BY_A_REQUEST)
-                .map(name -> creator.create(name, access))
+                .map(name -> creator.create(name, access, request.sender()))
                 .toArray(CompletableFuture<?>[]::new);
     return created.length == 0
         ? action.get()

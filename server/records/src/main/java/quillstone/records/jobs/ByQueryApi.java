@@ -47,8 +47,7 @@ public record ByQueryApi(Indices indices, LocalJobs jobs) {
             "POST",
             "/{index}/_" + verb + "_by_query",
             access,
-            request ->
-                JobStart.confirmed(indices, request, names -> start(request, names, verb, action)))
+            request -> indices.withConfirmed(request, names -> start(request, names, verb, action)))
         .taking(JobOptions.PARAMETERS)
         .taking(QueryParser.PARAMETERS)
         .taking(IndexSelection.PARAMETERS)

@@ -84,7 +84,7 @@ final class JobMandate implements Requester {
     boolean needsClient = !begun || pauseNanos >= Timeouts.BEFORE_ANY_GIVES_UP.toNanos();
     return (needsClient ? client : Requester.INSIDE)
         .stillWaits(0)
-        .thenApply(waits -> waits ? Optional.empty() : Optional.of(JobStart.abandoned()));
+        .thenApply(waits -> waits ? Optional.empty() : Optional.of(Timeouts.abandoned()));
   }
 
   private static CompletableFuture<Optional<ApiException>> objecting(

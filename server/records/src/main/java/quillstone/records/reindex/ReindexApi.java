@@ -39,7 +39,7 @@ public record ReindexApi(WholeCopies copies, LocalJobs jobs) {
         .indices()
         .afterCreating(
             Stream.ofNullable(target),
-            request.caller(),
+            request,
             () -> JobStart.confirmed(copies.indices(), request, names -> start(request, names)));
   }
 
