@@ -14,11 +14,15 @@ import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.document.Action;
+import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.testkit.KnownBug;
 
@@ -179,39 +183,86 @@ class HangUpTest {
 
   /** A client may give up at any moment, and a cut may have held up even the head. */
   @ParameterizedTest
-  @ValueSource(ints = {-1, 0, 50, 1_000, 2_400})
-  void aPutWithGapsUndoesNoDeleteHoweverEarly(int millisAfterHead) throws IOException {
-    try (var served = Served.ready();
-        var other = served.connect()) {
-      other.call("PUT /archive/_doc/1", "{}");
-      if (millisAfterHead < 0) {
-        other.call("DELETE /archive/_doc/1");
-      }
-      served.client.sendHead("PUT /archive/_doc/1", 2);
-      if (millisAfterHead >= 0) {
-        served.clock.advance(Duration.ofMillis(millisAfterHead));
-        other.call("DELETE /archive/_doc/1");
-      }
-      for (String burst : List.of("{", "}")) {
-        served.clock.advance(Duration.ofSeconds(5));
-        served.client.write(burst);
-      }
-
-      assertThat(served.client.read().status()).isEqualTo(429);
-      assertThat(other.call("GET /archive/_doc/1").status()).isEqualTo(404);
-    }
+  @MethodSource({"writesBeforeTheHead", "writesAfterTheHead"})
+  void aPutWithGapsUndoesNoWriteHoweverEarly(String method, int millisAfterHead)
+      throws IOException {
+    assertYieldsTo(method, millisAfterHead, Duration.ofSeconds(5));
   }
 
   /** It is never silent, and its client has less patience than a stock one. */
   @ParameterizedTest
-  @ValueSource(strings = {"DELETE", "PUT"})
-  void aSlowPutUndoesNothingThatWasWrittenWhileItCame(String method) throws IOException {
+  @MethodSource("writesAfterTheHead")
+  void aSlowPutUndoesNothingThatWasWrittenWhileItCame(String method, int millisAfterHead)
+      throws IOException {
+    assertYieldsTo(method, millisAfterHead, Duration.ofMillis(1_500));
+  }
+
+  static Stream<Arguments> writesBeforeTheHead() {
+    return writesAt(-1, -9_000);
+  }
+
+  static Stream<Arguments> writesAfterTheHead() {
+    return writesAt(0, 50, 500, 1_000, 1_500, 2_400);
+  }
+
+  private static Stream<Arguments> writesAt(Integer... millis) {
+    return Stream.of(millis)
+        .flatMap(each -> Stream.of(Arguments.of("DELETE", each), Arguments.of("PUT", each)));
+  }
+
+  private static void assertYieldsTo(String method, int millisAfterHead, Duration gap)
+      throws IOException {
     try (var served = Served.ready();
         var other = served.connect()) {
       served.client.call("PUT /archive/_doc/1", "{}");
+      served.clock.advance(Duration.ofSeconds(30));
+      if (millisAfterHead < 0) {
+        other.call(method + " /archive/_doc/1", "{}");
+        served.clock.advance(Duration.ofMillis(-millisAfterHead));
+      }
+      served.client.sendHead("PUT /archive/_doc/1", 2);
+      if (millisAfterHead >= 0) {
+        served.clock.advance(Duration.ofMillis(millisAfterHead));
+        other.call(method + " /archive/_doc/1", "{}");
+      }
+      var newer = served.collection.stored("1").version();
+      for (String burst : List.of("{", "}")) {
+        served.clock.advance(gap);
+        served.client.write(burst);
+      }
+
+      assertThat(served.client.read().status()).isEqualTo(429);
+      assertThat(served.collection.stored("1").version()).isEqualTo(newer);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT, 1, 1500, 200", "DELETE, 1, 1500, 201", "PUT, 30, 5000, 200"})
+  void aSlowPutReplacesAnOlderVersionAtTheFirstTry(
+      String method, int ageSeconds, int gapMillis, int status) throws IOException {
+    try (var served = Served.ready()) {
+      served.client.call(method + " /archive/_doc/1", "{}");
+      served.clock.advance(Duration.ofSeconds(ageSeconds));
+      served.client.sendHead("PUT /archive/_doc/1", 2);
+      for (String burst : List.of("{", "}")) {
+        served.clock.advance(Duration.ofMillis(gapMillis));
+        served.client.write(burst);
+      }
+
+      assertThat(served.client.read().status()).isEqualTo(status);
+    }
+  }
+
+  @Test
+  void aSlowPutWhoseFirstReadFailedUndoesNothingEither() throws IOException {
+    try (var served = Served.ready();
+        var other = served.connect()) {
+      served.client.call("PUT /archive/_doc/1", "{}");
+      served.collection.forcedRead = new Outcome.Refused(Outcome.Reason.OVERLOADED, "busy");
       served.client.sendHead("PUT /archive/_doc/1", 2);
       served.clock.advance(Duration.ofMillis(1_500));
-      other.call(method + " /archive/_doc/1", "{}");
+      served.collection.forcedRead = null;
+      other.call("PUT /archive/_doc/1", "{}");
       served.client.write("{");
       served.clock.advance(Duration.ofMillis(1_500));
       served.client.write("}");

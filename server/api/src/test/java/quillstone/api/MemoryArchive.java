@@ -11,10 +11,12 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
+import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Stamp;
@@ -43,7 +45,11 @@ final class MemoryArchive implements Documents, Searches {
   private final CollectionSpec collection;
   private final BruteForce bruteForce;
   private final Map<String, Change> changes = new HashMap<>();
+  private final Map<Head, Long> storedNanos = new HashMap<>();
   private long clock;
+
+  /** The time by which versions age. */
+  volatile LongSupplier nanos = System::nanoTime;
 
   /** If set, what every write and read comes to. */
   volatile Outcome forcedOutcome;
@@ -139,6 +145,11 @@ final class MemoryArchive implements Documents, Searches {
   }
 
   @Override
+  public synchronized CompletableFuture<Long> ageOf(Head head, long timeoutNanos) {
+    return completedFuture(nanos.getAsLong() - storedNanos.get(head));
+  }
+
+  @Override
   public synchronized CompletableFuture<Answer> search(
       Search search, boolean fresh, long deadline) {
 
@@ -216,6 +227,7 @@ final class MemoryArchive implements Documents, Searches {
     var version = new Version(takedown, external, new Stamp(1, ++clock, clock));
     var change = new Change(old.key(), version, write.body());
     changes.put(write.id(), change);
+    storedNanos.put(change.head(), nanos.getAsLong());
     return new Outcome.Written(
         change.head(),
         old.action() == Action.PUT,

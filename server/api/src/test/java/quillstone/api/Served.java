@@ -68,6 +68,9 @@ final class Served implements AutoCloseable {
       UnaryOperator<CollectionAccess> through)
       throws IOException {
     this.clock = clock;
+    if (clock != null) {
+      collection.nanos = clock::nanos;
+    }
     boolean onEpoll = epoll && Epoll.isAvailable();
     threads =
         clock == null

@@ -26,4 +26,12 @@ public interface Documents {
   default CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
     return get(ids, timeoutNanos);
   }
+
+  /**
+   * For how many nanoseconds this version is known to have been stored, at the least, when the
+   * future completes. It is 0 if that is unknown, or if the version has been replaced.
+   */
+  default CompletableFuture<Long> ageOf(Head head, long timeoutNanos) {
+    return CompletableFuture.completedFuture(0L);
+  }
 }

@@ -17,4 +17,9 @@ public interface ForwardingDocuments extends Documents {
   default CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
     return documents().getWithoutSources(ids, timeoutNanos);
   }
+
+  @Override
+  default CompletableFuture<Long> ageOf(Head head, long timeoutNanos) {
+    return documents().ageOf(head, timeoutNanos);
+  }
 }

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import quillstone.control.Controllers;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
+import quillstone.model.document.Head;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
@@ -101,6 +102,13 @@ public final class Coordinator {
       public CompletableFuture<List<Outcome>> getWithoutSources(
           List<String> ids, long timeoutNanos) {
         return read(collection, ids, timeoutNanos, /* sources= */ false);
+      }
+
+      @Override
+      public CompletableFuture<Long> ageOf(Head head, long timeoutNanos) {
+        var deadline = new Deadline(loop, timeoutNanos, /* patient= */ false);
+        var documentCall = DocumentCall.toDate(head, collection, allowance(Intent.READ), deadline);
+        return admitSmall(documentCall).thenApply(_ -> documentCall.ageNanos());
       }
     };
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
@@ -34,6 +35,9 @@ final class DocumentCall {
   private Consumer<Operation> begin = _ -> {};
   private Loop.@Nullable Timer timer;
   private boolean showsSources;
+  private @Nullable Head dated;
+  private long ageNanos;
+  private long agedAtNanos;
   private int finished;
   private long requestBytes;
   private long heldBytes;
@@ -64,6 +68,15 @@ final class DocumentCall {
       documentCall.firstOfEachId.add(
           documentCall.add(collection.spec().keyOf(ids.get(i)), i, null));
     }
+    return documentCall;
+  }
+
+  /** A read that asks the replicas for how long they have had this version. */
+  static DocumentCall toDate(
+      Head head, CollectionEntry collection, Allowance allowance, Deadline deadline) {
+    DocumentCall documentCall =
+        toRead(List.of(head.key().id()), /* sources= */ false, collection, allowance, deadline);
+    documentCall.dated = head;
     return documentCall;
   }
 
@@ -122,6 +135,22 @@ final class DocumentCall {
 
   boolean showsSources() {
     return showsSources;
+  }
+
+  boolean wantsAge() {
+    return dated != null;
+  }
+
+  /** Notes that a replica has had a version for so long. */
+  void noteAge(Head held, long nanos) {
+    if (held.equals(dated) && nanos > ageNanos()) {
+      ageNanos = nanos;
+      agedAtNanos = deadline.nowNanos();
+    }
+  }
+
+  long ageNanos() {
+    return ageNanos == 0 ? 0 : ageNanos + deadline.nowNanos() - agedAtNanos;
   }
 
   boolean hasManyItems() {

@@ -77,8 +77,11 @@ final class VersionRound {
     boolean onlyReads =
         intent == Intent.READ && batch.items().stream().noneMatch(Operation::hasProposer);
     clock = onlyReads ? 0 : quorums.nextClock();
+    boolean ages =
+        intent == Intent.READ
+            && batch.items().stream().anyMatch(each -> each.documentCall().wantsAge());
     ask(
-        new Request.ReadVersions(intent, keys, clock, claims()),
+        new Request.ReadVersions(intent, keys, clock, claims(), ages),
         (from, reply) -> versionsRead(from, (VersionsRead) reply));
   }
 
@@ -132,6 +135,9 @@ final class VersionRound {
 
   private void versionsRead(NodeId from, VersionsRead reply) {
     quorums.heardOf(reply.nodeClock());
+    for (int i = 0; i < reply.ageNanos().size(); i++) {
+      batch.items().get(i).documentCall().noteAge(reply.heads().get(i), reply.ageNanos().get(i));
+    }
     replies.put(from, reply);
     obstacles.remove(from);
     if (replies.size() == MAJORITY) {

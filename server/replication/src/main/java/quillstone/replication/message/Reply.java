@@ -22,6 +22,7 @@ public sealed interface Reply {
    * @param everywhere for each head, whether both peers are known to have it in this view
    * @param granted for each claim, whether it was
    * @param standings one for each head, or none if only plain writes asked
+   * @param ageNanos for each head, the least time for which it has been here, if that was asked
    */
   @Tag(1)
   record VersionsRead(
@@ -30,7 +31,8 @@ public sealed interface Reply {
       long nodeClock,
       @Added(1) List<Boolean> everywhere,
       @Added(2) List<Boolean> granted,
-      @Added(3) List<Standing> standings)
+      @Added(3) List<Standing> standings,
+      @Added(4) List<Long> ageNanos)
       implements Reply {
     public boolean isEverywhere(int index) {
       return index < everywhere.size() && everywhere.get(index);

@@ -61,9 +61,18 @@ public sealed interface Request {
     }
   }
 
-  /** Reads the keys' versions and clocks, after raising the clocks and judging the claims. */
+  /**
+   * Reads the keys' versions and clocks, after raising the clocks and judging the claims.
+   *
+   * @param ages whether the versions' ages are wanted. An earlier release gives none
+   */
   @Tag(1)
-  record ReadVersions(Intent intent, List<Key> keys, long clock, @Added(1) List<Claim> claims)
+  record ReadVersions(
+      Intent intent,
+      List<Key> keys,
+      long clock,
+      @Added(1) List<Claim> claims,
+      @Added(2) boolean ages)
       implements FromCoordinator {
     /** The keys that are to get a stamp and no ballot. */
     public List<Key> keysOfPlainWrites() {

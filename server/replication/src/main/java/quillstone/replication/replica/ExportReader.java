@@ -86,7 +86,13 @@ final class ExportReader {
 
   private void finish() {
     room.forgetFiles(export.export());
-    talk.local.imports.replace(shards, files, sound -> talk.ifOpen(() -> finished(sound)));
+    talk.local.imports.replace(
+        shards,
+        files,
+        sound -> {
+          talk.local.intake.noteImport();
+          talk.ifOpen(() -> finished(sound));
+        });
   }
 
   private void finished(boolean sound) {

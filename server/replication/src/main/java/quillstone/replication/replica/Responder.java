@@ -162,7 +162,10 @@ final class Responder {
                         clocks.highest(),
                         everywhere(heads),
                         grants.tell(heads),
-                        standings(heads, readVersions, askedAt)));
+                        standings(heads, readVersions, askedAt),
+                        readVersions.ages()
+                            ? keys.stream().map(local.intake::unchangedNanos).toList()
+                            : List.of()));
         if (readVersions.intent() == Intent.PUT) {
           local.screen.readVersions(readVersions.keys(), then, () -> decline(Obstacle.NOT_READY));
         } else {

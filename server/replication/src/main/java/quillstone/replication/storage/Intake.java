@@ -107,7 +107,7 @@ public final class Intake {
     this.holdings = holdings;
     this.history = history;
     this.recent = new RecentChanges(settings.recentChanges());
-    this.latest = new LatestChanges(boot, settings.clockSlots());
+    this.latest = new LatestChanges(boot, settings.clockSlots(), loop.nanos());
     this.decided = new DecidedVersions(boot);
     this.promises = new Promises(loop, settings.recentChanges() / 8);
     this.frameBytes = settings.batchBytes();
@@ -230,6 +230,16 @@ public final class Intake {
     return latest.of(key);
   }
 
+  /** The least time for which this replica has had the id's version. */
+  public long unchangedNanos(Key key) {
+    return latest.nanosSince(key, loop.nanos());
+  }
+
+  /** Notes that versions have come past the log, before any of them is served. */
+  public void noteImport() {
+    latest.noteChangeOfAll(loop.nanos());
+  }
+
   public long ticketOfAllTaken() {
     return lastTicket;
   }
@@ -324,7 +334,7 @@ public final class Intake {
       log.roll();
     }
     Frame frame = seal(draft);
-    latest.add(frame);
+    latest.add(frame, loop.nanos());
     decided.add(frame);
     writeBeganNanos = loop.nanos();
     log.write(
