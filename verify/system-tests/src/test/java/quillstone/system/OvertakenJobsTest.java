@@ -5,8 +5,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -74,6 +79,96 @@ class OvertakenJobsTest {
 
     for (String task : tasks) {
       assertThat(end(task).at("/error/type").asText()).isEqualTo("index_changed_exception");
+    }
+  }
+
+  /** On a very slow machine an edit may come too late, and then finds no document. */
+  @Test
+  void aDocumentThatHasStoppedMatchingIsSparedEvenByANewField() {
+    Map<String, String> edits = Map.of("d02", "{'doc':{'n':99}}", "d03", "{'doc':{'hold':true}}");
+    List<String> verbs = List.of("delete", "takedown");
+    verbs.forEach(verb -> fill(verb, 1, 4));
+    var tasks = new ArrayList<String>();
+    var spared = new ArrayList<String>();
+    for (String verb : verbs) {
+      tasks.add(
+          begin(
+              "POST /%s/_%s_by_query?wait_for_completion=false&scroll_size=2&requests_per_second=0.25"
+                  .formatted(verb, verb),
+              "{'query':{'bool':{'filter':{'range':{'n':{'lt':9}}},'must_not':{'term':{'hold':true}}}}}"));
+      edits.forEach(
+          (id, edit) -> {
+            if (two.send("POST /" + verb + "/_update/" + id, edit).status() == 200) {
+              spared.add("GET /" + verb + "/_doc/" + id);
+            }
+          });
+    }
+
+    assertThat(tasks).allSatisfy(task -> assertThat(end(task).has("error")).isFalse());
+    assertThat(spared).allSatisfy(read -> assertThat(one.send(read, "").status()).isEqualTo(200));
+  }
+
+  @Test
+  void noJobBeginsOnNamesThatTheControllersHaveNotConfirmed() {
+    fill("unsure", 1, 1);
+    one.ok("PUT /unsure-copy", "");
+    var cut = cluster.http("n3");
+    cut.send(
+        "POST",
+        "/_faults",
+        JsonCalls.json("{'kind':'cut','direction':'both','peers':['n1','n2']}"));
+    try {
+      String copy = "{'source':{'index':'unsure'},'dest':{'index':'unsure-copy'}}";
+      Map.of("/unsure/_update_by_query", ALL, "/_reindex", copy)
+          .forEach(
+              (path, body) ->
+                  // A leader that is cut off may answer for a moment longer.
+                  await()
+                      .atMost(RunningCluster.PATIENCE)
+                      .until(
+                          () ->
+                              cut.send(
+                                      "POST",
+                                      path + "?wait_for_completion=false&timeout=1s",
+                                      JsonCalls.json(body))
+                                  .text(),
+                          text -> text.contains("cluster_manager_not_discovered_exception")));
+    } finally {
+      cut.send("DELETE", "/_faults", "");
+      cluster.awaitGreen("n1");
+    }
+  }
+
+  @Test
+  void whatAClientAbandonedAtAPausedNodeChangesNothing() throws IOException {
+    fill("kept", 1, 5);
+    URI paused = URI.create(cluster.http("n3").url());
+    cluster.pause("n3");
+    try {
+      abandon(paused, "POST /kept/_delete_by_query", ALL);
+      abandon(paused, "POST /kept/_takedown_by_query?wait_for_completion=false", ALL);
+      abandon(paused, "PUT /kept/_mapping", "{'properties':{'abandoned':{'type':'long'}}}");
+      abandon(paused, "PUT /kept/_doc/late?timeout=1m", "{'abandoned_too':1}");
+    } finally {
+      cluster.resume("n3");
+    }
+    cluster.awaitGreen("n1");
+
+    // These take the same ways, behind the abandoned ones.
+    var three = new JsonCalls(cluster.http("n3"));
+    three.ok("PUT /kept/_mapping", "{'properties':{'wanted':{'type':'long'}}}");
+    assertThat(three.ok("POST /kept/_update_by_query", "").get("updated").asInt()).isEqualTo(5);
+    assertThat(three.ok("GET /kept/_mapping", "").toString()).doesNotContain("abandoned");
+  }
+
+  private static void abandon(URI node, String line, String body) throws IOException {
+    try (var socket = new Socket(node.getHost(), node.getPort())) {
+      socket
+          .getOutputStream()
+          .write(
+              "%s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
+                  .formatted(line, body.length(), JsonCalls.json(body))
+                  .getBytes(StandardCharsets.UTF_8));
     }
   }
 

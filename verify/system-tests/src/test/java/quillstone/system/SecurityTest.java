@@ -112,6 +112,40 @@ class SecurityTest {
   }
 
   @Test
+  void aJobEndsWithItsKeyAndIsHiddenFromTheNextKeyOfThatName() throws IOException {
+    quillstone("credentials", "--out", credentials, "--key", "feed=write").expectSuccess();
+    String task;
+    try (var admin = client(key("admin"));
+        var feed = client(key("feed"))) {
+      put(admin, "/fed", "{'settings': {'number_of_shards': 1}}");
+      put(admin, "/fed/_doc/1", "{}");
+      put(admin, "/fed/_doc/2", "{}");
+      await().atMost(PATIENCE).until(() -> feed.send(Request.read("/_tasks")).join().ok());
+      String crawling =
+          "/fed/_update_by_query?wait_for_completion=false&scroll_size=1&requests_per_second=0.0001";
+      task =
+          "/_tasks/"
+              + feed.send(Request.write("POST", crawling, new byte[0]))
+                  .join()
+                  .json()
+                  .get("task")
+                  .asText();
+      assertThat(feed.send(Request.read(task)).join().status()).isEqualTo(200);
+
+      quillstone("credentials", "--out", credentials, "--revoke", "feed", "--key", "feed=write")
+          .expectSuccess();
+
+      await()
+          .atMost(PATIENCE)
+          .until(() -> admin.send(Request.read(task)).join().text().contains("has been revoked"));
+    }
+    try (var namesake = client(key("feed"))) {
+      await().atMost(PATIENCE).until(() -> namesake.send(Request.read("/_tasks")).join().ok());
+      assertThat(namesake.send(Request.read(task)).join().status()).isEqualTo(404);
+    }
+  }
+
+  @Test
   void aKeyThatIsLimitedToAFilteredAliasSeesNothingElse() throws IOException {
     quillstone("credentials", "--out", credentials, "--key", "guest=read:public").expectSuccess();
     try (var admin = client(key("admin"));

@@ -47,12 +47,20 @@ public final class Timeouts {
 
   /** Whom a request is for that sends its client nothing before its answer. */
   public static Requester requesterOfOne(Request request) {
-    long silenceNanos =
+    return request.sender().givingUpAfterSilenceOf(longestSilence(request));
+  }
+
+  /** Whether such a request has been held up for so long that its client may have gone. */
+  public static boolean isLate(Request request) {
+    return request.sender().silentNanos() >= longestSilence(request).toNanos();
+  }
+
+  private static Duration longestSilence(Request request) {
+    return Duration.ofNanos(
         Math.clamp(
             request.parameters().timeout(byDefault(request, 1)).toNanos(),
             BEFORE_ANY_GIVES_UP.toNanos(),
-            BEFORE_A_RESEND.toNanos());
-    return request.sender().givingUpAfterSilenceOf(Duration.ofNanos(silenceNanos));
+            BEFORE_A_RESEND.toNanos()));
   }
 
   /** What a request gets, before it has done anything, if its requester does not wait. */

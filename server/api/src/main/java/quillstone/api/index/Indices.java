@@ -121,11 +121,11 @@ public final class Indices {
    */
   public <T> CompletableFuture<T> withConfirmed(
       Request request, Function<IndexNames, CompletableFuture<T>> action) {
-    CompletableFuture<Boolean> timely = Timeouts.requesterOfOne(request).stillWaits(0);
+    boolean late = Timeouts.isLate(request);
     return withLatest(
         IndexChanges.termsOf(request).timeoutNanos() / 2,
         latest -> {
-          if (!timely.join() || !request.sender().stillWaits(0).join()) {
+          if (late || !request.sender().stillWaits(0).join()) {
             throw Timeouts.abandoned();
           }
           latest.requireConfirmed();

@@ -2,11 +2,11 @@ package quillstone.records.jobs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Timeouts;
 import quillstone.http.ApiException;
 import quillstone.model.document.Requester;
@@ -26,7 +26,9 @@ final class JobMandate implements Requester {
   private final LongSupplier clock;
   private long tickNanos;
   private long longestPauseNanos;
-  private volatile boolean begun;
+
+  /** Whether the client waited at the first write, or at the first after the last pause. */
+  private @Nullable CompletableFuture<Boolean> awaited;
 
   /**
    * @param client {@link Requester#INSIDE} if it has its answer already
@@ -38,57 +40,51 @@ final class JobMandate implements Requester {
     tickNanos = clock.getAsLong();
   }
 
-  /** Notes that the node runs. It gives the longest time for which it has not. */
-  synchronized long tick() {
+  /** Notes that the node runs. */
+  synchronized void tick() {
     long nowNanos = clock.getAsLong();
     longestPauseNanos = Math.max(longestPauseNanos, nowNanos - tickNanos);
+    if (nowNanos - tickNanos >= Timeouts.BEFORE_ANY_GIVES_UP.toNanos()) {
+      awaited = null;
+    }
     tickNanos = nowNanos;
-    return longestPauseNanos;
   }
 
-  /** Throws why the job is to end, if it is. It blocks. */
+  /** Throws why the job is to end, if it is. */
   void require() {
-    Optional<ApiException> objection = objection().join();
-    if (objection.isPresent()) {
-      throw objection.get();
+    ApiException objection = objection();
+    if (objection != null) {
+      throw objection;
     }
   }
 
   @Override
-  public CompletableFuture<Boolean> stillWaits(long stalledNanos) {
-    return objection()
-        .thenApply(
-            objection -> {
-              if (objection.isEmpty()) {
-                begun = true;
-              }
-              return objection.isEmpty();
-            });
+  public synchronized CompletableFuture<Boolean> stillWaits(long stalledNanos) {
+    if (objection() != null) {
+      return completedFuture(false);
+    }
+    if (awaited == null) {
+      awaited = client.stillWaits(0);
+    }
+    return awaited;
   }
 
   @Override
   public void onHangUp(Runnable listener) {}
 
-  private CompletableFuture<Optional<ApiException>> objection() {
-    long pauseNanos = tick();
+  private synchronized @Nullable ApiException objection() {
+    tick();
     if (revoked.getAsBoolean()) {
-      return objecting(403, "security_exception", "the key that began the job has been revoked");
+      return new ApiException(
+          403, "security_exception", "the key that began the job has been revoked");
     }
-    if (pauseNanos >= Retries.PATIENCE_NANOS) {
-      return objecting(
+    if (longestPauseNanos >= Retries.PATIENCE_NANOS) {
+      return new ApiException(
           503,
           "timeout_exception",
           "the job's node stood still for %d s: send the request again if it is still wanted"
-              .formatted(TimeUnit.NANOSECONDS.toSeconds(pauseNanos)));
+              .formatted(TimeUnit.NANOSECONDS.toSeconds(longestPauseNanos)));
     }
-    boolean needsClient = !begun || pauseNanos >= Timeouts.BEFORE_ANY_GIVES_UP.toNanos();
-    return (needsClient ? client : Requester.INSIDE)
-        .stillWaits(0)
-        .thenApply(waits -> waits ? Optional.empty() : Optional.of(Timeouts.abandoned()));
-  }
-
-  private static CompletableFuture<Optional<ApiException>> objecting(
-      int status, String type, String reason) {
-    return completedFuture(Optional.of(new ApiException(status, type, reason)));
+    return awaited == null || awaited.getNow(true) ? null : Timeouts.abandoned();
   }
 }
