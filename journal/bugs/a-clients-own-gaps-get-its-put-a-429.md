@@ -33,7 +33,7 @@ The same race with a plain put brought back none of 40.
 | Never follow a deletion after a long silence | No guess, but a slow client could never create a deleted id again. |
 | **Follow a deletion only if this node had read it before the request began** | Chosen. The first try gets 429 and leaves a note of the version, so the next at that node is stored. |
 
-The read now begins once the body has lagged for 100 ms. A document that it finds within 1 s of the start counts as older than the request. That guess can lose a *put* of that first second, and never a delete.
+The read now begins once the body has lagged for 100 ms. A document that it finds within 1 s of the start counts as older than the request. That guess can lose a *put* of that first second, and never a delete. It has [since been replaced](a-slow-abandoned-put-replaces-a-put-of-its-first-second.md).
 The condition also binds every put that takes 2 s, silent or not. Earlier releases stored one that trickled, whatever had been written meanwhile.
 
 **Tests.** `HangUpTest.aPutThatItsClientSendsInBurstsIsStored` and `aPutWithGapsUndoesNoDeleteThatItsClientMadeAfterGivingUp`. The latter replaces a test that wanted a 429 for the gaps alone. `aPutThatTricklesBeforeItsGapsUndoesNoLaterWrite` has the trickle, and `aPutWithGapsUndoesNoDeleteHoweverEarly` the third way.

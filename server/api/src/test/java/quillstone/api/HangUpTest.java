@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.api.index.IndexAdminApi;
 import quillstone.model.document.Action;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
@@ -116,6 +117,20 @@ class HangUpTest {
       cut.client.write("Content-Length: 2\r\n\r\n{}");
       assertThat(cut.client.read().status()).isEqualTo(429);
       assertThat(cut.client.call("PUT /archive/_doc/1?timeout=8s", "{}").status()).isEqualTo(201);
+    }
+  }
+
+  /** Neither answer gets as far as a change. */
+  @Test
+  void aChangeOfAnIndexThatWasHeldUpIsRefused() throws IOException {
+    try (var served = Served.ready()) {
+      served.server.serve(new IndexAdminApi(served.indices, /* admin= */ null).routes());
+      assertThat(served.client.call("DELETE /absent").status()).isEqualTo(404);
+      served.client.write("DELETE /absent HTTP/1.1\r\n");
+      served.clock.advance(Duration.ofSeconds(10));
+      served.client.write("\r\n");
+
+      assertThat(served.client.read().status()).isEqualTo(429);
     }
   }
 

@@ -82,6 +82,28 @@ class OvertakenJobsTest {
     }
   }
 
+  @Test
+  void aJobThatNamesTheIndicesThemselvesStopsAtTheirSwap() {
+    fill("blue", 1, 9);
+    one.ok("PUT /blue/_alias/colour", "");
+    one.ok("PUT /green", "");
+    one.ok("POST /_reindex", "{'source':{'index':'blue'},'dest':{'index':'green'}}");
+    String update = begin("POST /blue/_update_by_query?scroll_size=2&" + CRAWLING, ALL);
+    one.ok("PUT /extract", "");
+    String extract =
+        begin(
+            "POST /_reindex?" + CRAWLING,
+            "{'source':{'index':'blue','size':2,'query':{'exists':{'field':'n'}}},'dest':{'index':'extract'}}");
+
+    two.ok(
+        "POST /_aliases",
+        "{'actions':[{'remove':{'index':'blue','alias':'colour'}},{'add':{'index':'green','alias':'colour'}}]}");
+
+    for (String task : List.of(update, extract)) {
+      assertThat(end(task).at("/error/type").asText()).isEqualTo("index_changed_exception");
+    }
+  }
+
   /** On a very slow machine an edit may come too late, and then finds no document. */
   @Test
   void aDocumentThatHasStoppedMatchingIsSparedEvenByANewField() {
@@ -158,7 +180,9 @@ class OvertakenJobsTest {
     var three = new JsonCalls(cluster.http("n3"));
     three.ok("PUT /kept/_mapping", "{'properties':{'wanted':{'type':'long'}}}");
     assertThat(three.ok("POST /kept/_update_by_query", "").get("updated").asInt()).isEqualTo(5);
-    assertThat(three.ok("GET /kept/_mapping", "").toString()).doesNotContain("abandoned");
+    assertThat(three.http().send("GET", "/kept/_mapping", "").text())
+        .contains("wanted")
+        .doesNotContain("abandoned");
   }
 
   private static void abandon(URI node, String line, String body) throws IOException {

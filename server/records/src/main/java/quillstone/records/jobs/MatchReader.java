@@ -19,7 +19,7 @@ public final class MatchReader implements DocumentSource {
   static final int MAX_LOOKS = 16;
 
   /** About what a document takes apart from its source, with its write. */
-  private static final int OVERHEAD_BYTES = 400;
+  private static final long OVERHEAD_BYTES = 400;
 
   private static final Outcome REWRITTEN =
       new Outcome.Refused(Outcome.Reason.OVERLOADED, "a document keeps changing");

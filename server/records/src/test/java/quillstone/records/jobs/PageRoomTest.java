@@ -23,7 +23,6 @@ class PageRoomTest {
               most.accumulateAndGet(held.addAndGet(60), Math::max);
               lease.hold(60);
               room.enter().close();
-              Thread.yield();
               held.addAndGet(-60);
             }
           }

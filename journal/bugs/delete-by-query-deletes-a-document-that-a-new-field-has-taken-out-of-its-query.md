@@ -1,0 +1,9 @@
+# A job removes a document that a new field has taken out of its query
+
+**Found by** an outside tester, a model (case `delete-by-query-deletes-a-document-that-a-new-field-has-taken-out-of-its-query`). With `must_not` on `hold`, a job removed a document that had got the index's first `hold` 8 s earlier.
+
+**Cause.** The query was parsed once, when the unknown field matched nothing.
+
+**Fix.** `Matches` parses the query and the alias's filter again whenever the mapping has changed, and drops an answer if that changes the query. `now` stays that of the start. A query that no longer parses ends the job with 409.
+
+**Test.** `OvertakenJobsTest.aDocumentThatHasStoppedMatchingIsSparedEvenByANewField`.

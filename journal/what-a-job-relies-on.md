@@ -1,0 +1,34 @@
+# What a job relies on
+
+A job resolved its names, mapping and matches once, and then acted for minutes. Eight scripts of an outside tester, a model, lost data or copied old text that way.
+Two guards, `requireNoSwap` and `onlyWhile`, each covered one change for some kinds of job.
+
+## Names and mappings
+
+| option | verdict |
+| --- | --- |
+| Stop at any new revision | One dynamic field, or a join of lineages, would end every job on the index. |
+| Follow the name to its new index | Half of a walk would be in each index, and a delete would reach an index that nobody previewed. |
+| Send the alias, filter and mapping with each write | A new format for nothing: a write is bound to its index's revision already. |
+| **Look the names up again for each try, and work at that revision** | Chosen: `IndexBinding`. |
+
+A search or a listing is bound to no revision, but brings the catalog up to date. So it is checked after its answer.
+A changed filter stops the job, since a wider one would delete more than was previewed. A changed mapping only has the query read again.
+
+## A takedown's condition
+
+A delete is a compare-and-set. A takedown cannot be: it outranks every version as soon as one replica has it.
+
+| option | verdict |
+| --- | --- |
+| Search again just before | It leaves the batch's whole wait for its window unguarded. |
+| Delete on condition, and then take down | A crash in between leaves no receipt and no erasure, and a second run no longer finds the document. |
+| A pending takedown that a ballot decides | Exact, but a new kind of version in logs, segments and backups. |
+| **Check the version in the takedown's own version round** | Chosen. One that has stood still for 2 s is not sent. |
+
+So a write that was acknowledged before that round spares the document, and one that overlaps the takedown may lose.
+A document that matches at 16 looks in a row, and is rewritten during each, is taken down with no condition. Otherwise a busy writer could keep a court's order from it.
+
+## Cost
+
+A job no longer begins while the controllers are away. One with `max_docs` runs on one thread.
