@@ -138,6 +138,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Erasure renumbers a segment's lists, and still rewrites them](renumbering-for-erasure.md)
 - [Lists of ids to take down](takedown-lists.md)
 - [Back up writes, not files](backup.md)
+- [A lineage has an identity, and backups carry it](lineage-identity.md)
 - [Incremental backups compare versions, and lists of takedowns are sorted on disk](incremental-backups.md)
 - [One authority for each cluster, and API keys by hash](security.md)
 - [Revocations that spread](revocations.md)

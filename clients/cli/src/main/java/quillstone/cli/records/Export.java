@@ -42,7 +42,7 @@ record Export(
         origin.has("settings") ? Session.settingsIn(origin.get("settings")) : null);
   }
 
-  private static Origin originIn(JsonNode answer) throws IOException {
+  static Origin originIn(JsonNode answer) throws IOException {
     return JSON.readerFor(Origin.class)
         .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .readValue(answer);

@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -64,6 +66,7 @@ final class IdList {
   private final String collection;
   private final BiConsumer<String, String> onUnusable;
   private final List<Entry> entries = new ArrayList<>();
+  private final Map<String, JsonNode> seals = new LinkedHashMap<>();
 
   /** {@code onUnusable} gets the place of each line that names no id of the collection, and why. */
   IdList(String collection, BiConsumer<String, String> onUnusable) {
@@ -73,6 +76,11 @@ final class IdList {
 
   List<Entry> entries() {
     return entries;
+  }
+
+  /** By their places, the last lines of exported lists, which must fit the collection. */
+  Map<String, JsonNode> seals() {
+    return seals;
   }
 
   /** Arguments have the faults of a file's lines, since {@code xargs} makes them of those. */
@@ -121,10 +129,7 @@ final class IdList {
   private void addObject(JsonNode fields, String place) throws IOException {
     if (fields.has("as_of") && !fields.has("_id")) {
       // The last line of an exported list speaks for all the others.
-      String named = fields.path("collection").asText();
-      if (!named.equals(collection)) {
-        throw new IOException(place + ": this is a list of another collection than " + collection);
-      }
+      seals.put(place, fields);
       return;
     }
     String id = checked(fields.path("_id").textValue());

@@ -42,6 +42,12 @@ public final class TakedownCommand implements Callable<Integer> {
           "Also take down ids that no document has, so that none can be loaded later. A cluster that is being restored always does.")
   boolean includeAbsent;
 
+  @Option(
+      names = "--list-of",
+      paramLabel = "INDEX",
+      description = "Your word that this index, whose exported list it is, had the same documents.")
+  @Nullable String listOf;
+
   private final Tally tally = new Tally("taken down");
 
   @Override
@@ -55,6 +61,9 @@ public final class TakedownCommand implements Callable<Integer> {
         list.addArguments(ids);
       } else {
         list.addFile(file);
+      }
+      for (var seal : list.seals().entrySet()) {
+        new ListTarget(client, listOf).requireFit(seal.getValue(), seal.getKey());
       }
       boolean hasReceipts = list.entries().stream().anyMatch(entry -> entry.receipt() != null);
       boolean restoring = (hasReceipts || !includeAbsent) && isRestoring(client);

@@ -1,0 +1,242 @@
+package quillstone.control.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.control.Fleet.dataNodes;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import quillstone.control.placement.CollectionPlacer;
+import quillstone.control.placement.Layout;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.model.cluster.ClusterIds;
+import quillstone.model.cluster.Member;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.LineageIdentity;
+import quillstone.model.schema.Mapping;
+import quillstone.model.wire.Codec;
+
+class RestorePlacementTest {
+  private static final List<Member> NODES = dataNodes(3, 3);
+  private static final String HERE = ClusterIds.textOf(1);
+  private static final String THERE = ClusterIds.textOf(2);
+  private static final LineageIdentity THEIR_DOCKETS = LineageIdentity.ofIndex(THERE, 4);
+  private static final LineageIdentity THEIR_NEWS = LineageIdentity.ofIndex(THERE, 5);
+  private static final LineageIdentity OF_FIRST_RELEASE =
+      LineageIdentity.ofBackup("f1")
+          .plus(LineageIdentity.ofSomeIndexOf(List.of(LineageIdentity.UNKNOWN_CLUSTER)));
+
+  private Ledger ledger =
+      Ledger.of(
+          new Command.Found(
+              1,
+              new CollectionSpec("archive", 1, Mapping.DEFAULT),
+              false,
+              NODES,
+              Layout.place(1, NODES, 1)));
+
+  @Test
+  void aBackupFindsItsLineageAfterAJoinAndEveryDeletion() {
+    create("dockets", false);
+    LineageIdentity backedUp = identityOf("dockets");
+    join("archive", "dockets");
+    delete("dockets", true);
+    delete("archive", true);
+
+    assertThat(restore("copy", descent(backedUp, "dockets"))).isEmpty();
+
+    assertThat(named("copy").lineage()).isZero();
+  }
+
+  @Test
+  void anotherClustersBackupJoinsItsCopiesButNoNamesakeAndClaimsNoName() {
+    restore("first", descent(THEIR_DOCKETS, "archive"));
+    restore("second", descent(THEIR_DOCKETS, "archive"));
+    restore("third", descent(THEIR_NEWS, "news"));
+
+    assertThat(named("second").lineage()).isEqualTo(named("first").id());
+    assertThat(named("third").lineage()).isEqualTo(named("third").id());
+    assertThat(ledger.catalog().formerNames()).isEmpty();
+  }
+
+  @Test
+  void aNameWithAnotherLineagesTakedownsTakesNoBackupUnlessTheOperatorSaysSo() {
+    restore("check", descent(THEIR_DOCKETS, "dockets"));
+    delete("check", true);
+
+    assertThat(restore("check", descent(THEIR_NEWS, "news"))).contains("--copy-of check");
+    assertThat(ledger.restorationOf(named("check").id()).restore()).isNull();
+    assertThat(restore("check", new BackupDescent(THEIR_NEWS, "news", "check", false))).isEmpty();
+  }
+
+  @Test
+  void aScratchNameWithNoTakedownRelatesNoBackups() {
+    restore("check", descent(THEIR_DOCKETS, "dockets"));
+    delete("check", false);
+
+    assertThat(restore("check", descent(THEIR_NEWS, "news"))).isEmpty();
+
+    assertThat(identityOf("check").overlaps(THEIR_DOCKETS)).isFalse();
+  }
+
+  @Test
+  void anIndexThatIsCreatedAgainContinuesItsLineage() {
+    create("dockets", false);
+    LineageIdentity backedUp = identityOf("dockets");
+    delete("dockets", false);
+    create("dockets", false);
+
+    assertThat(restore("copy", descent(backedUp, "dockets"))).isEmpty();
+
+    assertThat(named("copy").lineage()).isEqualTo(named("dockets").lineage());
+  }
+
+  @Test
+  void aSeparateCopyStaysApartWhenItIsResumedAndFromTheNextRestore() {
+    LineageIdentity backedUp = identityOf("archive");
+    restore("apart", new BackupDescent(backedUp, "archive", "", true));
+
+    assertThat(restore("apart", descent(backedUp, "archive"))).isEmpty();
+    assertThat(restore("copy", descent(backedUp, "archive"))).isEmpty();
+
+    assertThat(named("copy").lineage()).isZero();
+    assertThat(named("apart").lineage()).isNotZero();
+  }
+
+  @Test
+  void aJoinOfWhatItsCoordinatorDidNotCheckIsRejected() {
+    create("copy", true);
+
+    assertThat(bind("copy", descent(identityOf("archive"), "archive"), List.of(named("copy").id())))
+        .isEqualTo(RestorePlacement.OUTDATED);
+  }
+
+  @Test
+  void aBackupThatNamesNoClusterIsInDoubtOnlyWhereItMayBeFrom() {
+    Ledger founded = ledger;
+    assertThat(restore("old", descent(OF_FIRST_RELEASE, "archive"))).isEmpty();
+
+    ledger = founded;
+    forgetIdentities();
+    assertThat(restore("old", descent(OF_FIRST_RELEASE, "archive")))
+        .contains("--copy-of archive", "--lineage separate");
+    restore("old", new BackupDescent(OF_FIRST_RELEASE, "archive", "archive", false));
+    assertThat(restore("again", descent(OF_FIRST_RELEASE, "archive"))).isEmpty();
+    assertThat(named("again").lineage()).isZero();
+  }
+
+  @Test
+  void anIndexThatAnEarlierReleaseDeletedIsKnownOnlyIfItBeganItsLineage() {
+    int second = create("second", false);
+    join("archive", "second");
+    delete("second", true);
+    delete("archive", true);
+    forgetIdentities();
+
+    assertThat(restore("a", descent(LineageIdentity.ofIndex(HERE, second), "second")))
+        .contains("--copy-of second");
+    assertThat(restore("b", descent(LineageIdentity.ofIndex(HERE, 0), "archive"))).isEmpty();
+    assertThat(named("b").lineage()).isZero();
+  }
+
+  @Test
+  void anEarlierReleasesCopyOfSomeIndexOfTheBackupsClusterRaisesADoubt() {
+    apply(new Command.BeginRestore("e0", 1, List.of(THERE), 0, true, create("earlier", true)));
+
+    assertThat(restore("copy", descent(THEIR_NEWS, "news"))).contains("--copy-of earlier");
+  }
+
+  @Test
+  void theRecordStopsGrowingAndStillKnowsTheFirstBackup() {
+    LineageIdentity first = identityOf("archive");
+    for (int round = 0; round < LineageIdentities.MAX_ENDED_WEIGHT; round++) {
+      create("scratch" + round, false);
+      delete("scratch" + round, false);
+    }
+    for (int round = 0; round < LineageIdentity.MAX_MARKS + 10; round++) {
+      delete("archive", true);
+      create("archive", false);
+    }
+
+    assertThat(identityOf("archive").marks()).hasSize(LineageIdentity.MAX_MARKS);
+    assertThat(identityOf("archive").overlaps(first)).isTrue();
+    assertThat(Codec.of(CollectionCatalog.class).encode(ledger.catalog()).length)
+        .isLessThan(70_000);
+  }
+
+  private static BackupDescent descent(LineageIdentity identity, String collection) {
+    return new BackupDescent(identity, collection, "", false);
+  }
+
+  /** Leaves the catalog as an earlier release would have. */
+  private void forgetIdentities() {
+    ledger =
+        ledger.with(
+            ledger.shards(), ledger.catalog().with(Map.of(), List.of()), ledger.laterRestores());
+  }
+
+  /** Gives the refusal, or empty text. */
+  private String restore(String name, BackupDescent descent) {
+    if (ledger.catalog().named(name) == null) {
+      create(name, true);
+    }
+    return bind(
+        name, descent, ledger.catalog().entries().stream().map(CollectionEntry::id).toList());
+  }
+
+  private String bind(String name, BackupDescent descent, List<Integer> checked) {
+    var begin = new Command.BeginRestore("b1", 1, List.of(), 0, false, named(name).id());
+    return apply(new Command.PlaceRestore(begin, descent, checked));
+  }
+
+  private int create(String name, boolean restoring) {
+    var up = NODES.stream().map(Member::id).collect(Collectors.toSet());
+    change(
+        new CollectionCommand.Create(
+            new CollectionSpec(name, 1, Mapping.DEFAULT),
+            CollectionPlacer.place(1, ledger.groups().copysets(), NODES, up),
+            0,
+            restoring,
+            "",
+            List.of()),
+        true);
+    return named(name).id();
+  }
+
+  private void join(String one, String other) {
+    change(new CollectionCommand.Join(List.of(named(one).id(), named(other).id())), true);
+  }
+
+  private void delete(String name, boolean anyTakedown) {
+    change(CollectionCommand.Rename.deleting(List.of(named(name).id())), anyTakedown);
+  }
+
+  private void change(CollectionCommand command, boolean anyTakedown) {
+    assertThat(apply(new Command.OnCollections(command))).isEmpty();
+    while (!ledger.catalog().unsettled().isEmpty()) {
+      int lineage = ledger.catalog().unsettled().getFirst();
+      apply(
+          new Command.OnCollections(
+              new CollectionCommand.Settle(
+                  lineage, ledger.catalog().revisionOf(lineage), anyTakedown)));
+    }
+  }
+
+  private String apply(Command command) {
+    Ledger.Applied applied = ledger.apply(command);
+    ledger = applied.ledger();
+    return applied.outcome() instanceof ShardOutcome.Rejected(String why) ? why : "";
+  }
+
+  private LineageIdentity identityOf(String name) {
+    return LineageIdentities.in(ledger).of(named(name).lineage());
+  }
+
+  private CollectionEntry named(String name) {
+    return requireNonNull(ledger.catalog().named(name));
+  }
+}

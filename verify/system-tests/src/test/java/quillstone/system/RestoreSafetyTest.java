@@ -1,0 +1,198 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.system.harness.Program.quillstone;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.JsonCalls;
+import quillstone.system.harness.Program;
+import quillstone.system.harness.RunningCluster;
+
+/** A restore is whole or says that it is not, and a refused one leaves nothing. */
+class RestoreSafetyTest {
+  private static final String NO_LIST = "--no-takedowns-since-backup";
+
+  @TempDir static Path folder;
+
+  @SuppressWarnings("NullAway.Init")
+  private static RunningCluster cluster;
+
+  private final JsonCalls one = new JsonCalls(cluster.http("n1"));
+
+  @BeforeAll
+  static void start() {
+    cluster = new RunningCluster(folder.resolve("cluster"), 3, 2);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aHalfRestoredIndexNeverPassesForWhole() {
+    Path backup = backUp("halves", 20);
+    run("restore", "half", backup, NO_LIST, "--part", "1/2").expectSuccess();
+
+    JsonNode found = one.ok("POST /half/_search", "");
+    assertThat(found.at("/hits/hits")).isNotEmpty();
+    assertThat(found.at("/coverage/partial").asBoolean()).isTrue();
+    assertThat(one.ok("POST /hal*/_search", "").at("/coverage/restoring").asText())
+        .isEqualTo("0-1");
+    assertThat(one.send("POST /half/_count", "").text()).contains("being restored");
+    assertThat(one.send("POST /half/_search?scroll=1m", "").partial()).isTrue();
+    for (String job : List.of("takedown_by_query", "delete_by_query?dry_run=true")) {
+      assertThat(one.send("POST /half/_" + job, "{'query':{'match_all':{}}}").status())
+          .isEqualTo(409);
+    }
+    one.ok("POST /half/_takedown/1", "");
+
+    run("restore", "half", backup, NO_LIST, "--part", "2/2").expectSuccess();
+    for (String node : cluster.names()) {
+      assertThat(new JsonCalls(cluster.http(node)).ids("half", "{'size':99}")).hasSize(19);
+    }
+  }
+
+  @Test
+  void theRequestsOfARestoreThatWasGivenUpReachNoLaterIndex() {
+    Path backup = backUp("stalls", 4);
+    run("restore", "stalled", backup, NO_LIST, "--part", "1/2").expectSuccess();
+    Http http = one.http();
+    String uuid = http.get("/stalled/_takedowns/origin").json().required("index_uuid").asText();
+    one.ok("DELETE /stalled", "");
+    run("restore", "stalled", backup, NO_LIST, "--part", "1/2").expectSuccess();
+
+    for (String method : List.of("PUT", "POST", "DELETE")) {
+      assertThat(http.send(method, "/stalled/_restore?index_uuid=" + uuid, "").text())
+          .contains("deleted or replaced");
+    }
+  }
+
+  @Test
+  void partsMayStartTogether() {
+    Path backup = backUp("shares", 6);
+
+    Stream.of("1/2", "2/2")
+        .map(
+            part ->
+                CompletableFuture.supplyAsync(
+                    () -> run("restore", "shared", backup, NO_LIST, "--part", part),
+                    Thread::startVirtualThread))
+        .toList()
+        .forEach(command -> command.join().expectSuccess());
+
+    assertThat(one.ids("shared", "")).hasSize(6);
+  }
+
+  @Test
+  void aDamagedBackupLeavesNoIndex() throws IOException {
+    Path backup = backUp("damaged", 2);
+    Files.writeString(backup.resolve("shard-00000.zst"), "torn");
+
+    assertThat(run("restore", "check", backup, NO_LIST).output()).contains("checksum");
+
+    assertThat(one.http().get("/check").status()).isEqualTo(404);
+  }
+
+  @Test
+  void aPreparedIndexJoinsTheOriginalUnlessThatWouldLoseADocument() throws IOException {
+    Path backup = backUp("original", 3);
+    one.ok("POST /original/_takedown/0", "");
+    one.ok("PUT /prepared?restoring=true", Files.readString(backup.resolve("mapping.json")));
+    run("takedown", "prepared", "1").expectSuccess();
+
+    assertThat(run("restore", "prepared", backup, NO_LIST).output())
+        .contains("[1] of [original]", "_lineage", "--lineage separate");
+    one.ok("POST /original/_takedown/1", "");
+    run("restore", "prepared", backup, NO_LIST).expectSuccess();
+
+    assertThat(one.ids("prepared", "")).containsExactly("2");
+  }
+
+  @Test
+  void documentsThatDisagreeOnANewFieldAreFoundBeforeAnyIsWritten() throws IOException {
+    one.ok("PUT /loose", "{'mappings':{'dynamic':false}}");
+    one.ok("PUT /loose/_doc/a", "{'pages':4}");
+    one.ok("PUT /loose/_doc/z", "{'pages':'iv'}");
+    Path mapping = Files.writeString(folder.resolve("dynamic.json"), "{\"dynamic\":true}");
+    run("backup", "loose", folder.resolve("mixed")).expectSuccess();
+    one.ok("PUT /loose/_doc/z", "{'pages':5}");
+    run("backup", "loose", folder.resolve("alike")).expectSuccess();
+
+    assertThat(
+            run("restore", "typed", folder.resolve("mixed"), NO_LIST, "--mapping", mapping)
+                .output())
+        .contains("[z] does not fit");
+    assertThat(one.http().get("/typed").status()).isEqualTo(404);
+    run("restore", "typed", folder.resolve("alike"), NO_LIST, "--mapping", mapping).expectSuccess();
+    assertThat(one.ids("typed", "{'query':{'range':{'pages':{'gt':4}}}}")).containsExactly("z");
+  }
+
+  @Test
+  void aMappingIsRestoredHoweverDeepOrElseRefused() {
+    String name = "a.".repeat(499) + "a";
+    one.ok("PUT /deep", "{'mappings':{'properties':{'" + name + "':{'type':'keyword'}}}}");
+    one.ok("PUT /deep/_doc/1", "{'" + name + "':'x'}");
+    String meta = "{'_meta':" + "{'a':".repeat(99) + "1" + "}".repeat(100);
+    assertThat(one.send("PUT /deep/_mapping", meta).text()).contains("a backup could not hold");
+
+    run("backup", "deep", folder.resolve("deep")).expectSuccess();
+    run("restore", "deeper", folder.resolve("deep"), NO_LIST).expectSuccess();
+
+    assertThat(one.ids("deeper", "{'query':{'term':{'" + name + "':'x'}}}")).containsExactly("1");
+  }
+
+  @Test
+  void aListFitsItsLineageUnderAnyNameAndNoOtherUnderItsOwn() {
+    Path backup = backUp("writs", 3);
+    Path list = folder.resolve("writs.ndjson");
+    run("restore", "writs-2", backup, NO_LIST).expectSuccess();
+    one.ok("POST /writs/_takedown/0", "");
+    run("receipts", "writs-2", "--out", list).expectSuccess();
+    run("restore", "writs-3", backup, "--takedowns", list).expectSuccess();
+    run("takedown", "writs-3", "--file", list).expectSuccess();
+
+    backUp("strangers", 3);
+    one.ok(
+        "POST /_aliases?lineage=separate",
+        "{'actions':[{'remove_index':{'index':'writs'}},{'add':{'index':'strangers','alias':'writs'}}]}");
+    assertThat(run("takedown", "writs", "--file", list).output()).contains("--list-of writs-2");
+    one.ok("POST /writs/_takedown/1", "");
+    one.ok("DELETE /strangers", "");
+    Path namesake = folder.resolve("namesake.ndjson");
+    run("receipts", "writs", "--out", namesake).expectSuccess();
+
+    assertThat(run("restore", "writs-4", backup, "--takedowns", namesake).output())
+        .contains("--list-of writs");
+    assertThat(one.ids("writs-3", "")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  private Path backUp(String index, int documents) {
+    one.ok("PUT /" + index, "{'settings':{'number_of_shards':2}}");
+    for (int id = 0; id < documents; id++) {
+      one.ok("PUT /" + index + "/_doc/" + id, "{'title':'matter'}");
+    }
+    run("backup", index, folder.resolve(index)).expectSuccess();
+    return folder.resolve(index);
+  }
+
+  private static Program.Result run(String command, String index, Object... arguments) {
+    return quillstone(
+        Stream.concat(
+                Stream.of(command, "--dir", cluster.folder(), "--collection", index),
+                Arrays.stream(arguments))
+            .toArray());
+  }
+}
