@@ -112,6 +112,8 @@ class RestoreSafetyTest {
     one.ok("POST /original/_takedown/0", "");
     one.ok("PUT /prepared?restoring=true", Files.readString(backup.resolve("mapping.json")));
     run("takedown", "prepared", "1").expectSuccess();
+    assertThat(one.ids("prepared", "")).isEmpty();
+    assertThat(one.send("POST /prepared/_takedown_by_query?q=matter", "").status()).isEqualTo(409);
 
     assertThat(run("restore", "prepared", backup, NO_LIST).output())
         .contains("[1] of [original]", "_lineage", "--lineage separate");

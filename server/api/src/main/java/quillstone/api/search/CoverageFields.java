@@ -19,8 +19,8 @@ final class CoverageFields {
     json.writeBooleanField("partial", partial);
     json.writeStringField("covered", coverage.covered().toString());
     json.writeStringField("missing", partial ? coverage.missing().toString() : "");
-    if (!coverage.restoring().isEmpty()) {
-      json.writeStringField("restoring", coverage.restoring().toString());
+    if (!coverage.unfinished().isEmpty()) {
+      json.writeStringField("restoring", coverage.unfinished().toString());
     }
     json.writeEndObject();
   }

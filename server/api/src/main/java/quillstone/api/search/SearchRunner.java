@@ -136,9 +136,9 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
   /** Stock clients send a search again after a 503, which would feed an overload. */
   private static Result refusedAsPartial(Coverage coverage, boolean overloaded) {
     String reason =
-        !coverage.restoring().isEmpty()
+        !coverage.unfinished().isEmpty()
             ? "shards [%s] are being restored, and partial results are not allowed"
-                .formatted(coverage.restoring())
+                .formatted(coverage.unfinished())
             : coverage.covered().isEmpty()
                 ? "no shard answered in time"
                 : "shards [%s] did not answer in time, and partial results are not allowed"

@@ -6,15 +6,16 @@ import quillstone.model.cluster.ShardSet;
  * What an answer rests on.
  *
  * @param covered the shards that a proven replica searched in full
- * @param restoring those that were searched too, and have yet to get some of their documents
+ * @param restoring those that answered, and whose restore has not ended. Once that has begun they
+ *     are not covered
  */
 public record Coverage(int shardCount, ShardSet covered, ShardSet restoring) {
   public Coverage(int shardCount, ShardSet covered) {
     this(shardCount, covered, ShardSet.EMPTY);
   }
 
-  public Coverage whileRestoring() {
-    return new Coverage(shardCount, ShardSet.EMPTY, covered);
+  public Coverage whileRestoring(boolean begun) {
+    return new Coverage(shardCount, begun ? ShardSet.EMPTY : covered, covered);
   }
 
   /** With the shards of another collection, numbered after these. */
@@ -23,6 +24,11 @@ public record Coverage(int shardCount, ShardSet covered, ShardSet restoring) {
         shardCount + next.shardCount,
         covered.union(next.covered.shifted(shardCount)),
         restoring.union(next.restoring.shifted(shardCount)));
+  }
+
+  /** Those that are missing only because their restore has more to write. */
+  public ShardSet unfinished() {
+    return restoring.isEmpty() ? restoring : restoring.minus(covered);
   }
 
   public boolean anyAnswered() {

@@ -1,5 +1,6 @@
 package quillstone.records.legacy;
 
+import quillstone.control.state.ClusterState;
 import quillstone.http.Response;
 import quillstone.model.document.Change;
 import quillstone.records.backup.Bundle;
@@ -8,6 +9,12 @@ import quillstone.records.listing.Page;
 /** What b975c48 has restored, which did not bind the cluster to its backup. */
 public final class UnboundWrites {
   private UnboundWrites() {}
+
+  /** A cluster that was created with its first collection's identity is too new to have any. */
+  public static boolean mayBeIn(int collection, ClusterState state) {
+    return collection == state.founding().firstShard()
+        && !state.catalog().identities().containsKey(collection);
+  }
 
   /** The digests of those on this page. */
   public static Response describe(Page page) {
