@@ -217,6 +217,20 @@ class OvertakenJobsTest {
   }
 
   @Test
+  void aDynamicIndexDoesNotExcuseAFieldThatAStrictOneLacks() {
+    one.ok(
+        "PUT /held-1",
+        "{'mappings':{'dynamic':'strict','properties':{'hold':{'type':'boolean'}}}}");
+    one.ok("PUT /held-2", "");
+    one.ok("PUT /held-1/_doc/1", "{'hold':true}");
+    String mistyped = "{'query':{'bool':{'must_not':{'term':{'hodl':true}}}}}";
+
+    assertThat(one.send("POST /held-*/_delete_by_query", mistyped).text())
+        .contains("[held-1] refuses", "[hodl]");
+    assertThat(one.ids("held-1", "{}")).containsExactly("1");
+  }
+
+  @Test
   void conflictsDoNotUseUpMaxDocs() {
     fill("many", 3, 20);
     fill("few", 1, 15);

@@ -34,4 +34,12 @@ public interface Documents {
   default CompletableFuture<Long> ageOf(Head head, long timeoutNanos) {
     return CompletableFuture.completedFuture(0L);
   }
+
+  /**
+   * Makes all that the replicas in reach hold as safe as an acknowledged write, even if it was
+   * given up on.
+   */
+  default CompletableFuture<Levelling> level(long timeoutNanos) {
+    return CompletableFuture.completedFuture(new Levelling(List.of(), /* complete= */ false));
+  }
 }

@@ -3,7 +3,7 @@ package quillstone.model.document;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Documents that differ from others only in how they write. */
+/** Documents that differ from others in how they write, and in little else. */
 public interface ForwardingDocuments extends Documents {
   /** Those that answer its reads. */
   Documents documents();
@@ -21,5 +21,10 @@ public interface ForwardingDocuments extends Documents {
   @Override
   default CompletableFuture<Long> ageOf(Head head, long timeoutNanos) {
     return documents().ageOf(head, timeoutNanos);
+  }
+
+  @Override
+  default CompletableFuture<Levelling> level(long timeoutNanos) {
+    return documents().level(timeoutNanos);
   }
 }

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import quillstone.api.document.Receipt;
 import quillstone.api.index.IndexNames;
@@ -85,12 +86,15 @@ public record ByQueryApi(Indices indices, LocalJobs jobs) {
         job -> {
           // Nothing is changed unless every shard of every index has answered.
           all.forEach(matches -> job.expect(matches.count()));
-          all.forEach(
-              matches ->
-                  matches.walk(
-                      batchSize,
-                      job,
-                      ids -> new MatchChanger(matches, job, action, write).change(ids)));
+          for (Matches matches : all) {
+            Consumer<List<String>> change =
+                ids -> new MatchChanger(matches, job, action, write).change(ids);
+            if (action == Action.PUT) {
+              matches.walk(batchSize, job, change);
+            } else {
+              matches.drain(batchSize, job, change);
+            }
+          }
           if (action == Action.TAKEDOWN) {
             // What an interrupted job took down in this index alone no longer matches.
             for (Matches matches : all) {

@@ -35,14 +35,17 @@ public record ListedDocuments(Listings listings, IndexBinding source, JobProgres
   /** Gives each id once, in batches, on several threads, for as long as the job goes on. */
   public void walk(int batchSize, Consumer<List<Change>> action) {
     CollectionSpec spec = source.first().spec();
-    job.inParts(
-        spec.shardCount(),
-        shard -> {
-          Key after = new Key(spec.firstShard() + shard, "");
-          while (after != null && job.awaitTurn(batchSize)) {
-            after = givePage(after, batchSize, action);
-          }
-        });
+    new SettledWalk(source, job)
+        .once(
+            () ->
+                job.inParts(
+                    spec.shardCount(),
+                    shard -> {
+                      Key after = new Key(spec.firstShard() + shard, "");
+                      while (after != null && job.awaitTurn(batchSize)) {
+                        after = givePage(after, batchSize, action);
+                      }
+                    }));
   }
 
   /**

@@ -48,30 +48,24 @@ public final class Matches {
     return new Matches(binding, _ -> new Query.MatchAll());
   }
 
-  /**
-   * Reads a query for each index, within the filter of its alias. One of them must know all its
-   * fields.
-   */
+  /** Reads a query for each index by its own mapping, within the filter of its alias. */
   public static List<Matches> in(List<IndexBinding> indices, Function<QueryParser, Query> read) {
     long nowMillis = System.currentTimeMillis();
-    for (int i = 0; i < indices.size(); i++) {
-      try {
-        var _ = read.apply(new QueryParser(indices.get(i).first().spec().mapping(), nowMillis));
-        break;
-      } catch (ApiException refusal) {
-        if (i == indices.size() - 1) {
-          throw refusal;
-        }
-      }
-    }
     Function<Index, Query> parse =
         index -> {
           Mapping mapping = index.spec().mapping();
-          Query query =
-              read.apply(
-                  new QueryParser(
-                      indices.size() == 1 ? mapping : mapping.allowingUnmapped(), nowMillis));
-          return new QueryParser(mapping, nowMillis).limited(query, index.filter());
+          try {
+            Query query = read.apply(new QueryParser(mapping, nowMillis));
+            return new QueryParser(mapping, nowMillis).limited(query, index.filter());
+          } catch (ApiException refusal) {
+            throw indices.size() == 1
+                ? refusal
+                : new ApiException(
+                    refusal.status(),
+                    refusal.type(),
+                    "[%s] refuses the query, so leave it out or give it a job of its own: %s"
+                        .formatted(index.name(), refusal.getMessage()));
+          }
         };
     return indices.stream().map(binding -> new Matches(binding, parse)).toList();
   }
@@ -119,6 +113,15 @@ public final class Matches {
    * unless the job has a {@code max_docs}, which must always pick the same: the first by id.
    */
   public void walk(int batchSize, JobProgress job, Consumer<List<String>> action) {
+    new SettledWalk(binding, job).once(() -> walkSlices(batchSize, job, action));
+  }
+
+  /** The same for an action that removes the matches, which may be given again if it has not. */
+  void drain(int batchSize, JobProgress job, Consumer<List<String>> action) {
+    new SettledWalk(binding, job).untilSettled(() -> walkSlices(batchSize, job, action));
+  }
+
+  private void walkSlices(int batchSize, JobProgress job, Consumer<List<String>> action) {
     int slices = job.hasMaxDocs() ? 1 : Math.min(MAX_SLICES, index().spec().shardCount());
     job.inParts(slices, slice -> walk(new Slice(slice, slices), batchSize, job, action));
   }

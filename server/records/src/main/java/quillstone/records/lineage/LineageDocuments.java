@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
+import quillstone.model.document.ForwardingDocuments;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Requester;
@@ -46,24 +47,27 @@ record LineageDocuments(
     Supplier<CollectionCatalog> catalogs,
     FinishedTakedowns finished,
     LongSupplier nanos)
-    implements Documents {
+    implements ForwardingDocuments {
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
-    return spreading(own().write(writes, terms), place -> writes.get(place).id(), terms);
+    return spreading(documents().write(writes, terms), place -> writes.get(place).id(), terms);
   }
 
   @Override
   public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
-    return spreading(own().get(ids, timeoutNanos), ids::get, WriteTerms.within(timeoutNanos));
+    return spreading(documents().get(ids, timeoutNanos), ids::get, WriteTerms.within(timeoutNanos));
   }
 
   @Override
   public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
     return spreading(
-        own().getWithoutSources(ids, timeoutNanos), ids::get, WriteTerms.within(timeoutNanos));
+        documents().getWithoutSources(ids, timeoutNanos),
+        ids::get,
+        WriteTerms.within(timeoutNanos));
   }
 
-  private Documents own() {
+  @Override
+  public Documents documents() {
     return members.apply(collection);
   }
 
@@ -171,7 +175,7 @@ record LineageDocuments(
     }
 
     private CompletableFuture<Void> lookUp(List<Integer> places, long leftNanos) {
-      return own()
+      return documents()
           .getWithoutSources(places.stream().map(ids::apply).toList(), leftNanos)
           .thenAccept(
               read -> {

@@ -11,9 +11,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import quillstone.control.Controllers;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Head;
+import quillstone.model.document.Levelling;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
@@ -32,6 +34,7 @@ public final class Coordinator {
 
   private final Loop loop;
 
+  private final Controllers controllers;
   private final long largeCallBytes;
   private final LoadPacer pacer;
   private final BatchTimer beat;
@@ -43,8 +46,12 @@ public final class Coordinator {
   private final CompletableFuture<Quorums> quorums;
 
   private Coordinator(
-      Loop loop, ReplicationSettings settings, Function<LoadPacer, Quorums> onLoop) {
+      Loop loop,
+      Controllers controllers,
+      ReplicationSettings settings,
+      Function<LoadPacer, Quorums> onLoop) {
     this.loop = loop;
+    this.controllers = controllers;
 
     this.pacer = new LoadPacer(loop.nanos());
     this.largeCallBytes = settings.largeCallBytes();
@@ -70,6 +77,7 @@ public final class Coordinator {
     var coordinator =
         new Coordinator(
             loop,
+            controllers,
             settings,
             pacer -> new Quorums(loop, network, controllers, settings, pacer, meters));
     meters.gauge("quillstone.coordinator.held.bytes", coordinator, Coordinator::heldBytes);
@@ -110,6 +118,11 @@ public final class Coordinator {
         var documentCall = DocumentCall.toDate(head, collection, allowance(Intent.READ), deadline);
         return admitSmall(documentCall).thenApply(_ -> documentCall.ageNanos());
       }
+
+      @Override
+      public CompletableFuture<Levelling> level(long timeoutNanos) {
+        return Coordinator.this.level(collection, timeoutNanos);
+      }
     };
   }
 
@@ -130,6 +143,19 @@ public final class Coordinator {
     var deadline = new Deadline(loop, timeoutNanos, /* patient= */ false);
     return admitSmall(
         DocumentCall.toRead(ids, sources, collection, allowance(Intent.READ), deadline));
+  }
+
+  private CompletableFuture<Levelling> level(CollectionEntry collection, long timeoutNanos) {
+    if (controllers.state().featureVersion() < FeatureVersion.PROVENANCE) {
+      // An earlier release cannot be asked, and its jobs must go on during an upgrade.
+      return CompletableFuture.completedFuture(new Levelling(List.of(), /* complete= */ true));
+    }
+    return quorums.thenComposeAsync(
+        steps -> {
+          steps.refresh();
+          return new LevelRound(steps, collection.shards(), timeoutNanos).start();
+        },
+        loop);
   }
 
   private Allowance allowance(Intent intent) {

@@ -25,6 +25,7 @@ final class Quorums {
   private static final int BATCHES_PER_WINDOW = 4;
 
   final Loop loop;
+  final Placement placement;
   final Exchanges exchanges;
   final Grace grace;
   final Marker marker;
@@ -34,7 +35,6 @@ final class Quorums {
   private final Map<Intent, Batcher<Operation>> versionRounds = new EnumMap<>(Intent.class);
   private final Map<StoreRound.Kind, Batcher<StoreRound.Item>> stores =
       new EnumMap<>(StoreRound.Kind.class);
-  private final Placement placement;
   private final BulkWindows windows;
   private long clock;
 

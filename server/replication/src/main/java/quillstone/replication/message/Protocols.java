@@ -48,7 +48,12 @@ public final class Protocols {
 
   public static Protocol<Return> answering(Request request) {
     return switch (request) {
-      case Request.ReadVersions _, Request.Raise _, Request.Release _, Request.Store _ -> ACK;
+      case Request.ReadVersions _,
+          Request.Raise _,
+          Request.Release _,
+          Request.Store _,
+          Request.Level _ ->
+          ACK;
       case Request.Read _ -> DOCUMENTS;
       case Request.Hello _, Request.Follow _, Request.Recall _, Request.ListPromises _ -> HEADS;
       case Request.Scan _, Request.Export _ -> SCANS;

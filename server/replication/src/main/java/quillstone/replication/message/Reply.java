@@ -126,6 +126,10 @@ public sealed interface Reply {
   @Tag(10)
   record Declined(Obstacle obstacle, long revision) implements Reply {}
 
+  /** Its log ends after all that its index showed when it got the {@link Request.Level}. */
+  @Tag(23)
+  record Levelled(Moment moment) implements Reply {}
+
   /**
    * Where a replica stood just before it began to answer.
    *

@@ -14,6 +14,7 @@ import quillstone.model.freshness.LogPosition;
 import quillstone.model.store.ShardExport;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
+import quillstone.replication.log.Cursors;
 
 /** What a replica may be asked. Each is safe to repeat. */
 public sealed interface Request {
@@ -101,6 +102,10 @@ public sealed interface Request {
   /** Asks for the promises from before this view whose changes have not reached the peer. */
   @Tag(22)
   record ListPromises() implements FromPeer {}
+
+  /** Asks where the replica stands, and has it catch up at once if that is short of the goal. */
+  @Tag(23)
+  record Level(Cursors goal) implements FromCoordinator {}
 
   /** Raises the keys' clocks, after a version round whose guess was too low. */
   @Tag(2)

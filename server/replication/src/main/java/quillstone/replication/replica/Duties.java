@@ -47,7 +47,7 @@ final class Duties {
   }
 
   void start() {
-    new Responder(local).listen();
+    new Responder(local, shards -> forFollowing(shards, Following::urge)).listen();
     local.placement.watch(this::reconcile);
     local.supersededCopies.watch(this::reconcile);
     local.imports.watch(this::reconcile);

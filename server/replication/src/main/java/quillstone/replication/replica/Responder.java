@@ -18,6 +18,7 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
+import quillstone.replication.log.Cursors;
 import quillstone.replication.message.Ports;
 import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Protocols.Call;
@@ -33,6 +34,7 @@ import quillstone.replication.storage.Promises;
 /** Answers coordinators and peers. */
 final class Responder {
   private final ReplicaContext local;
+  private final Consumer<ShardSet> urgeFollowers;
   private final Clocks clocks;
   private final Promises promises;
   private final Predecessors predecessors;
@@ -40,8 +42,9 @@ final class Responder {
   private final Lookups lookups;
   private final Ports<Return> ports;
 
-  Responder(ReplicaContext local) {
+  Responder(ReplicaContext local, Consumer<ShardSet> urgeFollowers) {
     this.local = local;
+    this.urgeFollowers = urgeFollowers;
     this.promises = local.intake.promises();
     this.predecessors = new Predecessors(local);
     this.exports = new Exports(local);
@@ -111,6 +114,7 @@ final class Responder {
         case Request.ReadPiece read -> await(exports.read(read), this::reply);
         case Request.ListPromises() ->
             reply(new Reply.OpenPromises(promises.openBefore(call.scope())));
+        case Request.Level(Cursors goal) -> level(goal);
         case Request.Hello() -> reply(new Reply.Done());
         case Request.Follow(LogPosition after, boolean toRecover) ->
             // A version that all three replicas showed counts as settled, so a recovery must not
@@ -344,6 +348,13 @@ final class Responder {
             local.store.read(keys, local.settings.batchBytes()),
             changes -> reply(new Reply.Bodies(changes)));
       }
+    }
+
+    private void level(Cursors goal) {
+      if (!local.vouched().covers(goal)) {
+        urgeFollowers.accept(shards);
+      }
+      local.intake.after(local.intake.ticketOfAllShown(), () -> reply(new Reply.Levelled(now())));
     }
 
     private void follow(LogPosition after, boolean toRecover) {

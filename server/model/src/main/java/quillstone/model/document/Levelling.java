@@ -1,0 +1,15 @@
+package quillstone.model.document;
+
+import java.util.List;
+import quillstone.model.cluster.NodeId;
+
+/**
+ * What became of {@link Documents#level}.
+ *
+ * @param sources the replicas that answered, each in one run of its node
+ * @param complete whether all that they held is settled
+ */
+public record Levelling(List<Source> sources, boolean complete) {
+  /** A node, from one start to the next. */
+  public record Source(NodeId node, long boot) {}
+}

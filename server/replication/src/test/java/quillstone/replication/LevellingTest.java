@@ -1,0 +1,79 @@
+package quillstone.replication;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.replication.Trio.A;
+import static quillstone.replication.Trio.B;
+import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.put;
+import static quillstone.replication.Trio.takedown;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quillstone.model.document.Action;
+import quillstone.model.document.Levelling;
+import quillstone.model.document.Outcome;
+import quillstone.replication.message.Protocols;
+import quillstone.replication.message.Request;
+import quillstone.testkit.world.Fabric;
+import quillstone.testkit.world.Fabric.Envelope;
+
+/** A takedown has reached one replica only. */
+class LevellingTest {
+  private final Trio trio = new Trio();
+  private final Trio.Front asking = trio.coordinator("asking");
+  private final Fabric fabric = trio.world.fabric();
+  private final Fabric.Rule noCopies = fabric.drop(any(Request.Fetch.class));
+
+  @BeforeEach
+  void strandATakedownOnA() {
+    trio.mustWrite(put("1", "sealed"));
+    var _ = fabric.drop(any(Request.Store.class).and(sent -> !sent.to().equals(A)));
+    assertThat(trio.write(takedown("1"))).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void levellingIsCompleteOnlyOnceTheOthersHaveIt() {
+    assertThat(level().complete()).isFalse();
+
+    noCopies.lift();
+
+    assertThat(level().complete()).isTrue();
+    assertThat(Action.TAKEDOWN).isIn(trio.heldBy(B, "1").action(), trio.heldBy(C, "1").action());
+  }
+
+  @Test
+  void aThirdReplicaThatCannotTakeItIsMarked() {
+    var _ = fabric.drop(any(Request.Fetch.class).and(sent -> sent.from().equals(C)));
+    noCopies.lift();
+    int shard = trio.heldBy(A, "1").key().shard();
+    assertThat(trio.fresh(C).contains(shard)).isTrue();
+
+    assertThat(level().complete()).isTrue();
+
+    assertThat(trio.heldBy(B, "1").action()).isEqualTo(Action.TAKEDOWN);
+    assertThat(trio.fresh(C).contains(shard)).isFalse();
+  }
+
+  @Test
+  void aReplicaThatIsSilentIsNoSource() {
+    var _ = fabric.drop(any(Request.Level.class).and(sent -> sent.to().equals(A)));
+
+    Levelling result = level();
+
+    assertThat(result.complete()).isTrue();
+    assertThat(result.sources()).map(Levelling.Source::node).containsExactlyInAnyOrder(B, C);
+  }
+
+  private Levelling level() {
+    CompletableFuture<Levelling> result = asking.documents().level(SECONDS.toNanos(10));
+    trio.await("the levelling", result::isDone);
+    return result.join();
+  }
+
+  private static Predicate<Envelope> any(Class<? extends Request> kind) {
+    return sent -> sent.message() instanceof Protocols.Call call && kind.isInstance(call.request());
+  }
+}
