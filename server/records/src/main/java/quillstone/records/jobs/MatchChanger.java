@@ -61,18 +61,23 @@ final class MatchChanger {
     var obstacles = new LinkedHashMap<String, Outcome>();
     if (action == Action.PUT) {
       MatchReader.counted(index, job)
-          .read(ids, retries, obstacles, read -> send(index, writesFor(index, read), obstacles));
+          .read(ids, retries, obstacles, read -> act(index, read, obstacles));
     } else {
       Map<String, Change> read =
           Retries.found(
               ids, index.documents().getWithoutSources(ids, retries.leftNanos()), obstacles);
-      send(index, writesFor(index, read), obstacles);
+      act(index, read, obstacles);
     }
     return obstacles;
   }
 
-  private List<Write> writesFor(Index index, Map<String, Change> read) {
+  private void act(Index readAt, Map<String, Change> read, Map<String, Outcome> obstacles) {
     Set<String> matching = new HashSet<>(matches.among(List.copyOf(read.keySet())));
+    Index index = matches.after(readAt);
+    send(index, writesFor(index, read, matching), obstacles);
+  }
+
+  private List<Write> writesFor(Index index, Map<String, Change> read, Set<String> matching) {
     var writes = new ArrayList<Write>();
     read.forEach(
         (id, held) -> {

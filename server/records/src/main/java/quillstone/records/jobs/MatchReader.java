@@ -77,7 +77,9 @@ public final class MatchReader implements DocumentSource {
     }
     Map<String, Change> after =
         Retries.found(
-            ids, index.documents().getWithoutSources(ids, retries.leftNanos()), obstacles);
+            ids,
+            matches.after(index).documents().getWithoutSources(ids, retries.leftNanos()),
+            obstacles);
     var matching = new LinkedHashMap<String, Change>();
     read.forEach(
         (id, before) -> {

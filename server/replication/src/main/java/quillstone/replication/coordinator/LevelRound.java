@@ -49,14 +49,14 @@ final class LevelRound {
   }
 
   CompletableFuture<Levelling> start() {
-    begin(left);
+    begin(left, Cursors.NONE);
     return result;
   }
 
-  private void begin(ShardSet shards) {
+  private void begin(ShardSet shards, Cursors goal) {
     for (Group group : quorums.placement.groups().list()) {
       if (group.shards().intersects(shards)) {
-        var part = new Part(group, new Scope(group.view(), group.shards().intersect(shards)));
+        var part = new Part(group, new Scope(group.view(), group.shards().intersect(shards)), goal);
         group.members().forEach(part::survey);
       }
     }
@@ -76,10 +76,11 @@ final class LevelRound {
     /** Those that have reached the goal, each with a position by which its log has it all. */
     private final SequencedMap<NodeId, LogPosition> level = new LinkedHashMap<>();
 
-    private Cursors goal = Cursors.NONE;
+    private Cursors goal;
     private boolean replaced;
 
-    Part(Group group, Scope scope) {
+    Part(Group group, Scope scope, Cursors goal) {
+      this.goal = goal.about(scope.shards());
       this.members = group.members();
       this.scope = scope;
     }
@@ -89,7 +90,9 @@ final class LevelRound {
           node,
           moment -> {
             answered.put(node, moment);
-            if (answered.size() == members.size()) {
+            if (!goal.equals(Cursors.NONE)) {
+              judge(node, moment, FIRST_POLL_NANOS);
+            } else if (answered.size() == members.size()) {
               setGoal();
             } else if (answered.size() == MAJORITY) {
               quorums.loop.schedule(GRACE_NANOS, this::setGoal);
@@ -172,10 +175,11 @@ final class LevelRound {
               List.of(node), scope, () -> isOpen() ? new Request.Level(goal) : null, listener);
     }
 
+    /** It keeps its goal, or a load that adds field after field would keep it from ending. */
     private void startAgain() {
       if (isOpen()) {
         replaced = true;
-        begin(scope.shards());
+        begin(scope.shards(), goal);
       }
     }
   }
