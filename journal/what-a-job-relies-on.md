@@ -31,4 +31,16 @@ A document that matches at 16 looks in a row, and is rewritten during each, is t
 
 ## Cost
 
-A job no longer begins while the controllers are away. One with `max_docs` runs on one thread.
+A job no longer begins while the controllers are away. One with `max_docs` runs on one thread. A reindex with a query makes one more search and one more read for each batch.
+
+These are seconds for 40,000 small documents, with three nodes on four cores of a busy machine. Each is a single run.
+
+| job | `5c2822c0` | now |
+| --- | --- | --- |
+| A whole reindex | 3.3, 2.0 | 4.1, 3.1 |
+| A reindex with a query | 4.9, 4.0 | 15.6, 17.8, and 6.3 on a new cluster |
+| An update by query | 5.7, 10.2 | 4.5, 10.9 |
+| A delete by query | 2.4, 0.9 | 1.7, 1.5 |
+| A takedown by query | 1.4, 0.7 | 1.7, 1.2 |
+
+The spread of the second row is unexplained. In its quick run most of the time went to the target's writes.

@@ -6,4 +6,23 @@
 
 **Why it is not fixed.** Only a write to the client would show HAProxy the hang-up, and a single put has nothing to send before its status. An interim response [breaks nginx and the released Java client](a-clients-own-gaps-get-its-put-a-429.md). A bulk could be probed, but with no sign of a wait every bulk would have to be, for 0.8 s each, and a put would still be open to it. The manual did not name this case among what no server can know, and now does. External versions prevent it, and it cannot undo a takedown.
 
+**Checked by** the developer of the jobs' fixes, a model, who did not write the above. A plain socket stood behind HAProxy 2.6.12 with `maxconn 1`, and recorded what came of a queued put.
+
+| the client | by default | with `option abortonclose` |
+| --- | --- | --- |
+| Waits | The put, and no close within 2 s | The same |
+| Closes, or resets | The same bytes, and no close within 2 s | Nothing |
+| Sends `Expect: 100-continue`, and closes | Nothing | Nothing |
+
+**The argument stands for a node.** "Delete, then put" and "put, give up, delete, and the proxy forwards" give every node the same input, and need opposite results. These were weighed too:
+
+| idea | why it is no fix |
+| --- | --- |
+| Refuse a put of an id that was written lately, now that replicas tell a version's age | It refuses an ordinary delete and put, and nothing bounds the proxy's wait. |
+| Answer 429 once, or redirect, so that only a live client gets through | Two abandoned tries pass the first. Both fail any program that does not send again. |
+| Have the Java client reset its connection | HAProxy forwards the put all the same. |
+
+**Two parts claim too much.** A client can protect its own puts from this proxy with `Expect: 100-continue`, which the manual now says. The Java client does not send it: that costs each put a round trip, and helps neither a delete nor behind a proxy that answers it itself.
+And probing every bulk is possible, so that is declined for its cost, and because a proxy that reads the whole answer first would pass the probe.
+
 **Test.** `HangUpTest.aPutThatAProxyHeldWhileItsClientGaveUpDoesNotUndoADelete`, which is expected to fail.
