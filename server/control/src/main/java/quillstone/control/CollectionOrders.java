@@ -10,6 +10,7 @@ import quillstone.control.state.ClusterState;
 import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.Command;
 import quillstone.control.status.ClusterStatus;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardMap.Copyset;
@@ -66,8 +67,22 @@ public record CollectionOrders(ControlClient client, Requester requester) {
 
   /** Gives whether it took effect. Either way, the client then knows the catalog that it met. */
   public CompletableFuture<Boolean> remap(CollectionCommand.Remap remap) {
+    return tookEffect(withinHeap(remap));
+  }
+
+  /** The same for fields that were acknowledged once, which no limit keeps out. */
+  public CompletableFuture<Boolean> recoverFields(CollectionCommand.Remap remap) {
+    return tookEffect(new Command.OnCollections(remap));
+  }
+
+  private Command withinHeap(CollectionCommand command) {
+    boolean understood = client.state().featureVersion() >= FeatureVersion.PROVENANCE;
+    return new Command.OnCollections(command, understood ? client.heapBytes() : 0);
+  }
+
+  private CompletableFuture<Boolean> tookEffect(Command remap) {
     return client
-        .order(new Command.OnCollections(remap), PATIENCE_NANOS)
+        .order(remap, PATIENCE_NANOS)
         .thenApply(
             receipt ->
                 !((ShardOutcome.Changed) Operator.accepted(receipt).outcome()).shards().isEmpty());
@@ -75,7 +90,7 @@ public record CollectionOrders(ControlClient client, Requester requester) {
 
   private CompletableFuture<Controllers.Receipt> order(CollectionCommand command) {
     return client
-        .orderOnce(new Command.OnCollections(command), requester, PATIENCE_NANOS)
+        .orderOnce(withinHeap(command), requester, PATIENCE_NANOS)
         .thenApply(Operator::accepted);
   }
 

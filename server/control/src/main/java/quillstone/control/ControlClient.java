@@ -69,6 +69,7 @@ public final class ControlClient implements Controllers {
   private volatile Supplier<? extends @Nullable Fitness> fitness = () -> null;
   private volatile List<NodeId> unreached = List.of();
   private volatile LogPosition logEnd = LogPosition.START;
+  private volatile long heapBytes;
   private long beats;
 
   /** Whether an operator has accepted the loss of the state that this node holds. */
@@ -160,6 +161,15 @@ public final class ControlClient implements Controllers {
   @Override
   public void reportLogEnd(LogPosition end) {
     logEnd = end;
+  }
+
+  /** Tells the controllers this node's heap, by which they limit the catalog. */
+  public void reportHeap(long bytes) {
+    heapBytes = bytes;
+  }
+
+  long heapBytes() {
+    return heapBytes;
   }
 
   /** Names what this node is waiting for, for the status. It is asked before each heartbeat. */
@@ -297,7 +307,8 @@ public final class ControlClient implements Controllers {
             link.controllers(),
             problems(),
             fitness.get(),
-            unreached));
+            unreached,
+            heapBytes));
     memory.keep(copy.memory(), this::joinIfListed);
     beats++;
     loop.schedule(nanosUntilNextBeat(), this::beat);

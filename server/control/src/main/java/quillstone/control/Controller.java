@@ -190,7 +190,7 @@ public final class Controller {
     }
     NodeId leader = consensus.leader();
     if (leads()) {
-      proposals.add(submit.order());
+      proposals.add(attendance.withSmallestHeap(submit.order()));
     } else if (firstHand && leader != null && !leader.equals(self)) {
       // The node may be cut off from the leader alone.
       forwards.send(leader, submit);

@@ -45,6 +45,7 @@ import quillstone.store.state.NotHeldException;
  */
 public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
   private final OpenCollections open;
+  private final long restingBytes;
   private final CachedUnion whole;
   private final CachedUnion incomplete;
   private final ErasureTurns erasures;
@@ -63,6 +64,7 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
       IndexSettings settings,
       MeterRegistry meters)
       throws IOException {
+    restingBytes = settings.store().restingBytes();
     open = new OpenCollections(folder, catalogs, gate, settings, meters);
     whole = new CachedUnion(open, SegmentStore::shards);
     incomplete = new CachedUnion(open, SegmentStore::incomplete);
@@ -284,7 +286,9 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
 
   @Override
   public double memoryFill() {
-    return open.all().stream().mapToDouble(index -> index.store().memoryFill()).sum();
+    return Math.max(
+        open.all().stream().mapToDouble(index -> index.store().memoryFill()).sum(),
+        (double) sum(SegmentStore::restingBytes) / restingBytes);
   }
 
   /** Stops as a crash would: what was applied since the last commits is left to the log. */

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
+import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.runtime.DiskGate;
@@ -54,6 +55,7 @@ class IndexRouterTest {
   private final MeterRegistry meters = new SimpleMeterRegistry();
   private volatile CollectionCatalog catalog = catalogOf(ShardSet.EMPTY, List.of(FIRST, LATE));
   private @Nullable IndexRouter router;
+  private long bufferBytes = BUFFER_BYTES;
   private long clock;
 
   @AfterEach
@@ -254,10 +256,65 @@ class IndexRouterTest {
     assertThat(all).allSatisfy(collection -> assertThat(hits(index, collection)).hasSize(1));
   }
 
+  @ParameterizedTest(name = "only deletes: {0}")
+  @ValueSource(booleans = {true, false})
+  void batchesThatMixManyCollectionsKeepWithinTheHeapForWrites(boolean deletes) throws IOException {
+    List<CollectionSpec> all =
+        IntStream.range(0, 40)
+            .mapToObj(i -> new CollectionSpec("c" + i, 1, Mapping.DEFAULT, i))
+            .toList();
+    catalog = catalogOf(ShardSet.EMPTY, all);
+    IndexRouter index = start();
+    for (int round = 0; round < 15; round++) {
+      var batch = new ArrayList<Change>();
+      for (int i = 0; i < 2000; i++) {
+        Change put = put(all.get(i % all.size()), round + "-" + i, "w" + i);
+        batch.add(deletes ? new Change(put.key(), put.version(), new byte[0]) : put);
+      }
+      index.apply(batch).join();
+
+      assertThat(meters.get("quillstone.index.recent.bytes").gauge().value())
+          .isLessThan(1.5 * BUFFER_BYTES);
+      assertThat(index.heads(List.of(batch.getLast().key())).join())
+          .containsExactly(batch.getLast().head());
+    }
+  }
+
+  @Test
+  void putsMustStopOnceTheFieldsOfAllShardsFillTheirShareOfTheHeap() throws IOException {
+    List<String> names = IntStream.range(0, 1000).mapToObj(i -> "f" + i).toList();
+    var fields = names.stream().map(name -> Mapping.Field.of(name, Mapping.Type.KEYWORD)).toList();
+    catalog =
+        catalogOf(
+            ShardSet.EMPTY,
+            List.of(new CollectionSpec("wide", 2200, new Mapping(fields, 1.2f, 0.75f))));
+    byte[] source =
+        names.stream()
+            .map(name -> "\"" + name + "\":1")
+            .collect(joining(",", "{", "}"))
+            .getBytes(UTF_8);
+    bufferBytes = 128 << 20;
+    IndexRouter index = start();
+    assertThat(index.memoryFill()).isZero();
+
+    var version = new Version(false, 0, new Stamp(1, 1, 0));
+    index
+        .apply(
+            IntStream.range(0, 2200)
+                .mapToObj(shard -> new Change(new Key(shard, "d" + shard), version, source))
+                .toList())
+        .join();
+    assertThat(index.memoryFill()).isGreaterThan(1);
+
+    index.checkpoint().join();
+    index.drop(catalog.shards()).join();
+    assertThat(index.memoryFill()).isLessThan(0.1);
+  }
+
   private IndexRouter start() throws IOException {
     boolean first = router == null;
     close();
-    var store = new StoreSettings(1, 1, 1, 1, BUFFER_BYTES, 32 << 20, Duration.ofHours(1));
+    var store = new StoreSettings(1, 1, 1, 1, bufferBytes, 32 << 20, Duration.ofHours(1));
     router =
         new IndexRouter(
             folder,

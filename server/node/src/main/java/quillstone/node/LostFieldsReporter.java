@@ -18,7 +18,7 @@ record LostFieldsReporter(Loop loop, IndexRouter index, CollectionOrders orders)
   void report() {
     var given =
         index.withLostFields().stream()
-            .map(it -> orders.remap(new Remap(it.id(), it.revision(), it.spec().mapping())))
+            .map(it -> orders.recoverFields(new Remap(it.id(), it.revision(), it.spec().mapping())))
             .toArray(CompletableFuture<?>[]::new);
     loop.when(CompletableFuture.allOf(given), _ -> pause(), _ -> pause());
   }

@@ -365,6 +365,11 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     return PoolStatus.fillOf(settings.pool(), state.peek().files());
   }
 
+  /** The heap of its segments and its fields' totals, which no flush gives back. */
+  public long restingBytes() {
+    return state.totalsBytes() + files.heapBytes();
+  }
+
   public long bufferedBytes() {
     return state.bufferedBytes();
   }

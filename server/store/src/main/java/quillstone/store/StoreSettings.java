@@ -30,6 +30,8 @@ public record StoreSettings(
   /** It leaves four hours of the promised day for the rewriting. */
   private static final Duration DEAD_TEXT_AGE = Duration.ofHours(20);
 
+  private static final long MIN_RESTING_BYTES = 16 << 20;
+
   public static final Duration BAD_SECTOR_AGE = Duration.ofSeconds(30);
 
   public StoreSettings(
@@ -59,6 +61,11 @@ public record StoreSettings(
     if (upkeepShare <= 0 || upkeepShare > 1) {
       throw new IllegalArgumentException("the share of upkeep must be above 0 and at most 1");
     }
+  }
+
+  /** Puts are refused once the stores' {@link SegmentStore#restingBytes} come to so much. */
+  public long restingBytes() {
+    return Math.max(MIN_RESTING_BYTES, mergeBytes);
   }
 
   public StoreSettings withPool(BlockPool other) {

@@ -152,7 +152,8 @@ final class Script {
                     beat.controllers(),
                     beat.problems(),
                     beat.fitness(),
-                    beat.unreached())
+                    beat.unreached(),
+                    beat.heapBytes())
                 : message);
   }
 

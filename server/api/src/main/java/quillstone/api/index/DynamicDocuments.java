@@ -2,6 +2,7 @@ package quillstone.api.index;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import quillstone.api.mapping.PutValidator;
 import quillstone.model.document.Documents;
@@ -44,11 +45,19 @@ record DynamicDocuments(Documents documents, CollectionAccess access, Collection
                     failure == null || !access.catalog().isCurrent(collection)
                         ? CHANGED
                         : new Outcome.Refused(
-                            Outcome.Reason.NO_MAJORITY,
+                            reasonOf(failure),
                             "the document's new fields could not be added: "
                                 + failure.getMessage()));
     // The others need no controller, and there may be takedowns among them.
     return PartialWrites.write(
         documents, writes, terms, write -> !PutValidator.awaitsFields(write), refusal);
+  }
+
+  /** The controllers reject new fields only if the nodes have no room for them. */
+  private static Outcome.Reason reasonOf(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof IllegalArgumentException
+        ? Outcome.Reason.DISK_FULL
+        : Outcome.Reason.NO_MAJORITY;
   }
 }

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlSettings;
 import quillstone.control.log.Position;
 import quillstone.control.shards.ShardLedger;
+import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
 import quillstone.control.status.Fitness;
+import quillstone.control.wire.Order;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
@@ -35,6 +37,7 @@ public final class Attendance {
     final Map<NodeId, Long> silentSinceRoll = new TreeMap<>();
 
     final List<NodeId> unreached;
+    final long heapBytes;
     final long heardAtRoll;
     Position known;
 
@@ -58,6 +61,7 @@ public final class Attendance {
             peer, earlier == null ? roll : earlier.silentSinceRoll.getOrDefault(peer, roll));
       }
       unreached = heartbeat.unreached();
+      heapBytes = heartbeat.heapBytes();
       known = heartbeat.known();
       heardAtRoll = roll;
     }
@@ -88,6 +92,20 @@ public final class Attendance {
   /** In order of name. */
   public List<Member> alive() {
     return attendees.values().stream().filter(this::isAlive).map(a -> a.member).toList();
+  }
+
+  /** The order, with the smallest heap of any node, present or away, in place of its sender's. */
+  public Order withSmallestHeap(Order order) {
+    if (!(order.command() instanceof Command.OnCollections change)) {
+      return order;
+    }
+    long smallest =
+        attendees.values().stream()
+            .mapToLong(attendee -> attendee.heapBytes)
+            .filter(bytes -> bytes > 0)
+            .reduce(change.heapBytes(), Math::min);
+    return new Order(
+        order.ticket(), new Command.OnCollections(change.command(), smallest), order.basis());
   }
 
   /** The ends of the nodes' logs that lie past what the ledger has. */

@@ -79,7 +79,16 @@ public sealed interface Command {
   @Tag(-7463)
   record OnShards(ShardCommand command) implements Command {}
 
-  /** Creates, deletes or joins collections. */
+  /**
+   * Creates, deletes or joins collections.
+   *
+   * @param heapBytes it is rejected if it grows the catalog past what a node with so much heap can
+   *     hold. 0 sets no limit
+   */
   @Tag(50)
-  record OnCollections(CollectionCommand command) implements Command {}
+  record OnCollections(CollectionCommand command, @Added(1) long heapBytes) implements Command {
+    public OnCollections(CollectionCommand command) {
+      this(command, 0);
+    }
+  }
 }

@@ -144,8 +144,17 @@ public record Ledger(
       case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
       case Command.Forget(NodeId node) -> forget(node);
       case Command.OnShards(ShardCommand onShards) -> applyToShards(onShards);
-      case Command.OnCollections(CollectionCommand change) -> applyToCatalog(change, era);
+      case Command.OnCollections change -> applyWithinHeap(change, era);
     };
+  }
+
+  private Applied applyWithinHeap(Command.OnCollections change, long era) {
+    Applied applied = applyToCatalog(change.command(), era);
+    String objection =
+        change.heapBytes() == 0
+            ? null
+            : CatalogHeap.objectionTo(catalog(), applied.ledger().catalog(), change.heapBytes());
+    return objection == null ? applied : rejected(objection);
   }
 
   /** This ledger with every view above any that the lost entries of an earlier era gave out. */

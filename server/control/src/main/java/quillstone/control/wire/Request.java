@@ -29,6 +29,7 @@ public sealed interface Request {
    * @param problems what the node knows of that keeps health from green
    * @param fitness null unless the node holds replicas
    * @param unreached the data nodes that this coordinator's writes do not reach
+   * @param heapBytes the node's heap, or 0 if it does not say
    */
   @Tag(1)
   record Heartbeat(
@@ -41,7 +42,8 @@ public sealed interface Request {
       List<NodeId> controllers,
       List<HealthProblem> problems,
       @Added(1) @Nullable Fitness fitness,
-      @Added(2) List<NodeId> unreached)
+      @Added(2) List<NodeId> unreached,
+      @Added(3) long heapBytes)
       implements Request {}
 
   /** Asks how far the log may be committed. */

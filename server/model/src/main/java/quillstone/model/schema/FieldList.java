@@ -1,5 +1,6 @@
 package quillstone.model.schema;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import java.util.AbstractList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,9 @@ import quillstone.model.schema.Mapping.Field;
 
 /** A mapping's fields, which can also be found by name. It never changes. */
 final class FieldList extends AbstractList<Field> implements RandomAccess {
+  /** A node decodes every mapping anew at each change of the catalog, and its parts keep them. */
+  private static final Interner<FieldList> IN_USE = Interner.newWeakInterner();
+
   private final List<Field> fields;
   private final Map<String, Integer> numbers = new HashMap<>();
 
@@ -20,7 +24,7 @@ final class FieldList extends AbstractList<Field> implements RandomAccess {
   }
 
   static FieldList of(List<Field> fields) {
-    return fields instanceof FieldList known ? known : new FieldList(fields);
+    return fields instanceof FieldList known ? known : IN_USE.intern(new FieldList(fields));
   }
 
   int numberOf(String name) {

@@ -183,7 +183,7 @@ final class Duties {
     var alarms = new ArrayList<>(local.keptLogs.alarms());
     if (local.watermark.isMemoryFull()) {
       alarms.add(
-          "the index's dictionaries, columns and ids nearly fill the node's memory, so puts are refused and moves to it wait. Give it more memory or a smaller heap, or add nodes");
+          "the index's dictionaries, columns and ids nearly fill the node's memory, or its segments and its shards' fields their share of the heap, so puts are refused and moves to it wait. Give it more of that, or add nodes");
     }
     if (local.watermark.isDiskFull()) {
       alarms.add("the disk is nearly full, so puts are refused and moves to it wait");

@@ -38,6 +38,9 @@ public final class SegmentFile implements VersionSource {
   /** It differs from 5 only in that no row has the later flags of {@link VersionCodec}. */
   static final int OLDEST_VERSION = 4;
 
+  /** The objects that any open file has. */
+  private static final int FIXED_HEAP_BYTES = 4 << 10;
+
   private final String name;
   private final IOSupplier<ByteSource> opener;
   private final Mapping mapping;
@@ -110,6 +113,11 @@ public final class SegmentFile implements VersionSource {
 
   public long bytes() {
     return file.size();
+  }
+
+  /** About the heap that it takes while it is open. */
+  public long heapBytes() {
+    return FIXED_HEAP_BYTES + (index == null ? 0 : index.heapBytes()) + dictionary().bytes().length;
   }
 
   /** How many versions it has. */

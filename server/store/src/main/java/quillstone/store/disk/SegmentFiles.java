@@ -93,6 +93,11 @@ public final class SegmentFiles implements AutoCloseable {
     mapping = later;
   }
 
+  /** About the heap that the open files take. */
+  public long heapBytes() {
+    return all().stream().mapToLong(SegmentFile::heapBytes).sum();
+  }
+
   public BlockPool pool() {
     return pool;
   }

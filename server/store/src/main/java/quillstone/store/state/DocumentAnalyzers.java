@@ -28,8 +28,11 @@ final class DocumentAnalyzers {
       return 31 * System.identityHashCode(latest) + addedFields;
     }
 
+    /** It may be the last to hold the mapping. But the widest must still be kept. */
     int heapBytes() {
-      return (int) Math.min(MAX_BYTES / 4, BYTES_PER_FIELD * (latest.fields().size() + 2L));
+      long chars = (long) latest.analysisSettings().length() + latest.rules().options().length();
+      return (int)
+          Math.min(MAX_BYTES / 4, BYTES_PER_FIELD * (latest.fields().size() + 2L) + 4 * chars);
     }
   }
 

@@ -49,6 +49,12 @@ public final class Merger implements AutoCloseable {
   private static final long SLOWING_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_SLOWING_STEPS = 20;
 
+  /** Once the node's segments take this part of their heap, any two that are alike are merged. */
+  private static final double CROWDED_FILL = 0.5;
+
+  /** From this part on, flushes are delayed, by all the steps once that heap is full. */
+  private static final double SLOWING_FILL = 0.75;
+
   /** A receiver has mostly asked for its next stream by then. */
   private static final long BETWEEN_EXPORTS_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -72,6 +78,8 @@ public final class Merger implements AutoCloseable {
   private final Workers helpers;
 
   private final RewriteHeap heap;
+  private final SegmentHeap segmentHeap;
+  private final long restingBytes;
   private final Counter versionsWritten;
   private final Set<SegmentFile> claimed = new HashSet<>();
   private final MergeFailures failures = new MergeFailures();
@@ -105,6 +113,9 @@ public final class Merger implements AutoCloseable {
     helpers = new Workers("index-merge-part", settings.applyThreads());
     StoreCommons.Share commons = StoreCommons.current();
     heap = commons == null ? new RewriteHeap() : commons.rewriteHeap();
+    segmentHeap = commons == null ? new SegmentHeap() : commons.segmentHeap();
+    segmentHeap.add(files);
+    restingBytes = settings.restingBytes();
     deadTextMillis = settings.deadTextAge().toMillis();
     limit = MergeLimit.large(settings.mergeBytes());
     smallLimit = MergeLimit.small(settings.mergeBytes());
@@ -213,8 +224,9 @@ public final class Merger implements AutoCloseable {
 
   /** Rests a while if merges are far behind. */
   void yieldToBacklog() {
-    LockSupport.parkNanos(
-        Math.clamp(backlog() - SLOWING_BACKLOG, 0, MAX_SLOWING_STEPS) * SLOWING_STEP_NANOS);
+    double crowding = (heapFill() - SLOWING_FILL) / (1 - SLOWING_FILL);
+    double steps = Math.max(backlog() - SLOWING_BACKLOG, crowding * MAX_SLOWING_STEPS);
+    LockSupport.parkNanos((long) (Math.clamp(steps, 0, MAX_SLOWING_STEPS) * SLOWING_STEP_NANOS));
   }
 
   @Override
@@ -222,6 +234,11 @@ public final class Merger implements AutoCloseable {
     anySize.close();
     smallOnly.close();
     helpers.close();
+    segmentHeap.remove(files);
+  }
+
+  private double heapFill() {
+    return (double) segmentHeap.bytes() / restingBytes;
   }
 
   private Choice rested(Choice choice) {
@@ -426,6 +443,9 @@ public final class Merger implements AutoCloseable {
 
   private synchronized int fanIn() {
     boolean quiet = writes.isQuiet(System.nanoTime(), state.changeCount(), state.fill() >= 1);
+    if (heapFill() >= CROWDED_FILL) {
+      return MergePolicy.QUIET_FAN_IN;
+    }
     if (pace.isSearched() && searches.coversAny()) {
       return COVERED_FAN_IN;
     }

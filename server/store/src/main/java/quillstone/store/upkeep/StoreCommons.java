@@ -28,6 +28,7 @@ public final class StoreCommons implements AutoCloseable {
   private final Map<String, ScheduledThreadPoolExecutor> pools = new ConcurrentHashMap<>();
   private final AtomicLong lastSearchNanos = Pace.noSearchYet();
   private final RewriteHeap rewriteHeap = new RewriteHeap();
+  private final SegmentHeap segmentHeap = new SegmentHeap();
   private final AtomicInteger stores = new AtomicInteger();
   private final BufferBudget buffers;
 
@@ -56,6 +57,10 @@ public final class StoreCommons implements AutoCloseable {
 
     BufferBudget buffers() {
       return buffers;
+    }
+
+    SegmentHeap segmentHeap() {
+      return segmentHeap;
     }
 
     RewriteHeap rewriteHeap() {

@@ -76,6 +76,11 @@ record Extremes(Set<Limit> limits) {
     return has(Limit.TAKEDOWNS) ? 100_000 : 3;
   }
 
+  /** Puts take the indices in turn, and takedowns a few at a time. */
+  int indexOfTakedown(int number, int indices) {
+    return number / 50 % indices;
+  }
+
   String takedownId(int number) {
     return (number + "-".repeat(512)).substring(0, 512);
   }
@@ -126,7 +131,7 @@ record Extremes(Set<Limit> limits) {
     var random = new Random(seed);
     var parser = new SourceParser(mapping());
     var sources = new ArrayList<String>();
-    int words = has(Limit.SIZE) ? (int) (heapBytes / 40 / 5) : 200;
+    int words = has(Limit.SIZE) ? (int) (heapBytes / 40 / 5) : has(Limit.INDICES) ? 2000 : 200;
     for (long terms = 0; sources.size() < 3 || terms < TERMS; ) {
       String source = source(words, random);
       try {

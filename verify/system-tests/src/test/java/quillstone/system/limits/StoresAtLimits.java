@@ -142,16 +142,19 @@ final class StoresAtLimits {
   }
 
   private Change put(int number) {
-    return change(number, "d" + number, false, sources.get(number));
+    return change(number % collections.size(), "d" + number, false, sources.get(number));
   }
 
   private Change takedown(int number) {
     return change(
-        number, extremes.takedownId(number), true, "{\"reason\":\"" + extremes.reason() + "\"}");
+        extremes.indexOfTakedown(number, collections.size()),
+        extremes.takedownId(number),
+        true,
+        "{\"reason\":\"" + extremes.reason() + "\"}");
   }
 
-  private Change change(int number, String id, boolean takenDown, String body) {
-    CollectionSpec collection = collections.get(number % collections.size());
+  private Change change(int index, String id, boolean takenDown, String body) {
+    CollectionSpec collection = collections.get(index);
     return new Change(collection.keyOf(id), version(takenDown), body.getBytes(UTF_8));
   }
 

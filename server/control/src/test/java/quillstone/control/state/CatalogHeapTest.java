@@ -1,0 +1,80 @@
+package quillstone.control.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.control.Fleet.dataNodes;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quillstone.control.placement.Layout;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.model.cluster.Member;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
+
+class CatalogHeapTest {
+  private static final List<Member> NODES = dataNodes(3, 3);
+  private static final long SMALL_HEAP = 32 << 20;
+  private static final Mapping WIDE =
+      new Mapping(
+          IntStream.range(0, 1000)
+              .mapToObj(i -> Mapping.Field.of("a_field_" + i, Mapping.Type.KEYWORD))
+              .toList(),
+          1.2f,
+          0.75f);
+
+  private Ledger ledger =
+      Ledger.of(
+              new Command.Found(
+                  1,
+                  new CollectionSpec("archive", 1, WIDE),
+                  false,
+                  NODES,
+                  Layout.place(1, NODES, 1)))
+          .apply(new Command.OnShards(new ShardCommand.TrackHolders()))
+          .ledger();
+
+  @Test
+  void anIndexThatTheNodesCannotHoldIsRefusedUntilAnotherIsDeleted() {
+    for (int i = 1; i < 8; i++) {
+      assertThat(create("c" + i, SMALL_HEAP)).isInstanceOf(ShardOutcome.Changed.class);
+    }
+    assertThat(create("last", SMALL_HEAP)).asString().contains("MB of heap, and one has 32 MB");
+    assertThat(ledger.catalog().named("last")).isNull();
+
+    assertThat(apply(CollectionCommand.Rename.deleting(List.of(1)), 1 << 20))
+        .as("a deletion, even on a heap that is far too small")
+        .isInstanceOf(ShardOutcome.Changed.class);
+    assertThat(create("last", SMALL_HEAP)).isInstanceOf(ShardOutcome.Changed.class);
+  }
+
+  @Test
+  void theCommandsOfEarlierReleasesMeetNoLimit() {
+    for (int i = 1; i < 20; i++) {
+      assertThat(create("c" + i, 0)).isInstanceOf(ShardOutcome.Changed.class);
+    }
+  }
+
+  @Test
+  void theDefaultHeapHoldsAsManyIndicesAndFieldsAsAreAllowed() {
+    for (int i = 2; i < CollectionCatalog.MAX_COLLECTIONS; i++) {
+      var _ = create("c" + i, 0);
+    }
+    assertThat(create("last", 4L << 30)).isInstanceOf(ShardOutcome.Changed.class);
+  }
+
+  private ShardOutcome create(String name, long heapBytes) {
+    return apply(
+        new CollectionCommand.Create(
+            new CollectionSpec(name, 1, WIDE), Layout.place(1, NODES, 1), 0),
+        heapBytes);
+  }
+
+  private ShardOutcome apply(CollectionCommand command, long heapBytes) {
+    Ledger.Applied applied = ledger.apply(new Command.OnCollections(command, heapBytes));
+    ledger = applied.ledger();
+    return applied.outcome();
+  }
+}
