@@ -5,12 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.RedactedFailure;
 
 /**
  * Has a node's stores erase in turn, and then removes those of deleted collections. Thread-safe.
  */
 final class ErasureTurns {
+  private static final Logger LOG = LoggerFactory.getLogger(ErasureTurns.class);
+
   private final OpenCollections open;
 
   /** For each index that has erasures under way, what completes once all of those have ended. */
@@ -20,6 +25,7 @@ final class ErasureTurns {
     this.open = open;
   }
 
+  /** One store's failure leaves its own shards, and holds up no other's. */
   CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos) {
     long startNanos = System.nanoTime();
     CompletableFuture<ShardSet> left = completedFuture(ShardSet.EMPTY);
@@ -28,9 +34,18 @@ final class ErasureTurns {
           left.thenCompose(
               earlier ->
                   erase(index, shards, Math.max(1, spareNanos - (System.nanoTime() - startNanos)))
+                      .exceptionally(failure -> failed(index, failure).intersect(shards))
                       .thenApply(earlier::union));
     }
-    return left;
+    return left.thenCompose(ofStores -> open.removeFolders(shards).thenApply(ofStores::union));
+  }
+
+  private static ShardSet failed(CollectionIndex index, Throwable failure) {
+    LOG.warn(
+        "Could not erase in the index {}: {}",
+        index.spec().name(),
+        RedactedFailure.describe(failure));
+    return index.shards();
   }
 
   /** A pass and a purge may overlap, so one that is to close the store waits for the others. */

@@ -6,8 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -56,6 +58,9 @@ final class OpenCollections implements AutoCloseable {
   /** Makes every change to the list, once the node has started. */
   private final Workers opener = new Workers("index-open", 1);
 
+  /** By their first shards, the shards of the deleted collections whose folders are still there. */
+  private final Map<Integer, ShardSet> unremoved = new ConcurrentHashMap<>();
+
   private final List<Path> unknown = new CopyOnWriteArrayList<>();
   private volatile Listed listed = new Listed(List.of());
   private volatile @Nullable CollectionCatalog followed;
@@ -92,7 +97,9 @@ final class OpenCollections implements AutoCloseable {
     present.add(0);
     for (int first : present) {
       if (catalog.dropped().contains(first)) {
-        folders.remove(first);
+        // Nothing says any more where its shards ended.
+        unremoved.put(first, ShardSet.range(first, catalog.dropped().nextAbsent(first)));
+        removeFolder(first);
       } else if (catalog.ownerOf(first) == null) {
         unknown.add(folders.of(first));
       }
@@ -175,11 +182,19 @@ final class OpenCollections implements AutoCloseable {
     return opener.run(
         () -> {
           if (all().contains(index)) {
+            unremoved.put(index.spec().firstShard(), index.shards());
             listed = new Listed(all().stream().filter(other -> !other.equals(index)).toList());
             index.store().close();
-            folders.remove(index.spec().firstShard());
-            LOG.info("Removed the files of the deleted index {}", index.spec().name());
           }
+        });
+  }
+
+  /** Removes the folders of closed stores, and gives those of the shards that still have one. */
+  CompletableFuture<ShardSet> removeFolders(ShardSet shards) {
+    return opener.call(
+        () -> {
+          unremoved.keySet().forEach(this::removeFolder);
+          return ShardSet.unionOf(List.copyOf(unremoved.values()), shards::intersect);
         });
   }
 
@@ -218,6 +233,16 @@ final class OpenCollections implements AutoCloseable {
     searchThreads.close();
     all().forEach(index -> index.store().close());
     commons.close();
+  }
+
+  private void removeFolder(int firstShard) {
+    try {
+      folders.remove(firstShard);
+      unremoved.remove(firstShard);
+      LOG.info("Removed the files of a deleted index from {}", folders.of(firstShard));
+    } catch (IOException e) {
+      LOG.warn("Could not remove a deleted index, and will try again: {}", e.toString());
+    }
   }
 
   private void open(CollectionSpec spec) throws IOException {

@@ -19,12 +19,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.engine.fault.Fault;
+import quillstone.engine.fault.FaultyDisk;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
@@ -43,6 +46,7 @@ import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.store.ShardSearcher;
 import quillstone.store.StoreSettings;
+import quillstone.store.disk.DecodedFiles;
 import quillstone.store.state.FieldsUnknownException;
 
 class IndexRouterTest {
@@ -217,6 +221,53 @@ class IndexRouterTest {
     assertThat(erasures)
         .allSatisfy(left -> assertThat(left).succeedsWithin(1, MINUTES).isEqualTo(ShardSet.EMPTY));
     assertThat(folder.toFile().list()).containsExactly("collection-" + LATE.firstShard());
+  }
+
+  @Test
+  void aStoreThatFailsToEraseHoldsUpNoOther() throws IOException {
+    var middle = new CollectionSpec("briefs", 1, Mapping.DEFAULT, 5);
+    catalog = catalogOf(ShardSet.EMPTY, List.of(FIRST, middle, LATE));
+    IndexRouter index = start();
+    Change sealed = put(LATE, "1", "habeas");
+    index.apply(List.of(sealed)).join();
+    index.checkpoint().join();
+    index
+        .apply(
+            List.of(
+                new Change(
+                    sealed.key(),
+                    new Version(true, 0, new Stamp(1, ++clock, 0)),
+                    "{}".getBytes(UTF_8))))
+        .join();
+    IOUtils.rm(folder.resolve("collection-5"));
+
+    assertThat(index.erase(ShardSet.ALL, 0).join()).isEqualTo(middle.shards());
+    assertThat(DecodedFiles.text(folder)).doesNotContain("habeas");
+  }
+
+  @Test
+  void aDeletedCollectionIsNotErasedUntilItsFolderCanBeRemoved() throws IOException {
+    var disk = new FaultyDisk();
+    Path real = folder;
+    folder = disk.mount(real);
+    IndexRouter index = start();
+    catalog = catalogOf(LATE.shards(), List.of(FIRST));
+    index.drop(LATE.shards()).join();
+    disk.inject(
+        (call, name, _, _) -> {
+          if (call == Fault.Call.UNLINK && name.equals("manifest")) {
+            throw new IOException("Input/output error");
+          }
+        });
+
+    assertThat(index.erase(ShardSet.ALL, 0).join()).isEqualTo(LATE.shards());
+    assertThat(index.erase(ShardSet.ALL, 0).join()).isEqualTo(LATE.shards());
+    index = start();
+    assertThat(index.erase(ShardSet.ALL, 0).join()).isEqualTo(LATE.shards());
+
+    disk.inject(Fault.NONE);
+    assertThat(index.erase(ShardSet.ALL, 0).join()).isEmpty();
+    assertThat(real.resolve("collection-" + LATE.firstShard())).doesNotExist();
   }
 
   @Test

@@ -170,8 +170,8 @@ public final class FaultyDisk extends FileSystemProvider {
   }
 
   @Override
-  public void createDirectory(Path folder, FileAttribute<?>... attributes) {
-    throw new UnsupportedOperationException();
+  public void createDirectory(Path folder, FileAttribute<?>... attributes) throws IOException {
+    Files.createDirectory(FaultyPaths.unwrap(folder));
   }
 
   @Override
@@ -190,8 +190,8 @@ public final class FaultyDisk extends FileSystemProvider {
   }
 
   @Override
-  public FileStore getFileStore(Path path) {
-    throw new UnsupportedOperationException();
+  public FileStore getFileStore(Path path) throws IOException {
+    return Files.getFileStore(FaultyPaths.unwrap(path));
   }
 
   @Override

@@ -12,6 +12,7 @@ import quillstone.model.document.Key;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
 import quillstone.replication.replica.PullSteps.Purpose;
+import quillstone.replication.storage.Watermark;
 
 /** Sees to it that this node has each of a peer's heads, or a greater, durable and searchable. */
 final class Backfill {
@@ -79,14 +80,20 @@ final class Backfill {
     }
   }
 
+  /** A turn lasts until the intake has room for more. */
   private void fetch() {
+    talk.endTurn();
     missing.removeIf(this::wasTaken);
     if (missing.isEmpty()) {
       talk.awaitTicket(ticket, onDone);
       return;
     }
     List<Key> keys = missing.stream().limit(KEYS_PER_FETCH).map(Head::key).toList();
-    talk.ask(shards, new Request.Fetch(keys), reply -> take(((Reply.Bodies) reply).changes()));
+    talk.awaitTurn(
+        room == null ? TransferTurns.Cargo.REMOVALS : TransferTurns.Cargo.CHANGES,
+        () ->
+            talk.ask(
+                shards, new Request.Fetch(keys), reply -> take(((Reply.Bodies) reply).changes())));
   }
 
   private void take(List<Change> fetched) {
@@ -95,9 +102,10 @@ final class Backfill {
         room == null
             ? fetched.stream().filter(change -> change.action() != Action.PUT).toList()
             : fetched;
-    if (room != null && !room.admits(changes)) {
+    long putBytes = Watermark.putBytesOf(changes);
+    if (room != null && !room.admits(putBytes)) {
       // A log that leaves no room for its own fold could never be trimmed.
-      room.await(waits++, () -> waited(fetched));
+      awaitRoom(room, fetched.size(), putBytes);
       return;
     }
     long bytes = 0;
@@ -114,13 +122,19 @@ final class Backfill {
         shards, changes, kept -> talk.ifOpen(() -> log(kept, fetchedBytes)), talk::fail);
   }
 
-  private void waited(List<Change> fetched) {
-    // Puts that have been removed since need no room any more.
-    if (missing.stream().limit(fetched.size()).anyMatch(this::wasTaken)) {
-      fetch();
-    } else {
-      take(fetched);
-    }
+  /** It keeps neither the changes nor its turn meanwhile, and then fetches them again. */
+  private void awaitRoom(PullRoom lacking, int count, long putBytes) {
+    talk.endTurn();
+    lacking.await(
+        waits++,
+        () -> {
+          // Puts that have been removed since need no room any more.
+          if (missing.stream().limit(count).anyMatch(this::wasTaken) || lacking.admits(putBytes)) {
+            fetch();
+          } else {
+            awaitRoom(lacking, count, putBytes);
+          }
+        });
   }
 
   private void log(List<Change> changes, long bytes) {

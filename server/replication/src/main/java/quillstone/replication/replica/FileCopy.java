@@ -51,16 +51,32 @@ final class FileCopy {
    */
   static void attempt(
       PullSteps talk, PullRoom room, ShardSet shards, Consumer<Reply.@Nullable Exported> onEnd) {
-    ReplicaContext local = talk.local;
-    ShardSet unrelied =
-        talk.purpose() == PullSteps.Purpose.MOVE
-            ? shards
-            : shards.intersect(local.seating().blank());
+    if (!replaceable(talk, shards).contains(shards.next(0))) {
+      onEnd.accept(null);
+      return;
+    }
+    Consumer<Reply.@Nullable Exported> end =
+        copied -> {
+          talk.endTurn();
+          onEnd.accept(copied);
+        };
+    talk.awaitTurn(TransferTurns.Cargo.FILES, () -> new FileCopy(talk, room, end).begin(shards));
+  }
+
+  private static ShardSet replaceable(PullSteps talk, ShardSet shards) {
     // A kept file of the log may give a shard changes at any time.
-    if (unrelied.contains(shards.next(0)) && local.keptLogs.gone().isDone()) {
-      talk.awaitTicket(
-          local.intake.ticketOfAllTaken(),
-          () -> new FileCopy(talk, room, onEnd).findEmpty(unrelied));
+    if (!talk.local.keptLogs.gone().isDone()) {
+      return ShardSet.EMPTY;
+    }
+    return talk.purpose() == PullSteps.Purpose.MOVE
+        ? shards
+        : shards.intersect(talk.local.seating().blank());
+  }
+
+  private void begin(ShardSet shards) {
+    ShardSet unrelied = replaceable(talk, shards);
+    if (unrelied.contains(shards.next(0))) {
+      talk.awaitTicket(local.intake.ticketOfAllTaken(), () -> findEmpty(unrelied));
     } else {
       onEnd.accept(null);
     }

@@ -1,11 +1,9 @@
 package quillstone.replication.replica;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.document.Change;
 import quillstone.replication.replica.PullSteps.Purpose;
 import quillstone.replication.storage.Watermark;
 import quillstone.replication.storage.Watermark.Allowance;
@@ -40,8 +38,8 @@ final class PullRoom {
             talk, shards, (some, heads, next) -> Backfill.runForRemovals(talk, some, heads, next));
   }
 
-  boolean admits(List<Change> changes) {
-    boolean fits = watermark.admitsFromPeer(changes, allowance());
+  boolean admits(long putBytes) {
+    boolean fits = watermark.admitsFromPeer(putBytes, allowance());
     if (fits) {
       searchesInVain = 0;
     }

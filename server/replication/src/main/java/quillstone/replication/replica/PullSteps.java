@@ -42,6 +42,7 @@ final class PullSteps {
   private Loop.@Nullable Timer timer;
   private @Nullable Runnable afterPause;
   private final List<Runnable> onClose = new ArrayList<>();
+  private TransferTurns.@Nullable Lane lane;
   private boolean closed;
 
   PullSteps(ReplicaContext local, NodeId peer, long view, Purpose purpose, Runnable onFailure) {
@@ -79,6 +80,26 @@ final class PullSteps {
           }
         };
     exchange = local.exchanges.open(List.of(peer), scope(shards), () -> request, listener);
+  }
+
+  /** Ends any turn that it has, and goes on in its next. */
+  void awaitTurn(TransferTurns.Cargo cargo, Runnable then) {
+    endTurn();
+    if (closed) {
+      return;
+    }
+    // Background work may be hurried at any time.
+    lane =
+        new TransferTurns.Lane(
+            peer, purpose == Purpose.BACKGROUND ? Purpose.CATCH_UP : purpose, cargo);
+    local.turns.join(lane, this, then);
+  }
+
+  void endTurn() {
+    if (lane != null) {
+      local.turns.leave(lane, this);
+      lane = null;
+    }
   }
 
   private void withdrawAndFail() {
@@ -124,6 +145,7 @@ final class PullSteps {
 
   /** Gives up, after a pause that keeps a lasting failure from spinning. */
   void fail() {
+    endTurn();
     ifOpen(() -> pause(local.settings.followNanos(), onFailure));
   }
 
@@ -134,6 +156,7 @@ final class PullSteps {
 
   void close() {
     closed = true;
+    endTurn();
     onClose.forEach(Runnable::run);
     onClose.clear();
     if (exchange != null) {
@@ -153,6 +176,9 @@ final class PullSteps {
   Exchange abandon(LongConsumer onLateAnswer) {
     Exchange question = requireNonNull(exchange);
     exchange = null;
+    if (lane != null) {
+      local.turns.failWaiting(lane);
+    }
     close();
     question.mute();
     onReply = _ -> onLateAnswer.accept(local.loop.nanos() - askedNanos);

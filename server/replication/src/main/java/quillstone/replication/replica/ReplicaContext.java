@@ -65,6 +65,7 @@ final class ReplicaContext {
   final LostCopies lostCopies;
   final SupersededCopies supersededCopies;
   final PeerPlaces peerPlaces;
+  final TransferTurns turns = new TransferTurns();
   final EarlierOverrides earlierOverrides;
 
   /** The one recovery that may take room for erasure. Two would each count on the same room. */

@@ -59,20 +59,24 @@ final class Shortfall {
     } else if (missing.isEmpty()) {
       next.run();
     } else {
-      talk.ask(
-          shards,
-          new Request.Fetch(
-              missing.stream().limit(Backfill.KEYS_PER_FETCH).map(Head::key).toList()),
-          reply -> {
-            List<Change> fetched = ((Reply.Bodies) reply).changes();
-            for (int i = 0; i < fetched.size(); i++) {
-              // A log names an id once for each write, and only the last is to be stored.
-              if (fetched.get(i).version().equals(missing.get(i).version())) {
-                roomBytes -= fetched.get(i).body().length;
-              }
-            }
-            fetch(shards, missing.subList(fetched.size(), missing.size()), next);
-          });
+      talk.awaitTurn(TransferTurns.Cargo.CHANGES, () -> ask(shards, missing, next));
     }
+  }
+
+  private void ask(ShardSet shards, List<Head> missing, Runnable next) {
+    talk.ask(
+        shards,
+        new Request.Fetch(missing.stream().limit(Backfill.KEYS_PER_FETCH).map(Head::key).toList()),
+        reply -> {
+          talk.endTurn();
+          List<Change> fetched = ((Reply.Bodies) reply).changes();
+          for (int i = 0; i < fetched.size(); i++) {
+            // A log names an id once for each write, and only the last is to be stored.
+            if (fetched.get(i).version().equals(missing.get(i).version())) {
+              roomBytes -= fetched.get(i).body().length;
+            }
+          }
+          fetch(shards, missing.subList(fetched.size(), missing.size()), next);
+        });
   }
 }

@@ -115,12 +115,13 @@ public final class Watermark {
    * the reserve, but not into the last of it, nor into what an erasure must have.
    */
   public boolean admits(List<Change> changes) {
-    return measured == null || admits(changes, measured, leftBytes(LEFT_BY_PUTS, measured));
+    return measured == null
+        || admits(putBytesOf(changes), measured, leftBytes(LEFT_BY_PUTS, measured));
   }
 
   /** Likewise for what a peer has. */
-  public boolean admitsFromPeer(List<Change> changes, Allowance allowance) {
-    return measured == null || admits(changes, measured, leftBytes(allowance, measured));
+  public boolean admitsFromPeer(long putBytes, Allowance allowance) {
+    return measured == null || admits(putBytes, measured, leftBytes(allowance, measured));
   }
 
   /** How much the index may yet grow by what peers have. It may be negative. */
@@ -162,11 +163,15 @@ public final class Watermark {
     return last.space.floorBytes() + (long) (erasureShare * last.erasureBytes);
   }
 
-  private boolean admits(List<Change> changes, Measured last, long leftBytes) {
+  public static long putBytesOf(List<Change> changes) {
     long bytes = 0;
     for (Change change : changes) {
       bytes += change.action() == Action.PUT ? change.body().length : 0;
     }
+    return bytes;
+  }
+
+  private boolean admits(long bytes, Measured last, long leftBytes) {
     boolean fits =
         bytes == 0 || (roomAfter(bytes, last) >= leftBytes && last.memoryFill < MAX_MEMORY_FILL);
     if (!fits || Math.abs(log.bytes() - last.logBytes) > last.space.reserveBytes() / SMALL_PART) {

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.stream.Collectors;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
 import quillstone.index.io.CorruptSectionException;
@@ -70,7 +71,7 @@ public final class Merger implements AutoCloseable {
   private final SegmentFiles files;
   private final Inspector inspector;
   private final Pace pace;
-  private final long deadTextMillis;
+  private final DeadTextClock deadText;
   private final Workers anySize = new Workers("index-merge", 1);
   private final Workers smallOnly = new Workers("index-merge-small", 1);
 
@@ -116,7 +117,7 @@ public final class Merger implements AutoCloseable {
     segmentHeap = commons == null ? new SegmentHeap() : commons.segmentHeap();
     segmentHeap.add(files);
     restingBytes = settings.restingBytes();
-    deadTextMillis = settings.deadTextAge().toMillis();
+    deadText = new DeadTextClock(settings.deadTextAge());
     limit = MergeLimit.large(settings.mergeBytes());
     smallLimit = MergeLimit.small(settings.mergeBytes());
     versionsWritten = meters.counter("quillstone.index.merged.rows");
@@ -269,7 +270,7 @@ public final class Merger implements AutoCloseable {
   private MergePolicy policy(int fanIn, MergeLimit most) {
     long now = System.currentTimeMillis();
     var payoff = new MergePayoff(searches::of, masked -> masked.file().isCrowdedOut());
-    return new MergePolicy(fanIn, most, payoff, now - deadTextMillis, now);
+    return new MergePolicy(fanIn, most, payoff, deadText.expiredBeforeMillis(), now);
   }
 
   private List<MaskedSource> firstToRewrite(
@@ -419,6 +420,12 @@ public final class Merger implements AutoCloseable {
       failures.forgetAllBut(all);
       lastingFailure = failures.lasting(claimed::contains);
       searches.update(snapshot.catalog().maskedFiles(), pace.searches());
+      deadText.update(
+          snapshot.catalog().maskedFiles().stream()
+              .map(MaskedSource::deadSinceMillis)
+              .collect(Collectors.toSet()),
+          System.currentTimeMillis(),
+          System.nanoTime());
       List<MaskedSource> chosen =
           choice.among(free, MergeRoom.of(space, claimedBytes, state.bufferedBytes()));
       for (MaskedSource source : chosen) {

@@ -16,7 +16,7 @@ import quillstone.testkit.HangWatch;
 /** One node's stores, in a process with a small heap. */
 class StoreLimitsTest {
   static Stream<Extremes> extremes() {
-    return Extremes.chosen("GRAMS,COPIES,SHARDS+FIELDS");
+    return Extremes.chosen("GRAMS,COPIES,SHARDS+FIELDS,INDICES+COPIES");
   }
 
   @ParameterizedTest(name = "{0}")
