@@ -78,7 +78,10 @@ class ClusterLimitsTest {
       // Indices with the same fields would share their heap.
       Http.Reply reply =
           http.send(
-              "PUT", "/c" + index + WAIT, definition.replace("\"f0\"", "\"own" + index + "\""));
+              "PUT",
+              "/c" + index + WAIT,
+              definition.replace(
+                  "\"tags\":{", "\"tags\":{\"ignore_above\":" + (100 + index) + ","));
       if (reply.status() != 200) {
         assertThat(reply.status()).as(reply.text()).isEqualTo(400);
         assertThat(reply.text()).contains("MB of heap");
