@@ -90,11 +90,11 @@ class ErasureTest {
     var store = new StoreSettings(2, 2, 2, 0.8, ROOMY, ROOMY, Duration.ofDays(1));
     try (var index =
         new TestIndex(folder, changes.collection, new IndexSettings(2, 1, store), gate)) {
-      // On so small a disk no two of the segments may be merged.
+      // On so small a disk no two of the segments may be merged, even with a third of each dead.
       index.space = new Disk.Space(6 << 20, 6 << 20);
       var random = new Random(1);
       for (int segment = 0; segment < 4; segment++) {
-        String noise = new BigInteger(600_000, random).toString(Character.MAX_RADIX);
+        String noise = new BigInteger(700_000, random).toString(Character.MAX_RADIX);
         index.apply(
             List.of(
                 secret("sealed" + segment, "only"),
