@@ -409,7 +409,7 @@ class SearchApiTest {
         "lenient=true",
         "analyze_wildcard=true",
         "q=court",
-        "expand_wildcards=none"
+        "expand_wildcards=some"
       })
   void refusesAParameterThatWouldHaveNoEffectOnTheBodysQuery(String parameter) throws IOException {
     for (String api : List.of("_search", "_count")) {

@@ -75,18 +75,16 @@ public record AliasApi(Indices indices, Switch aliases) {
 
   private static Response list(Request request, IndexNames names) {
     List<String> asked = request.parameters().list("name");
+    NameList listed = NameList.of(asked);
     Predicate<String> wanted =
-        alias ->
-            IndexNames.permits(request.caller(), alias)
-                && (asked.isEmpty() || fitsAny(asked, alias));
+        alias -> IndexNames.permits(request.caller(), alias) && listed.takes(alias);
     List<CollectionEntry> chosen =
         names.select(IndexSelection.of(request.parameters()), request.caller()).stream()
             .map(Index::entry)
             .filter(entry -> asked.isEmpty() || entry.aliases().keySet().stream().anyMatch(wanted))
             .toList();
     List<String> missing =
-        asked.stream()
-            .filter(name -> !IndexSelection.isPattern(name))
+        listed.spelledOut().stream()
             .filter(
                 name ->
                     !wanted.test(name)
@@ -131,11 +129,13 @@ public record AliasApi(Indices indices, Switch aliases) {
       Options wrapper = Options.of("actions", node);
       String kind = wrapper.onlyOtherKey("action");
       Options options = wrapper.object(kind);
+      var selection =
+          new IndexSelection(
+              String.join(",", oneOrMany(options, "index", "indices")), false, false);
       List<CollectionEntry> chosen =
-          IndexChanges.named(
-              names,
-              new IndexSelection(
-                  String.join(",", oneOrMany(options, "index", "indices")), false, false));
+          kind.equals("remove_index")
+              ? IndexChanges.toDelete(names, selection, request.caller())
+              : IndexChanges.named(names, selection, request.caller());
       actions.addAll(
           switch (kind) {
             case "add" -> additions(chosen, oneOrMany(options, "alias", "aliases"), options);
@@ -177,9 +177,10 @@ public record AliasApi(Indices indices, Switch aliases) {
   private static List<Alias.Action> removals(
       List<CollectionEntry> chosen, List<String> patterns, boolean mustExist) {
     var actions = new ArrayList<Alias.Action>();
+    NameList listed = NameList.of(patterns).forChange();
     for (CollectionEntry entry : chosen) {
       entry.aliases().keySet().stream()
-          .filter(alias -> fitsAny(patterns, alias))
+          .filter(listed::takes)
           .forEach(alias -> actions.add(new Alias.Remove(entry.id(), alias)));
     }
     if (mustExist && actions.isEmpty()) {
@@ -190,7 +191,9 @@ public record AliasApi(Indices indices, Switch aliases) {
 
   private static List<CollectionEntry> inPath(Request request, IndexNames names) {
     return IndexChanges.named(
-        names, new IndexSelection(request.parameters().required("index"), false, false));
+        names,
+        new IndexSelection(request.parameters().required("index"), false, false),
+        request.caller());
   }
 
   private static List<String> oneOrMany(Options options, String one, String many) {
@@ -200,10 +203,6 @@ public record AliasApi(Indices indices, Switch aliases) {
       throw ApiException.malformed(options.describe(one) + " is required");
     }
     return named;
-  }
-
-  private static boolean fitsAny(List<String> patterns, String alias) {
-    return patterns.stream().anyMatch(pattern -> IndexSelection.globOf(pattern).matches(alias));
   }
 
   private static ApiException missing(List<String> aliases) {

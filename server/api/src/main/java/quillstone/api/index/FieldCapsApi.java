@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import quillstone.api.index.IndexResolver.Purpose;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.MappingJson;
 import quillstone.http.Access;
@@ -44,7 +45,8 @@ public record FieldCapsApi(Indices indices) {
     return indices.withLatest(
         names -> {
           List<Index> chosen =
-              names.select(IndexSelection.of(request.parameters()), request.caller());
+              names.resolve(
+                  IndexSelection.of(request.parameters()), Purpose.DESCRIBE, request.caller());
           return CompletableFuture.supplyAsync(
               () -> TreeResponse.of(describe(chosen, patterns, unmapped)), Indices.OFF_LOOP);
         });

@@ -1,5 +1,7 @@
 package quillstone.api.index;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import quillstone.api.mapping.PutValidator;
@@ -46,14 +48,12 @@ public record Index(
     return new Index(entry, other, documents, searches, puts);
   }
 
-  /** What this name and another show together. */
-  Index or(Index other) {
-    if (filter.equals(other.filter)) {
-      return this;
-    }
+  /** What some filtered aliases show together. */
+  Index limitedToAny(Collection<String> filters) {
+    List<String> distinct = filters.stream().distinct().toList();
     return limitedTo(
-        filter.isEmpty() || other.filter.isEmpty()
-            ? ""
-            : "{\"bool\":{\"should\":[" + filter + "," + other.filter + "]}}");
+        distinct.size() == 1
+            ? distinct.getFirst()
+            : "{\"bool\":{\"should\":[" + String.join(",", distinct) + "]}}");
   }
 }

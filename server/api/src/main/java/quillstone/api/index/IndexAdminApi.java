@@ -99,11 +99,7 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
   private CompletableFuture<Response> delete(Request request, IndexNames names) {
     Options.parse("delete index", request.body()).finish();
     IndexSelection selection = IndexSelection.of(request.parameters());
-    if (selection.parts().stream().anyMatch(part -> part.matches("_all|\\*+"))) {
-      throw ApiException.badRequest(
-          "a deletion cannot be undone, so it must name its indices, or a part of their names");
-    }
-    List<Integer> ids = idsOf(names, selection);
+    List<Integer> ids = idsOf(IndexChanges.toDelete(names, selection, request.caller()));
     return IndexChanges.acknowledge(
         ids.isEmpty()
             ? completedFuture(true)
@@ -113,16 +109,18 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
   private CompletableFuture<Response> join(Request request, IndexNames names) {
     Options.parse("lineage", request.body()).finish();
     IndexSelection selection = IndexSelection.of(request.parameters());
-    if (selection.parts().size() < 2
-        || selection.parts().stream().anyMatch(IndexSelection::isPattern)) {
+    List<NameList.Part> parts = selection.names().parts();
+    if (parts.size() < 2 || parts.stream().anyMatch(part -> part.isPattern() || part.excludes())) {
       throw ApiException.badRequest(
           "a join cannot be undone, so it must name two indices or more, and no pattern");
     }
     return IndexChanges.acknowledge(
-        admin.join(idsOf(names, selection), IndexChanges.termsOf(request)));
+        admin.join(
+            idsOf(IndexChanges.named(names, selection, request.caller())),
+            IndexChanges.termsOf(request)));
   }
 
-  private static List<Integer> idsOf(IndexNames names, IndexSelection selection) {
-    return IndexChanges.named(names, selection).stream().map(CollectionEntry::id).toList();
+  private static List<Integer> idsOf(List<CollectionEntry> entries) {
+    return entries.stream().map(CollectionEntry::id).toList();
   }
 }

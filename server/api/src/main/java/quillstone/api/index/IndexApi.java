@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import quillstone.api.index.IndexResolver.Purpose;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.AnalyzeRequest;
 import quillstone.api.mapping.MappingJson;
@@ -70,8 +71,10 @@ public record IndexApi(Indices indices) {
                         completedFuture(
                             answer.apply(
                                 request,
-                                names.select(
-                                    IndexSelection.of(request.parameters()), request.caller())))))
+                                names.resolve(
+                                    IndexSelection.of(request.parameters()),
+                                    Purpose.DESCRIBE,
+                                    request.caller())))))
         .orWith(Access.WRITE)
         .taking(IndexSelection.PARAMETERS)
         .taking(CONTROL_PARAMETERS);

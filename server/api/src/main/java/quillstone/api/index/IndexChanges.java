@@ -2,16 +2,16 @@ package quillstone.api.index;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import quillstone.api.document.Timeouts;
+import quillstone.api.index.IndexResolver.Purpose;
 import quillstone.http.ApiException;
+import quillstone.http.Caller;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.CollectionEntry;
-import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
 
@@ -59,31 +59,16 @@ final class IndexChanges {
    * The indices that a list of their own names and of patterns selects. No alias stands for its
    * indices here.
    */
-  static List<CollectionEntry> named(IndexNames names, IndexSelection selection) {
-    var chosen = new TreeMap<String, CollectionEntry>();
-    for (String part : selection.parts()) {
-      boolean excludes = part.startsWith("-") && !chosen.isEmpty();
-      Glob glob = IndexSelection.globOf(excludes ? part.substring(1) : part);
-      List<CollectionEntry> fitting =
-          names.catalog().entries().stream()
-              .filter(entry -> entry.isListed() && glob.matches(entry.name()))
-              .toList();
-      if (excludes) {
-        fitting.forEach(entry -> chosen.remove(entry.name()));
-      } else if (!names.catalog().withAlias(part).isEmpty()) {
-        throw ApiException.badRequest("[%s] is an alias: name its indices instead".formatted(part));
-      } else if (fitting.isEmpty()
-          && (IndexSelection.isPattern(part)
-              ? !selection.allowNone()
-              : !selection.ignoreUnavailable())) {
-        throw IndexNames.notFound(part);
-      } else {
-        fitting.forEach(entry -> chosen.put(entry.name(), entry));
-      }
+  static List<CollectionEntry> named(IndexNames names, IndexSelection selection, Caller caller) {
+    return names.entries(selection, Purpose.MANAGE, caller);
+  }
+
+  /** The same, for every way to delete indices. */
+  static List<CollectionEntry> toDelete(IndexNames names, IndexSelection selection, Caller caller) {
+    if (selection.names().parts().stream().anyMatch(NameList.Part::fitsEverything)) {
+      throw ApiException.badRequest(
+          "a deletion cannot be undone, so it must name its indices, or a part of their names");
     }
-    if (chosen.isEmpty()) {
-      names.requireConfirmed();
-    }
-    return List.copyOf(chosen.values());
+    return named(names, selection, caller);
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import quillstone.api.index.IndexResolver.Purpose;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.MappingJson;
 import quillstone.http.Access;
@@ -59,8 +60,10 @@ public record IndexEditApi(Indices indices, CollectionAdmin admin) {
                     names ->
                         handler.apply(
                             request,
-                            IndexSelection.of(request.parameters())
-                                .entriesIn(names.catalog(), request.caller()))))
+                            names.entries(
+                                IndexSelection.of(request.parameters()),
+                                Purpose.EDIT,
+                                request.caller()))))
         .taking(IndexChanges.PARAMETERS)
         .taking(IndexSelection.PARAMETERS);
   }

@@ -1,13 +1,11 @@
 package quillstone.api.index;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.index.IndexResolver.Purpose;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
 import quillstone.http.Caller;
@@ -149,7 +147,9 @@ public final class IndexNames {
 
   /** For a call that changes whatever a search of these names finds. */
   public List<Index> toChange(IndexSelection selection, Caller caller) {
-    return toSearch(selection, caller).stream().map(index -> whole(index, caller)).toList();
+    return opened(resolve(selection, Purpose.CHANGE, caller)).stream()
+        .map(index -> whole(index, caller))
+        .toList();
   }
 
   /** The same collection as it is now, under its own name. */
@@ -184,38 +184,41 @@ public final class IndexNames {
             access));
   }
 
-  /** In order of name. It includes an index that has not opened. */
+  /** In order of name. It includes an index that has not opened, or that is shut. */
   public List<Index> select(IndexSelection selection, Caller caller) {
+    return resolve(selection, Purpose.LIST, caller);
+  }
+
+  public List<Index> toSearch(IndexSelection selection, Caller caller) {
+    return opened(resolve(selection, Purpose.SEARCH, caller));
+  }
+
+  List<CollectionEntry> entries(IndexSelection selection, Purpose purpose, Caller caller) {
+    return resolve(selection, purpose, caller).stream().map(Index::entry).toList();
+  }
+
+  List<Index> resolve(IndexSelection selection, Purpose purpose, Caller caller) {
     List<Index> plain = byName.get(selection.expression());
-    if (plain != null && plain.size() == 1 && caller.indices().isEmpty()) {
+    if (purpose == Purpose.SEARCH
+        && plain != null
+        && plain.size() == 1
+        && !plain.getFirst().entry().shut()
+        && caller.indices().isEmpty()) {
       return plain;
     }
-    var chosen = new TreeMap<String, Index>();
-    for (String name : selection.namesIn(entriesByName, caller)) {
-      requireNonNull(byName.get(name))
-          .forEach(index -> chosen.merge(index.name(), index, Index::or));
+    var chosen = new ArrayList<Index>();
+    for (var each : new IndexResolver(entriesByName, selection, purpose, caller).resolve()) {
+      Index index = latestOf(each.entry());
+      chosen.add(each.whole() ? index : index.limitedToAny(each.parts().values()));
     }
     if (chosen.isEmpty()) {
       requireConfirmed();
     }
-    return List.copyOf(chosen.values());
+    return chosen;
   }
 
-  /**
-   * The same, for a search. One that has not opened has no document yet, and a pattern passes over
-   * one that is shut.
-   */
-  public List<Index> toSearch(IndexSelection selection, Caller caller) {
-    List<Index> chosen = select(selection, caller);
-    if (chosen.size() == 1
-        ? chosen.getFirst().entry().shut()
-        : chosen.stream().anyMatch(index -> index.entry().shut())) {
-      chosen =
-          chosen.stream()
-              .filter(index -> !index.entry().shut() || selection.spellsOut(index.entry()))
-              .map(IndexNames::unshut)
-              .toList();
-    }
+  /** One that has not opened has no document yet. */
+  private static List<Index> opened(List<Index> chosen) {
     return chosen.size() == 1
         ? List.of(open(chosen.getFirst()))
         : chosen.stream().filter(index -> index.entry().isOpen()).toList();
@@ -252,10 +255,14 @@ public final class IndexNames {
   }
 
   private static Index unshut(Index index) {
-    if (index.entry().shut()) {
-      throw new ApiException(400, SHUT, "[" + index.name() + "] is closed");
-    }
+    requireUnshut(index.entry());
     return index;
+  }
+
+  static void requireUnshut(CollectionEntry entry) {
+    if (entry.shut()) {
+      throw new ApiException(400, SHUT, "[" + entry.name() + "] is closed");
+    }
   }
 
   private static Index open(Index index) {

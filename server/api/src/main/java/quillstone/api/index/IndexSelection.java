@@ -1,34 +1,48 @@
 package quillstone.api.index;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.index.IndexResolver.Purpose;
+import quillstone.api.input.Options;
 import quillstone.http.ApiException;
 import quillstone.http.Caller;
 import quillstone.http.Parameters;
 import quillstone.http.Values;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
-import quillstone.model.schema.Glob;
 
 /**
- * The indices that a request names: a list of names and patterns, where a leading minus takes some
- * away.
+ * The indices that a request names, as {@link IndexResolver} reads them.
  *
- * @param expression null for all
+ * @param expression a {@link NameList} with commas, or null for all
+ * @param wildcards the indices that a pattern takes in, or null to leave that to the route
  */
 public record IndexSelection(
-    @Nullable String expression, boolean ignoreUnavailable, boolean allowNone) {
-  public static final String PARAMETERS = "ignore_unavailable allow_no_indices expand_wildcards";
+    @Nullable String expression,
+    boolean ignoreUnavailable,
+    boolean allowNone,
+    @Nullable Set<State> wildcards) {
+  private static final String WILDCARDS = "expand_wildcards";
+  public static final String PARAMETERS = "ignore_unavailable allow_no_indices " + WILDCARDS;
 
   /** Each pattern is tried on every name. */
   private static final int MAX_PARTS = 256;
+
+  /** What {@code _close} and {@code _open} change. */
+  public enum State {
+    OPEN,
+    CLOSED;
+
+    static State of(CollectionEntry entry) {
+      return entry.shut() ? CLOSED : OPEN;
+    }
+  }
+
+  public IndexSelection(@Nullable String expression, boolean ignoreUnavailable, boolean allowNone) {
+    this(expression, ignoreUnavailable, allowNone, null);
+  }
 
   public static IndexSelection of(Parameters url) {
     return new IndexSelection(null, false, true).overriddenBy(url.text("index"), url);
@@ -36,84 +50,45 @@ public record IndexSelection(
 
   /** With these indices, if any are named, and whatever the options change. */
   public IndexSelection overriddenBy(@Nullable String indices, Values options) {
+    String states =
+        options instanceof Options body && body.node(WILDCARDS) != null
+            ? String.join(",", body.texts(WILDCARDS))
+            : options.text(WILDCARDS);
     return new IndexSelection(
         indices == null ? expression : indices,
         options.flag("ignore_unavailable", ignoreUnavailable),
-        options.flag("allow_no_indices", allowNone));
+        options.flag("allow_no_indices", allowNone),
+        states == null ? wildcards : statesIn(states, options));
   }
 
-  /** The collections behind the names, in order of name. */
-  public List<CollectionEntry> entriesIn(CollectionCatalog catalog, Caller caller) {
-    Map<String, List<CollectionEntry>> byName = catalog.byName();
-    var chosen = new TreeMap<String, CollectionEntry>();
-    namesIn(byName, caller)
-        .forEach(
-            name ->
-                requireNonNull(byName.get(name)).forEach(entry -> chosen.put(entry.name(), entry)));
-    return List.copyOf(chosen.values());
-  }
-
-  /**
-   * The indices and aliases that it names. A pattern takes in only those that the caller may use.
-   */
-  Set<String> namesIn(Map<String, List<CollectionEntry>> byName, Caller caller) {
-    var names = new TreeSet<String>();
-    List<String> parts = parts();
-    boolean anyPattern = false;
-    for (String part : parts) {
-      if (part.startsWith("-") && anyPattern) {
-        Glob excluded = globOf(part.substring(1));
-        // An excluded index must not come back under an alias that a pattern took in.
-        names.removeIf(
-            name ->
-                excluded.matches(name)
-                    || (!parts.contains(name)
-                        && requireNonNull(byName.get(name)).stream()
-                            .anyMatch(entry -> excluded.matches(entry.name()))));
-      } else if (isPattern(part)) {
-        anyPattern = true;
-        Glob wanted = globOf(part);
-        byName.keySet().stream()
-            .filter(name -> wanted.matches(name) && IndexNames.permits(caller, name))
-            .forEach(names::add);
-      } else if (!ignoreUnavailable
-          || (byName.containsKey(part) && IndexNames.permits(caller, part))) {
-        var _ = IndexNames.require(byName, part, caller);
-        names.add(part);
+  private static Set<State> statesIn(String list, Values options) {
+    var states = EnumSet.noneOf(State.class);
+    for (String word : list.split(",", -1)) {
+      switch (word.strip()) {
+        case "open" -> states.add(State.OPEN);
+        case "closed" -> states.add(State.CLOSED);
+        case "all" -> states.addAll(EnumSet.allOf(State.class));
+        case "none" -> states.clear();
+        case "hidden" -> {} // No index is.
+        default -> throw options.invalid(WILDCARDS, "a list of open, closed, hidden, all or none");
       }
     }
-    if (names.isEmpty() && !allowNone) {
-      throw IndexNames.notFound(requireNonNullElse(expression, "_all"));
-    }
-    return names;
+    return states;
   }
 
-  List<String> parts() {
+  /** The collections behind the names, closed ones too, in order of name. */
+  public List<CollectionEntry> entriesIn(CollectionCatalog catalog, Caller caller) {
+    return new IndexResolver(catalog.byName(), this, Purpose.LIST, caller)
+        .resolve().stream().map(IndexResolver.Chosen::entry).toList();
+  }
+
+  public NameList names() {
     List<String> parts =
-        expression == null ? List.of("*") : List.of(expression.split(",", MAX_PARTS + 1));
+        expression == null ? List.of() : List.of(expression.split(",", MAX_PARTS + 1));
     if (parts.size() > MAX_PARTS) {
       throw ApiException.badRequest(
           "a request may list at most %d indices and patterns".formatted(MAX_PARTS));
     }
-    return parts;
-  }
-
-  /** Whether it has the name of the collection, or of one of its aliases. */
-  boolean spellsOut(CollectionEntry entry) {
-    return parts().stream()
-        .anyMatch(part -> part.equals(entry.name()) || entry.aliases().containsKey(part));
-  }
-
-  /** Whether it takes in the name itself, and not only through an alias. */
-  public boolean fits(String name) {
-    return parts().stream().anyMatch(part -> globOf(part).matches(name));
-  }
-
-  static boolean isPattern(String part) {
-    return part.equals("_all") || part.contains("*");
-  }
-
-  static Glob globOf(String part) {
-    return new Glob(part.equals("_all") ? "*" : part);
+    return NameList.of(parts);
   }
 }

@@ -82,7 +82,7 @@ public record TemplateApi(Indices indices, CollectionAdmin admin) {
     String asked = request.parameters().text("name", "*");
     List<String> names =
         catalog.templates().keySet().stream().filter(name -> Glob.matches(asked, name)).toList();
-    if (names.isEmpty() && !IndexSelection.isPattern(asked)) {
+    if (names.isEmpty() && !NameList.isPattern(asked)) {
       throw missing(asked);
     }
     return Response.json(

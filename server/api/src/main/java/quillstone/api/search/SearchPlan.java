@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import quillstone.api.index.Index;
 import quillstone.api.query.LikenessSource;
@@ -50,9 +51,15 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
       throw ApiException.badRequest(
           "a search may name at most %d indices, not %d".formatted(MAX_INDICES, indices.size()));
     }
-    // A field must be known to one of them, and matches nothing in the others.
-    Mapping all = unionOf(indices);
-    SearchRequest whole = parse.apply(new SearchParser(all, "", regexps, LikenessSource.NOTHING));
+    // A field that one of them maps matches nothing in the others. Any other must pass the rule of
+    // each, so that a lenient index never hides a mistyped name from a strict one.
+    List<Mapping> unions = unionsOf(indices);
+    List<SearchRequest> checked =
+        unions.stream()
+            .map(union -> parse.apply(new SearchParser(union, "", regexps, LikenessSource.NOTHING)))
+            .toList();
+    Mapping all = unions.getFirst();
+    SearchRequest whole = checked.getFirst();
     if (whole.search().after() != null
         && whole.search().sort().stream().anyMatch(key -> key.field().equals(SortKey.SCORE))) {
       throw ApiException.badRequest(
@@ -97,31 +104,49 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
     return indices.get(place).name();
   }
 
-  private static Mapping unionOf(List<Index> indices) {
+  /** Which names an index lets a search use, though it does not index them. */
+  private record Leniency(boolean allowsUnmapped, FieldRules rules, List<Mapping.Field> unindexed) {
+    static final Leniency ANY = new Leniency(true, FieldRules.NONE, List.of());
+
+    static Leniency of(Mapping mapping) {
+      return mapping.allowsUnmapped()
+          ? ANY
+          : new Leniency(false, mapping.rules(), mapping.unindexed());
+    }
+
+    Mapping over(Map<String, Mapping.Field> fields, List<String> disabled) {
+      var indexed = new LinkedHashMap<>(fields);
+      unindexed.forEach(field -> indexed.remove(field.name()));
+      return new Mapping(
+          List.copyOf(indexed.values()),
+          Mapping.DEFAULT.k1(),
+          Mapping.DEFAULT.b(),
+          disabled,
+          allowsUnmapped,
+          unindexed,
+          "",
+          List.of(),
+          rules);
+    }
+  }
+
+  /** The fields of all the indices, under each of their rules. The first has every field. */
+  private static List<Mapping> unionsOf(List<Index> indices) {
     var fields = new LinkedHashMap<String, Mapping.Field>();
-    var unindexed = new LinkedHashMap<String, Mapping.Field>();
     var disabled = new LinkedHashSet<String>();
-    boolean allowsUnmapped = indices.isEmpty();
-    FieldRules rules = FieldRules.NONE;
+    var leniencies = new LinkedHashSet<Leniency>();
     for (Index index : indices) {
       Mapping mapping = index.spec().mapping();
       mapping.fields().forEach(field -> fields.putIfAbsent(field.name(), field));
-      mapping.unindexed().forEach(field -> unindexed.putIfAbsent(field.name(), field));
       disabled.addAll(mapping.disabled());
-      allowsUnmapped |= mapping.allowsUnmapped();
-      rules = mapping.rules().at("") == FieldRules.Dynamic.TRUE ? mapping.rules() : rules;
+      leniencies.add(Leniency.of(mapping));
     }
-    unindexed.keySet().removeAll(fields.keySet());
-    return new Mapping(
-        List.copyOf(fields.values()),
-        Mapping.DEFAULT.k1(),
-        Mapping.DEFAULT.b(),
-        List.copyOf(disabled),
-        allowsUnmapped,
-        List.copyOf(unindexed.values()),
-        "",
-        List.of(),
-        rules);
+    if (leniencies.isEmpty()
+        || leniencies.getFirst().unindexed().stream()
+            .anyMatch(field -> fields.containsKey(field.name()))) {
+      leniencies.addFirst(Leniency.ANY);
+    }
+    return leniencies.stream().map(each -> each.over(fields, List.copyOf(disabled))).toList();
   }
 
   private static void requireComparable(

@@ -41,18 +41,13 @@ record SearchPolicy(
     ALL
   }
 
-  /** Takes the options that could narrow a search to some shards or indices, unless they do. */
+  /** Takes the options that could narrow a search to some shards, unless they do. */
   static void requireEveryShard(Values options) {
     if (options.text("preference", "").startsWith("_shards")) {
       throw ApiException.badRequest("[preference] cannot choose shards");
     }
     // An id alone decides its shard, so documents of any routing may be in every one.
     var _ = options.text("routing");
-    // Every index is open.
-    String wildcards = options.text("expand_wildcards");
-    if (wildcards != null && !wildcards.matches("(.*,)?(open|all)(,.*)?")) {
-      throw options.invalid("expand_wildcards", "a list with open or all");
-    }
   }
 
   /** This policy, with whatever a URL or a header of {@code _msearch} changes in it. */

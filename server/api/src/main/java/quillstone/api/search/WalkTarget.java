@@ -26,7 +26,7 @@ record WalkTarget(String names, int id) {
     Index only = chosen.getFirst();
     boolean direct =
         only.filter().isEmpty()
-            && selection.fits(only.name())
+            && selection.names().takes(only.name())
             && IndexNames.permits(caller, only.name());
     return new WalkTarget(
         direct ? only.name() : requireNonNullElse(selection.expression(), "*"), only.entry().id());

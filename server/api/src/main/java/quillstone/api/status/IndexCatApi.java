@@ -10,13 +10,14 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.IndexJson;
 import quillstone.api.index.IndexNames;
+import quillstone.api.index.IndexSelection;
 import quillstone.api.index.Indices;
+import quillstone.api.index.NameList;
 import quillstone.http.Access;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.schema.CollectionEntry;
-import quillstone.model.schema.Glob;
 import quillstone.model.store.StoreSize;
 
 /** {@code _cat/indices} and {@code _cat/aliases}. */
@@ -91,16 +92,15 @@ public record IndexCatApi(Indices indices, IndexStatsReader reader) {
   }
 
   private static Response listAliases(Request request, IndexNames names) {
-    List<String> asked = request.parameters().list("name");
+    NameList asked = NameList.of(request.parameters().list("name"));
     var table = new Table("alias", "index", "filter", "is_write_index");
-    for (CollectionEntry entry : names.catalog().entries()) {
+    for (CollectionEntry entry :
+        IndexSelection.of(request.parameters()).entriesIn(names.catalog(), request.caller())) {
       entry
           .aliases()
           .forEach(
               (name, alias) -> {
-                if (IndexNames.permits(request.caller(), name)
-                    && (asked.isEmpty()
-                        || asked.stream().anyMatch(pattern -> Glob.matches(pattern, name)))) {
+                if (IndexNames.permits(request.caller(), name) && asked.takes(name)) {
                   table.add(
                       name,
                       entry.name(),
