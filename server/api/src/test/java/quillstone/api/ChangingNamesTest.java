@@ -71,7 +71,8 @@ class ChangingNamesTest {
   /** Loaders take that 400 for success. Neither answer gets as far as a change. */
   @Test
   void onlyTheyCanSayThatANameIsTaken() throws IOException {
-    served.server.serve(new IndexAdminApi(served.indices, /* admin= */ null).routes());
+    served.server.serve(
+        new IndexAdminApi(served.indices, /* admin= */ null, /* aliases= */ null).routes());
     assertThat(client.call("PUT /archive").status()).isEqualTo(400);
 
     controllersAnswer = false;

@@ -124,7 +124,8 @@ class HangUpTest {
   @Test
   void aChangeOfAnIndexThatWasHeldUpIsRefused() throws IOException {
     try (var served = Served.ready()) {
-      served.server.serve(new IndexAdminApi(served.indices, /* admin= */ null).routes());
+      served.server.serve(
+          new IndexAdminApi(served.indices, /* admin= */ null, /* aliases= */ null).routes());
       assertThat(served.client.call("DELETE /absent").status()).isEqualTo(404);
       served.client.write("DELETE /absent HTTP/1.1\r\n");
       served.clock.advance(Duration.ofSeconds(10));

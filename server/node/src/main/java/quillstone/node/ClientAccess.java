@@ -13,12 +13,13 @@ import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 import quillstone.model.store.CollectionAccess;
 import quillstone.records.backup.RestoringSearches;
+import quillstone.records.lineage.CollectionService;
 import quillstone.records.reindex.FollowedDocuments;
 import quillstone.replication.coordinator.Coordinator;
 
 /** The collections as clients' requests reach them. */
 record ClientAccess(
-    CollectionAccess access,
+    CollectionService access,
     Indices copies,
     SearchContact contact,
     Coordinator writes,

@@ -49,7 +49,7 @@ import quillstone.records.lineage.CollectionService;
 import quillstone.records.lineage.JoinCheck;
 import quillstone.records.listing.Lister;
 import quillstone.records.reindex.ReindexApi;
-import quillstone.records.reindex.WholeCopies;
+import quillstone.records.reindex.Swaps;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.coordinator.Coordinator;
 import quillstone.replication.coordinator.MarkReader;
@@ -140,7 +140,7 @@ final class CoordinatorRole {
             new ClientAccess(
                 collections, new Indices(collections), contact, coordinator, controllers),
             new AutoCreation(collections, () -> new Parameters(controllers.state().settings())));
-    var copies = new WholeCopies(collections, indices, listings);
+    var swaps = new Swaps(collections, indices, listings);
     var jobs = new LocalJobs(network.self(), keys);
     var status = new StatusView(controllers, collection);
     var stats = new IndexStatsReader(status, usages);
@@ -160,11 +160,11 @@ final class CoordinatorRole {
                 () -> SearchDefaults.of(new Parameters(controllers.state().settings())),
                 SharedScrollTokens.start(
                     writes, network, () -> coordinatorsIn(controllers.state()))),
-            new IndexAdminApi(indices, collections).routes(),
+            new IndexAdminApi(indices, collections, swaps).routes(),
             new IndexEditApi(indices, collections).routes(),
             new TemplateApi(indices, collections).routes(),
-            new AliasApi(indices, copies).routes(),
-            new ReindexApi(copies, jobs).routes(),
+            new AliasApi(indices, swaps).routes(),
+            new ReindexApi(collections, indices, listings, jobs).routes(),
             new ByQueryApi(indices, jobs).routes(),
             new TasksApi(
                     JobInquiries.start(writes, network, jobs),

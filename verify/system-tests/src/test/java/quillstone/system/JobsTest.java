@@ -206,7 +206,9 @@ class JobsTest {
     copy("root", "right");
     copy("left", "twig");
     one.ok("PUT /left/_alias/edition", "");
-    one.ok("POST /_aliases", swap("edition", "left", "right"));
+    assertThat(one.send("POST /_aliases", swap("edition", "left", "right")).status())
+        .isEqualTo(400);
+    one.ok("POST /_aliases?catch_up=false", swap("edition", "left", "right"));
 
     assertLeap("root", "twig");
     one.ok("POST /_aliases?catch_up=false", swap("tree", "root", "left"));

@@ -22,13 +22,22 @@ import quillstone.model.store.CollectionAdmin;
 
 /** Lists and changes aliases. All the actions of one request take effect at once, or none does. */
 public record AliasApi(Indices indices, Switch aliases) {
+  /** What to do if a name would pass to a copy that lacks writes. */
+  public enum Lacking {
+    CARRY,
+    REFUSE,
+    WAIVE;
+
+    /** This, unless the request says {@code catch_up=false}. */
+    Lacking unlessWaived(Request request) {
+      return request.parameters().flag("catch_up", true) ? this : WAIVE;
+    }
+  }
+
   /** Does what {@link CollectionAdmin#changeAliases} does. */
   public interface Switch {
-    /**
-     * With {@code catchUp}, a copy that an alias moves to first gets its source's latest writes.
-     */
     CompletableFuture<Boolean> change(
-        List<Alias.Action> actions, boolean separate, boolean catchUp, CollectionAdmin.Terms terms);
+        List<Alias.Action> actions, boolean separate, Lacking lacking, CollectionAdmin.Terms terms);
   }
 
   private static final String ONE = "/{index}/_alias/{name} /{index}/_aliases/{name}";
@@ -66,7 +75,7 @@ public record AliasApi(Indices indices, Switch aliases) {
                           aliases.change(
                               parse.apply(request, names),
                               separate,
-                              request.parameters().flag("catch_up", true),
+                              Lacking.CARRY.unlessWaived(request),
                               IndexChanges.termsOf(request))));
             })
         .taking(IndexChanges.PARAMETERS)

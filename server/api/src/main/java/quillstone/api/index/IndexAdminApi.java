@@ -12,11 +12,12 @@ import quillstone.http.ApiException;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
+import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.store.CollectionAdmin;
 
 /** Creates and deletes indices, and joins their lineages. */
-public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
+public record IndexAdminApi(Indices indices, CollectionAdmin admin, AliasApi.Switch aliases) {
   public List<Route> routes() {
     return List.of(
         // A loader that makes sure of its index must be able to learn that it exists.
@@ -25,7 +26,7 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
             .taking("wait_for_active_shards restoring succeeds"),
         route("DELETE", "/{index}", this::delete)
             .taking(IndexSelection.PARAMETERS)
-            .taking(IndexChanges.LINEAGE),
+            .taking(IndexChanges.LINEAGE + " catch_up"),
         route("POST", "/{index}/_lineage", this::join));
   }
 
@@ -103,7 +104,11 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin) {
     return IndexChanges.acknowledge(
         ids.isEmpty()
             ? completedFuture(true)
-            : admin.delete(ids, IndexChanges.isSeparate(request), IndexChanges.termsOf(request)));
+            : aliases.change(
+                ids.stream().<Alias.Action>map(Alias.RemoveIndex::new).toList(),
+                IndexChanges.isSeparate(request),
+                AliasApi.Lacking.REFUSE.unlessWaived(request),
+                IndexChanges.termsOf(request)));
   }
 
   private CompletableFuture<Response> join(Request request, IndexNames names) {

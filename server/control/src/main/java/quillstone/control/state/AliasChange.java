@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -15,7 +14,6 @@ import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
-import quillstone.model.schema.CopyOrigin;
 
 /**
  * What some actions would make of the aliases, and which of those they would move to other
@@ -29,9 +27,6 @@ public final class AliasChange {
    *     name for several, whose list changes.
    */
   public record Move(String alias, List<Integer> from, List<Integer> to, boolean plain) {}
-
-  /** A name's move between two collections of which one is a copy of the other, at some remove. */
-  public record Leap(CollectionEntry from, CollectionEntry to) {}
 
   private final CollectionCatalog before;
   private final Map<Integer, CollectionEntry> after = new TreeMap<>();
@@ -65,71 +60,13 @@ public final class AliasChange {
     return names.stream().map(this::moveOf).flatMap(Optional::stream).toList();
   }
 
-  /** The copies to which a name, or the writes through it, would pass from their sources. */
-  public List<CollectionEntry> copiesTakingOver() {
-    return after.values().stream().filter(this::takesOverFromItsSource).toList();
+  /** The aliases, and collections' own names, that the actions touch. */
+  Set<String> names() {
+    return Collections.unmodifiableSet(names);
   }
 
-  /** Those that no catch-up covers, since the name does not pass from a source to its own copy. */
-  public List<Leap> leaps() {
-    List<CollectionEntry> affected = affected();
-    return affected.stream()
-        .filter(to -> !takesOverFromItsSource(to))
-        .flatMap(
-            to ->
-                affected.stream()
-                    .filter(from -> from.id() != to.id() && areKin(from, to) && takesOver(to, from))
-                    .map(from -> new Leap(from, to)))
-        .toList();
-  }
-
-  /** Copies of one source are not, unless the first has taken its place: they may be editions. */
-  private boolean areKin(CollectionEntry from, CollectionEntry to) {
-    CopyOrigin origin = from.origin();
-    Set<Integer> sources = sourcesOf(to);
-    return sources.contains(from.id())
-        || sourcesOf(from).contains(to.id())
-        || (origin != null
-            && origin.stage() == CopyOrigin.Stage.SWAPPED
-            && sources.contains(origin.source()));
-  }
-
-  /** Its source, that one's, and so on. */
-  private Set<Integer> sourcesOf(CollectionEntry copy) {
-    var sources = new TreeSet<Integer>();
-    for (CopyOrigin origin = copy.origin(); origin != null && sources.add(origin.source()); ) {
-      CollectionEntry source = after.get(origin.source());
-      origin = source == null ? null : source.origin();
-    }
-    return sources;
-  }
-
-  private boolean takesOverFromItsSource(CollectionEntry copy) {
-    CopyOrigin origin = copy.origin();
-    CollectionEntry source = origin == null ? null : after.get(origin.source());
-    return source != null && takesOver(copy, source);
-  }
-
-  private boolean takesOver(CollectionEntry copy, CollectionEntry source) {
-    return names.stream().anyMatch(name -> takesOver(copy, source, name));
-  }
-
-  private boolean takesOver(CollectionEntry copy, CollectionEntry source, String name) {
-    if (!copy.aliases().containsKey(name)) {
-      return false;
-    }
-    if (source.aliases().containsKey(name)) {
-      return isWriteIndex(copy, name)
-          && !isWriteIndex(requireNonNull(before.ownerOf(copy.id())), name);
-    }
-    CollectionEntry sourceBefore = requireNonNull(before.ownerOf(source.id()));
-    if (sourceBefore.aliases().containsKey(name)) {
-      // One that has only searched both since before the reindex is not moving.
-      CopyOrigin origin = requireNonNull(copy.origin() == null ? source.origin() : copy.origin());
-      return isWriteIndex(sourceBefore, name) || aliasOf(copy, name).since() > origin.since();
-    }
-    return source.name().equals(name)
-        || Objects.equals(before.formerNames().get(name), source.lineage());
+  Set<Integer> deleted() {
+    return Collections.unmodifiableSet(deleted);
   }
 
   private static boolean isWriteIndex(CollectionEntry entry, String name) {
@@ -272,7 +209,8 @@ public final class AliasChange {
     return !Collections.disjoint(names, entry.aliases().keySet());
   }
 
-  private List<CollectionEntry> holders(String name) {
+  /** The collections, as they will be, that will have the alias. */
+  List<CollectionEntry> holders(String name) {
     return after.values().stream().filter(entry -> entry.aliases().containsKey(name)).toList();
   }
 

@@ -1,18 +1,24 @@
 package quillstone.control.state;
 
 import static java.util.Objects.requireNonNull;
+import static quillstone.control.state.CollectionCommand.OVERTAKEN;
 
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.state.CollectionCommand.AdvanceCopy;
+import quillstone.control.state.CollectionCommand.BeginCopy;
 import quillstone.control.state.CollectionCommand.Create;
 import quillstone.control.state.CollectionCommand.Join;
+import quillstone.control.state.CollectionCommand.JoinAsSeen;
 import quillstone.control.state.CollectionCommand.Remap;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.CollectionCommand.Settle;
 import quillstone.control.state.CollectionCommand.Shut;
 import quillstone.control.state.CollectionCommand.Template;
 import quillstone.control.state.CollectionCommand.Track;
+import quillstone.control.state.CollectionCommand.UncheckedRename;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
@@ -23,8 +29,8 @@ import quillstone.model.schema.CopyOrigin.Stage;
 
 /** Judges a {@link CollectionCommand} by the ledger as it is before the command. */
 final class CatalogCheck {
-  private static final String COPY_CHANGED =
-      "another reindex or alias change came in between: send the request again";
+  private static final String NOT_UPGRADED =
+      "a listed node last ran an older release: start it with this one, or drain it";
 
   private final Ledger before;
   private final CollectionCatalog catalog;
@@ -39,12 +45,19 @@ final class CatalogCheck {
   /** Why the command must be rejected, or null if it may be applied. */
   @Nullable String objectionTo(CollectionCommand command) {
     if (before.featureVersion() < FeatureVersion.COLLECTIONS) {
-      return "a listed node last ran an older release: start it with this one, or drain it";
+      return NOT_UPGRADED;
     }
     if (before.restoring() && !(command instanceof Remap)) {
       return "this cluster was created with --restoring, and its indices cannot change until that restore has ended";
     }
+    boolean recordsCopies = before.featureVersion() >= FeatureVersion.PROVENANCE;
     return switch (command) {
+      case UncheckedRename _, Track _ when recordsCopies -> OVERTAKEN;
+      case BeginCopy _, AdvanceCopy _, Rename _, JoinAsSeen _ when !recordsCopies -> NOT_UPGRADED;
+      case BeginCopy begin -> objectionTo(begin);
+      case AdvanceCopy advance -> new CopyRules(before).objectionTo(advance);
+      case JoinAsSeen join -> isAsSeen(join.ids(), join.seen()) ? null : OVERTAKEN;
+      case UncheckedRename rename -> objectionTo(rename);
       case Create create -> objectionTo(create);
       case Rename rename -> objectionTo(rename);
       case Join join -> objectionTo(join.ids());
@@ -78,7 +91,7 @@ final class CatalogCheck {
       return "an index has been deleted meanwhile";
     }
     CopyOrigin origin = entry(track.id()).origin();
-    return track.basis() == (origin == null ? 0 : origin.revision()) ? null : COPY_CHANGED;
+    return track.basis() == (origin == null ? 0 : origin.revision()) ? null : OVERTAKEN;
   }
 
   private boolean isFollowing(int id, long revision) {
@@ -89,23 +102,62 @@ final class CatalogCheck {
         && entries.containsKey(origin.source());
   }
 
-  private @Nullable String objectionTo(Rename rename) {
-    if (!rename.caughtUp().entrySet().stream()
-        .allMatch(copy -> isFollowing(copy.getKey(), copy.getValue()))) {
-      return COPY_CHANGED;
+  private @Nullable String objectionTo(UncheckedRename rename) {
+    return rename.caughtUp().entrySet().stream()
+            .allMatch(copy -> isFollowing(copy.getKey(), copy.getValue()))
+        ? objectionTo(rename.actions(), rename.separate())
+        : OVERTAKEN;
+  }
+
+  private @Nullable String objectionTo(BeginCopy begin) {
+    List<Integer> ids = begin.ids();
+    if (!ids.stream().allMatch(id -> entries.containsKey(id) && entry(id).isListed())) {
+      return "an index has been deleted meanwhile";
     }
+    String objection = new CopyRules(before).objectionTo(begin);
+    return objection != null || begin.separate() || isAsSeen(ids, begin.seen())
+        ? objection
+        : OVERTAKEN;
+  }
+
+  /** Whether they are of one lineage already, or none of their lineages has changed. */
+  private boolean isAsSeen(List<Integer> ids, Map<Integer, Long> seen) {
+    if (!entries.keySet().containsAll(ids)) {
+      return false;
+    }
+    Map<Integer, Long> now = catalog.revisionsOf(ids);
+    return now.size() < 2 || now.equals(seen);
+  }
+
+  private @Nullable String objectionTo(Rename rename) {
+    String objection = objectionTo(rename.actions(), rename.separate());
+    return objection != null
+        ? objection
+        : new NameGate(catalog, rename.actions()).objectionTo(undisturbed(rename));
+  }
+
+  /** The command without the catch-ups that an override has spoilt. */
+  Rename undisturbed(Rename rename) {
+    return new Rename(
+        rename.actions(),
+        rename.separate(),
+        rename.forced(),
+        rename.caughtUp().stream().filter(new CopyRules(before)::isUndisturbed).toList());
+  }
+
+  private @Nullable String objectionTo(List<Alias.Action> actions, boolean separate) {
     AliasChange change;
     try {
-      change = changeOf(rename);
+      change = changeOf(actions);
     } catch (IllegalArgumentException refusal) {
       return String.valueOf(refusal.getMessage());
     }
-    if (!rename.separate() && change.moves().stream().anyMatch(AliasChange.Move::plain)) {
+    if (!separate && change.moves().stream().anyMatch(AliasChange.Move::plain)) {
       return "an alias has moved meanwhile: send the request again";
     }
     // Two lineages that have just been joined have yet to exchange their takedowns.
     boolean early =
-        rename.actions().stream()
+        actions.stream()
             .anyMatch(
                 action ->
                     action instanceof Alias.Add
@@ -153,8 +205,8 @@ final class CatalogCheck {
     return ofAlias.size() == 1 ? ofAlias.getFirst() : catalog.formerNames().get(name);
   }
 
-  AliasChange changeOf(Rename rename) {
-    return new AliasChange(catalog, rename.actions(), before.groups().revision() + 1);
+  AliasChange changeOf(List<Alias.Action> actions) {
+    return new AliasChange(catalog, actions, before.groups().revision() + 1);
   }
 
   boolean isOutdated(Remap remap) {

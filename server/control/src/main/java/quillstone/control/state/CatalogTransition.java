@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -13,14 +14,19 @@ import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardLedger;
 import quillstone.control.shards.ShardLifecycle;
 import quillstone.control.shards.ShardOutcome;
+import quillstone.control.state.CollectionCommand.AdvanceCopy;
+import quillstone.control.state.CollectionCommand.BeginCopy;
 import quillstone.control.state.CollectionCommand.Create;
 import quillstone.control.state.CollectionCommand.Join;
+import quillstone.control.state.CollectionCommand.JoinAsSeen;
 import quillstone.control.state.CollectionCommand.Remap;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.CollectionCommand.Settle;
 import quillstone.control.state.CollectionCommand.Shut;
 import quillstone.control.state.CollectionCommand.Template;
 import quillstone.control.state.CollectionCommand.Track;
+import quillstone.control.state.CollectionCommand.UncheckedRename;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
@@ -59,6 +65,7 @@ final class CatalogTransition {
   private final TreeMap<String, List<Integer>> leftBehind;
   private final TreeMap<String, String> templates;
   private final TreeMap<Integer, Restoration> restores;
+  private final CopyRecordDraft copies;
   private ShardLedger shards;
   private ShardSet dropped;
   private int nextShard;
@@ -75,6 +82,7 @@ final class CatalogTransition {
     leftBehind = new TreeMap<>(catalog.leftBehind());
     templates = new TreeMap<>(catalog.templates());
     restores = new TreeMap<>(before.laterRestores());
+    copies = new CopyRecordDraft(catalog.copies());
     shards = before.shards();
     dropped = catalog.dropped();
     nextShard = catalog.nextShard();
@@ -89,7 +97,11 @@ final class CatalogTransition {
     ShardSet changed =
         switch (command) {
           case Create create -> create(create);
-          case Rename rename -> rename(rename);
+          case Rename rename -> rename(check.undisturbed(rename));
+          case UncheckedRename rename -> rename(rename);
+          case BeginCopy begin -> begin(begin);
+          case AdvanceCopy advance -> advance(advance);
+          case JoinAsSeen join -> join(join.ids());
           case Join(List<Integer> ids) -> join(ids);
           case Settle settle -> settle(settle);
           case Remap remap -> remap(remap);
@@ -172,14 +184,46 @@ final class CatalogTransition {
         && !leftBehind.containsKey(name);
   }
 
+  /** A write that settles in the new view has a coordinator which knows of the copy. */
+  private ShardSet begin(BeginCopy begin) {
+    ShardSet joined = begin.separate() ? ShardSet.EMPTY : join(begin.ids());
+    new CopyRules(before).begin(begin, nextView(), copies);
+    return joined.union(renew(begin.ids().stream().map(this::entry).toList()));
+  }
+
+  private ShardSet advance(AdvanceCopy advance) {
+    if (new CopyRules(before).advance(advance, nextView(), copies)) {
+      return renew(List.of(entry(advance.source()), entry(advance.target())));
+    }
+    return entries.containsKey(advance.target())
+        ? entry(advance.target()).shards()
+        : ShardSet.EMPTY;
+  }
+
+  private long nextView() {
+    return shards.groups().revision() + 1;
+  }
+
   private ShardSet rename(Rename rename) {
-    AliasChange change = check.changeOf(rename);
+    var gate = new NameGate(before.catalog(), rename.actions());
+    return rename(rename.actions(), gate.record(rename, nextView(), copies));
+  }
+
+  /** Moves the others to the same view. */
+  private ShardSet rename(List<Alias.Action> actions, Set<Integer> others) {
+    AliasChange change = check.changeOf(actions);
     change.updateFormerNames(formerNames, leftBehind);
     List<CollectionEntry> affected = change.affected();
-    ShardSet changed = renew(affected);
+    ShardSet changed =
+        renew(Stream.concat(others.stream().map(this::entry), affected.stream()).toList());
     affected.stream()
         .filter(CollectionEntry::isClosing)
         .forEach(entry -> unsettle(entry.lineage()));
+    return changed;
+  }
+
+  private ShardSet rename(UncheckedRename rename) {
+    ShardSet changed = rename(rename.actions(), Set.of());
     for (int copy : new TreeSet<>(rename.caughtUp().keySet())) {
       changed = changed.union(swap(copy, requireNonNull(entry(copy).origin()).source()));
     }
@@ -195,7 +239,6 @@ final class CatalogTransition {
             entry(source).with(new CopyOrigin(copy, view, Stage.SWAPPED, view))));
   }
 
-  /** A write that settles in the new view has a coordinator which knows of the copy. */
   private ShardSet track(Track track) {
     CollectionEntry copy = entry(track.id());
     CopyOrigin last = copy.origin();
@@ -347,6 +390,6 @@ final class CatalogTransition {
         nextShard,
         era,
         Collections.unmodifiableMap(templates),
-        before.catalog().copyRecord());
+        before.featureVersion() < FeatureVersion.PROVENANCE ? null : copies.build(entries));
   }
 }

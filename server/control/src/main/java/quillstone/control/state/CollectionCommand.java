@@ -2,9 +2,11 @@ package quillstone.control.state;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Copy;
 import quillstone.model.schema.CopyOrigin;
 import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Added;
@@ -12,6 +14,9 @@ import quillstone.model.wire.Tag;
 
 /** A change to the {@link quillstone.model.schema.CollectionCatalog}. */
 public sealed interface CollectionCommand {
+  /** Why one is rejected that rests on an older catalog. Its sender may begin again. */
+  String OVERTAKEN = "another change of these indices came in between: send the request again";
+
   /**
    * Adds a collection, which opens once its lineage is settled.
    *
@@ -36,24 +41,15 @@ public sealed interface CollectionCommand {
   }
 
   /**
-   * Changes aliases and deletes collections, all at once. A deleted one is dropped once its lineage
-   * is settled.
+   * A {@link Rename} from before feature version 5, which no record of copies holds back.
    *
-   * @param separate whether an alias may move to a lineage that has not been joined with its last
    * @param caughtUp the copies that have all that was written to their sources, each with the
    *     revision since which it has been following
    */
   @Tag(2)
-  record Rename(List<Alias.Action> actions, boolean separate, @Added(1) Map<Integer, Long> caughtUp)
-      implements CollectionCommand {
-    public Rename(List<Alias.Action> actions, boolean separate) {
-      this(actions, separate, Map.of());
-    }
-
-    public static Rename deleting(List<Integer> ids) {
-      return new Rename(ids.stream().<Alias.Action>map(Alias.RemoveIndex::new).toList(), false);
-    }
-  }
+  record UncheckedRename(
+      List<Alias.Action> actions, boolean separate, @Added(1) Map<Integer, Long> caughtUp)
+      implements CollectionCommand {}
 
   /** Makes one lineage of those of these collections, for good. */
   @Tag(3)
@@ -77,7 +73,7 @@ public sealed interface CollectionCommand {
   record Remap(int id, long revision, Mapping mapping) implements CollectionCommand {}
 
   /**
-   * Moves a copy to any stage but the last, which a {@link Rename} does.
+   * Before feature version 5, moves a copy to any stage but the last.
    *
    * @param basis the revision that its origin must still have, or 0 if it must have none
    */
@@ -92,4 +88,101 @@ public sealed interface CollectionCommand {
   /** Keeps an index template, or removes it if the JSON is empty. Only coordinators read it. */
   @Tag(8)
   record Template(String name, String json) implements CollectionCommand {}
+
+  /**
+   * Puts a reindex on record, and joins its target to its sources' lineage.
+   *
+   * @param trims whether it leaves out parts of documents
+   * @param content the most that the target was seen to have, apart from takedowns
+   * @param separate whether nothing is to be joined
+   * @param seen as in {@link JoinAsSeen}
+   */
+  @Tag(9)
+  record BeginCopy(
+      List<Integer> sources,
+      int target,
+      Copy.Run run,
+      boolean trims,
+      Content content,
+      boolean separate,
+      Map<Integer, Long> seen)
+      implements CollectionCommand {
+    /** What a collection has. */
+    public enum Content {
+      @Tag(0)
+      NOTHING,
+      @Tag(1)
+      DELETIONS,
+      @Tag(2)
+      DOCUMENTS
+    }
+
+    boolean targetEmpty() {
+      return content != Content.DOCUMENTS;
+    }
+
+    /** The sources' and the target's. */
+    public List<Integer> ids() {
+      return Stream.concat(sources.stream(), Stream.of(target)).toList();
+    }
+  }
+
+  /**
+   * Takes a copy one step on. It is safe if it is applied late or twice.
+   *
+   * @param basis see each step
+   */
+  @Tag(10)
+  record AdvanceCopy(int source, int target, Step step, long basis) implements CollectionCommand {
+    public static AdvanceCopy of(Copy edge, Step step) {
+      return new AdvanceCopy(edge.source(), edge.target(), step, edge.revision());
+    }
+
+    /** What has happened. */
+    public enum Step {
+      /** The reindex whose token is the basis has ended well. */
+      @Tag(0)
+      FINISH,
+      /** A catch-up begins, if the basis is still its revision. One that is under way is shared. */
+      @Tag(1)
+      FOLLOW,
+      /** The same for one that carries nothing over. */
+      @Tag(2)
+      CHECK,
+      /** The catch-up whose revision is the basis has failed. */
+      @Tag(3)
+      ABANDON,
+      /** A write from before {@link Copy#since} has ended late, and the target may lack it. */
+      @Tag(4)
+      DOUBT
+    }
+  }
+
+  /**
+   * Changes aliases and deletes collections, all at once, unless the {@link NameGate} objects. A
+   * deleted one is dropped once its lineage is settled.
+   *
+   * @param separate whether an alias may move to a lineage that has not been joined with its last
+   * @param forced whether a name may pass to a collection that lacks writes
+   * @param caughtUp the copies that lack nothing, as they were when their catch-up began
+   */
+  @Tag(11)
+  record Rename(List<Alias.Action> actions, boolean separate, boolean forced, List<Copy> caughtUp)
+      implements CollectionCommand {
+    public Rename(List<Alias.Action> actions, boolean separate) {
+      this(actions, separate, false, List.of());
+    }
+
+    public static Rename deleting(List<Integer> ids) {
+      return new Rename(ids.stream().<Alias.Action>map(Alias.RemoveIndex::new).toList(), false);
+    }
+  }
+
+  /**
+   * A {@link Join} that a request only implies.
+   *
+   * @param seen the revision at which each of their lineages was checked, and which it must have
+   */
+  @Tag(12)
+  record JoinAsSeen(List<Integer> ids, Map<Integer, Long> seen) implements CollectionCommand {}
 }

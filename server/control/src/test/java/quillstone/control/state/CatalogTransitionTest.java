@@ -23,7 +23,6 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
 import quillstone.model.schema.CollectionSpec;
-import quillstone.model.schema.CopyOrigin;
 import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Codec;
 
@@ -105,6 +104,7 @@ class CatalogTransitionTest {
 
   @Test
   void aMillionNumbersLeaveNoTrace() {
+    apply(new CollectionCommand.Shut(List.of(0), false)); // It begins the record of copies.
     int bytes = Codec.of(CollectionCatalog.class).encode(ledger.catalog()).length;
     for (int round = 0; round < 100; round++) {
       CollectionEntry scratch = create("scratch" + round, 10_000);
@@ -267,38 +267,6 @@ class CatalogTransitionTest {
   }
 
   @Test
-  void aCopyTakesOverOnlyTheNamesThatPassToIt() {
-    int copy = open("copy");
-    apply(rename(add(0, "live"), add(0, "both"), add(copy, "both")));
-    apply(new CollectionCommand.Track(copy, 0, CopyOrigin.Stage.COPYING, 0));
-
-    assertThat(takingOver(new Alias.Remove(0, "live"), add(copy, "live"))).containsExactly(copy);
-    assertThat(takingOver(new Alias.Add(copy, "live", "", true))).containsExactly(copy);
-    assertThat(takingOver(new Alias.RemoveIndex(0), add(copy, "archive"))).containsExactly(copy);
-    assertThat(takingOver(add(copy, "live"), add(copy, "other"))).isEmpty();
-    assertThat(takingOver(new Alias.Remove(0, "both"))).isEmpty();
-  }
-
-  @Test
-  void anAliasMovesOnlyToACopyThatHasFollowedWithoutABreak() {
-    int copy = open("copy");
-    apply(new CollectionCommand.Track(copy, 0, CopyOrigin.Stage.FOLLOWING, 0));
-    long first = named("archive").revision();
-    apply(new CollectionCommand.Track(copy, 0, CopyOrigin.Stage.COPIED, first));
-    apply(new CollectionCommand.Track(copy, 0, CopyOrigin.Stage.FOLLOWING, first));
-    long second = named("archive").revision();
-    List<Alias.Action> actions = List.of(add(copy, "live"));
-
-    assertThat(apply(new CollectionCommand.Rename(actions, false, Map.of(copy, first))))
-        .isInstanceOf(ShardOutcome.Rejected.class);
-    apply(new CollectionCommand.Rename(actions, false, Map.of(copy, second)));
-
-    CopyOrigin origin = requireNonNull(named("copy").origin());
-    assertThat(origin.awaitsWriteFrom(second)).as("a write that straddles the swap").isTrue();
-    assertThat(origin.awaitsWriteFrom(named("archive").revision())).isFalse();
-  }
-
-  @Test
   void aNewIndexHasItsAliasesBeforeItOpens() {
     CollectionEntry created = createWithAlias("logs-1", "logs");
 
@@ -325,11 +293,6 @@ class CatalogTransitionTest {
     var aliases = List.of(new Alias.Add(0, alias, "", null));
     apply(new CollectionCommand.Create(plain.spec(), plain.copysets(), 0, false, "", aliases));
     return named(name);
-  }
-
-  private List<Integer> takingOver(Alias.Action... actions) {
-    return new AliasChange(ledger.catalog(), List.of(actions), Long.MAX_VALUE)
-        .copiesTakingOver().stream().map(CollectionEntry::id).toList();
   }
 
   private List<AliasChange.Move> moves(Alias.Action... actions) {

@@ -71,6 +71,15 @@ public record Version(
     return !takenDown && stamp.view() == 0 && origin == null && !equals(NONE);
   }
 
+  /** Whether a reindex or a swap wrote it. Those of 5c2822c0 and before left no such sign. */
+  public boolean isCopied() {
+    return WriteIds.isCopy(writeId());
+  }
+
+  public boolean isCopiedFrom(int collection) {
+    return WriteIds.isCopyFrom(collection, writeId());
+  }
+
   /** Whether it is an {@linkplain Write#isExclusive exclusive} write, or one stored again. */
   public boolean hasBallot() {
     return origin != null;

@@ -12,8 +12,9 @@ import quillstone.model.wire.Added;
  * @param restored whether this is a backup's put or deletion record, which yields to what clients
  *     have written
  * @param fields see {@link Version#fields}
- * @param condition only {@link Condition.NotNewer} goes with an external version. A takedown's is
- *     checked against the version that it reads, and it outranks a write that overlaps it
+ * @param condition only {@link Condition.NotNewer} and {@link Condition.Copies} go with an external
+ *     version. A takedown's is checked against the version that it reads, and it outranks a write
+ *     that overlaps it
  */
 public record Write(
     Action action,
@@ -30,7 +31,8 @@ public record Write(
     if (condition != null
         && (restored
             || (action == Action.TAKEDOWN && !(condition instanceof Condition.Unchanged))
-            || (condition instanceof Condition.NotNewer) != (externalVersion != 0))) {
+            || (!(condition instanceof Condition.Copies)
+                && (condition instanceof Condition.NotNewer) != (externalVersion != 0)))) {
       throw new IllegalArgumentException("this write cannot have the condition " + condition);
     }
   }
@@ -85,7 +87,10 @@ public record Write(
   /** Whether only one of two such writes may succeed, so that it needs a ballot. */
   public boolean isExclusive() {
     return isConditional()
-        || (action != Action.TAKEDOWN && externalVersion != 0 && !restored && condition == null);
+        || (action != Action.TAKEDOWN
+            && externalVersion != 0
+            && !restored
+            && !(condition instanceof Condition.NotNewer));
   }
 
   /** The 409 that its condition or its external version earns it after the given head, if any. */
@@ -113,6 +118,8 @@ public record Write(
           read.writeId() == writeId ? null : "it has been written since it was read";
       case Condition.Stands(long writeId) ->
           read.writeId() == writeId ? null : "it has been written since it was read";
+      case Condition.Copies copies ->
+          read.writeId() == copies.follows() ? null : "it has been written since it was read";
       case Condition.Absent() ->
           live ? "document already exists (current version [%d])".formatted(read.number()) : null;
       case Condition.Unchanged wanted when live && wanted.equals(Condition.Unchanged.since(read)) ->

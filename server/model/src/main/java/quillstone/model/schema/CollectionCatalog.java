@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.legacy.StoredOrigins;
@@ -138,6 +140,11 @@ public record CollectionCatalog(
     return now != null && now.revision() == entry.revision();
   }
 
+  public boolean isListed(int id) {
+    CollectionEntry entry = ownerOf(id);
+    return entry != null && entry.isListed();
+  }
+
   /** The listed collection of this name. */
   public @Nullable CollectionEntry named(String name) {
     return entries.stream()
@@ -177,6 +184,16 @@ public record CollectionCatalog(
   /** Rises with each change of the lineage's members. */
   public long revisionOf(int lineage) {
     return membersOf(lineage).stream().mapToLong(CollectionEntry::revision).max().orElse(0);
+  }
+
+  /** The revision of the lineage of each of these collections, unless it is gone. */
+  public Map<Integer, Long> revisionsOf(List<Integer> ids) {
+    var revisions = new TreeMap<Integer, Long>();
+    ids.stream()
+        .map(this::ownerOf)
+        .filter(Objects::nonNull)
+        .forEach(entry -> revisions.computeIfAbsent(entry.lineage(), this::revisionOf));
+    return revisions;
   }
 
   public ShardSet shards() {

@@ -59,6 +59,7 @@ public interface CollectionAdmin {
 
   /**
    * Takes all the actions at once. Where an alias moves to another lineage, it joins the two first.
+   * It catches no copy up, so it is refused if one must.
    *
    * @param separate the caller's word that they are unrelated, and are not to be joined
    */

@@ -8,7 +8,6 @@ import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
 import quillstone.http.ApiException;
 import quillstone.model.schema.CollectionEntry;
-import quillstone.model.schema.CopyOrigin;
 
 /**
  * An index that a job works on, and what the job relies on about it. Thread-safe.
@@ -45,7 +44,7 @@ public final class IndexBinding {
         .toList();
   }
 
-  static ApiException changed(String index, String how) {
+  public static ApiException changed(String index, String how) {
     return new ApiException(
         409,
         "index_changed_exception",
@@ -83,7 +82,7 @@ public final class IndexBinding {
     if (entry.shut()) {
       throw changed(entry.name(), "it has been closed");
     }
-    if (swappedSince(first.entry(), entry)) {
+    if (names.catalog().copies().swappedAt(entry.id()) > first.entry().revision()) {
       throw changed(entry.name(), "an alias has moved between it and its copy");
     }
     List<Index> named;
@@ -101,12 +100,5 @@ public final class IndexBinding {
       throw changed(entry.name(), "its alias has another filter");
     }
     return now;
-  }
-
-  private static boolean swappedSince(CollectionEntry earlier, CollectionEntry now) {
-    CopyOrigin origin = now.origin();
-    return origin != null
-        && origin.stage() == CopyOrigin.Stage.SWAPPED
-        && origin.revision() > earlier.revision();
   }
 }

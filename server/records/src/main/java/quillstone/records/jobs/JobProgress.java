@@ -188,6 +188,11 @@ public final class JobProgress {
     notifyAll();
   }
 
+  /** Whether it has failed or been cancelled. */
+  public synchronized boolean hasStopped() {
+    return stopped;
+  }
+
   public synchronized void count(Count what) {
     counts.merge(what, 1L, Long::sum);
   }

@@ -16,12 +16,11 @@ import quillstone.records.listing.Page;
 
 /** A job's walk over all that an index stores, deletion records too. It blocks. */
 public record ListedDocuments(Listings listings, IndexBinding source, JobProgress job) {
-  /** One page of {@link Listings#changedSince}, tried until it comes. */
-  public static Page read(Listings listings, long sinceView, Key after) {
-    var retries = new Retries();
+  /** One page of {@link Listings#changed}, tried until it comes. */
+  public static Page read(Listings listings, Listings.Changes wanted, Key after, Retries retries) {
     while (true) {
       try {
-        return listings.changedSince(sinceView, after).join();
+        return listings.changed(wanted, after).join();
       } catch (CompletionException e) {
         retries.pause(
             new ApiException(
@@ -57,7 +56,7 @@ public record ListedDocuments(Listings listings, IndexBinding source, JobProgres
       if (job.isOver()) {
         return null;
       }
-      Page page = read(listings, 0, after);
+      Page page = read(listings, Listings.Changes.ALL, after, new Retries());
       List<Change> changes = page.changes();
       lease.hold(changes.stream().mapToLong(MatchReader::bytesOf).sum());
       // A listing is bound to no revision, but it has brought this node's catalog up to date.

@@ -3,20 +3,24 @@ package quillstone.records.lineage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.InstantSource;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import quillstone.control.CollectionOrders;
 import quillstone.control.ControlClient;
 import quillstone.control.state.AliasChange;
 import quillstone.control.state.CollectionCommand;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -185,9 +189,31 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     return means.controllers.state().restorationOf(id).running();
   }
 
+  public JoinCheck joinCheck() {
+    return new JoinCheck(means);
+  }
+
+  /** Gives whether their lineages are settled in time. */
+  public CompletableFuture<Boolean> awaitSettled(List<Integer> ids, Terms terms) {
+    return new Call(terms).awaitSettled(ids);
+  }
+
   /** Completes once this node's catalog has the change. */
-  public CompletableFuture<ShardSet> track(CollectionCommand.Track track) {
-    return new CollectionOrders(means.controllers, Requester.INSIDE).give(track);
+  public CompletableFuture<ShardSet> give(CollectionCommand command, Requester requester) {
+    return new CollectionOrders(means.controllers, requester).give(command);
+  }
+
+  /** Throws an {@link IllegalArgumentException} while the controllers keep no record of copies. */
+  public void requireUpgraded(String before) {
+    if (!isUpgraded()) {
+      throw new IllegalArgumentException(
+          "finish the upgrade before %s: a listed node last ran an older release, so start it with this one, or drain it"
+              .formatted(before));
+    }
+  }
+
+  private boolean isUpgraded() {
+    return means.controllers.state().featureVersion() >= FeatureVersion.PROVENANCE;
   }
 
   private CompletableFuture<Boolean> anyTakedown(CollectionEntry collection, Key after) {
@@ -220,19 +246,36 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       CollectionCatalog catalog = catalog();
       List<AliasChange.Move> moves = new AliasChange(catalog, actions, Long.MAX_VALUE).moves();
       CompletableFuture<?> steps = completedFuture(moves);
-      for (AliasChange.Move move :
-          separate
-              ? List.<AliasChange.Move>of()
-              : moves.stream().sorted(Comparator.comparing(AliasChange.Move::plain)).toList()) {
-        List<CollectionEntry> left = membersOf(catalog, move.from());
-        List<CollectionEntry> both =
-            Stream.concat(left.stream(), membersOf(catalog, move.to()).stream()).toList();
+      var unions = new ArrayList<Set<Integer>>();
+      for (AliasChange.Move move : separate ? List.<AliasChange.Move>of() : moves) {
         if (move.plain()) {
-          steps = steps.thenCompose(_ -> join(both.stream().map(CollectionEntry::id).toList()));
+          var union = new TreeSet<>(List.of(move.from().getFirst(), move.to().getFirst()));
+          unions.stream()
+              .filter(other -> !Collections.disjoint(other, union))
+              .toList()
+              .forEach(union::addAll);
+          unions.removeIf(union::containsAll);
+          unions.add(union);
         } else {
+          List<CollectionEntry> left = membersOf(catalog, move.from());
           steps =
               steps.thenCompose(_ -> requireNoTakedown(left, member -> refusalOf(move, member)));
         }
+      }
+      for (Set<Integer> union : unions) {
+        requireUpgraded("an alias can join lineages");
+        steps = steps.thenCompose(_ -> joinCheck().requireHarmless(catalog, union));
+      }
+      for (Set<Integer> union : unions) {
+        List<Integer> ids =
+            membersOf(catalog, List.copyOf(union)).stream().map(CollectionEntry::id).toList();
+        steps =
+            steps
+                .thenCompose(
+                    _ ->
+                        orders.give(
+                            new CollectionCommand.JoinAsSeen(ids, catalog.revisionsOf(ids))))
+                .thenCompose(_ -> awaitSettled(ids));
       }
       return steps;
     }
@@ -264,7 +307,11 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
 
     CompletableFuture<Boolean> rename(CollectionCommand.Rename rename) {
       return orders
-          .give(rename)
+          .give(
+              isUpgraded()
+                  ? rename
+                  : new CollectionCommand.UncheckedRename(
+                      rename.actions(), rename.separate(), Map.of()))
           .thenCompose(
               changed ->
                   publish(

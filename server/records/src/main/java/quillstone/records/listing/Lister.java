@@ -65,19 +65,21 @@ public final class Lister implements Listings {
   @Override
   public CompletableFuture<Page> page(
       Selection selection, Key after, int endShard, KnownVersions known) {
-    return start(new Walk(selection, endShard, 0, false, known), after);
+    return start(new Walk(selection, endShard, Changes.ALL, false, known), after);
   }
 
   @Override
-  public CompletableFuture<Page> changedSince(long view, Key after) {
+  public CompletableFuture<Page> changed(Changes wanted, Key after) {
     return start(
-        new Walk(Selection.EVERYTHING, after.shard() + 1, view, false, KnownVersions.NONE), after);
+        new Walk(Selection.EVERYTHING, after.shard() + 1, wanted, false, KnownVersions.NONE),
+        after);
   }
 
   @Override
   public CompletableFuture<Page> openTakedowns(Key after) {
     return start(
-        new Walk(Selection.TAKEDOWNS, after.shard() + 1, 0, true, KnownVersions.NONE), after);
+        new Walk(Selection.TAKEDOWNS, after.shard() + 1, Changes.ALL, true, KnownVersions.NONE),
+        after);
   }
 
   private CompletableFuture<Page> start(Walk walk, Key after) {
@@ -117,7 +119,7 @@ public final class Lister implements Listings {
     final CompletableFuture<Page> result = new CompletableFuture<>();
     private final Selection selection;
     private final int endShard;
-    private final long sinceView;
+    private final Changes wanted;
     private final boolean onlyOpen;
     private final KnownVersions known;
     private final List<Head> passed = new ArrayList<>();
@@ -129,9 +131,9 @@ public final class Lister implements Listings {
     private long askedNanos;
     private Loop.Timer timer = () -> {};
 
-    Walk(Selection selection, int endShard, long sinceView, boolean onlyOpen, KnownVersions known) {
+    Walk(Selection selection, int endShard, Changes wanted, boolean onlyOpen, KnownVersions known) {
       this.onlyOpen = onlyOpen;
-      this.sinceView = sinceView;
+      this.wanted = wanted;
       this.known = known;
       this.selection = selection;
       this.endShard = endShard;
@@ -190,8 +192,9 @@ public final class Lister implements Listings {
                       key,
                       known,
                       marks.about(ShardSet.of(key.shard())),
-                      sinceView,
-                      onlyOpen)),
+                      wanted.sinceView(),
+                      onlyOpen,
+                      wanted.notFrom() < 0 ? null : wanted.notFrom())),
           _ -> {});
       timer =
           loop.schedule(

@@ -2,10 +2,25 @@ package quillstone.records.listing;
 
 import java.util.concurrent.CompletableFuture;
 import quillstone.model.document.Key;
+import quillstone.model.document.Version;
 
 /** A coordinator's listings. Any thread may call it. */
 public interface Listings {
   Key START = new Key(0, "");
+
+  /**
+   * The versions that were stored in this view or a later one.
+   *
+   * @param notFrom the id of a collection whose copies are left out, or -1
+   */
+  record Changes(long sinceView, int notFrom) {
+    public static final Changes ALL = new Changes(0, -1);
+
+    public boolean include(Version version) {
+      return version.latestStamp().view() >= sinceView
+          && (notFrom < 0 || !version.isCopiedFrom(notFrom));
+    }
+  }
 
   /** No replica of a shard could prove itself fresh in time. */
   final class UnavailableException extends RuntimeException {
@@ -25,8 +40,8 @@ public interface Listings {
   /** The same, without the bodies of the known versions. */
   CompletableFuture<Page> page(Selection selection, Key after, int endShard, KnownVersions known);
 
-  /** The same for one shard's versions that were stored in this view or a later one. */
-  CompletableFuture<Page> changedSince(long view, Key after);
+  /** The same for some of one shard's versions. */
+  CompletableFuture<Page> changed(Changes wanted, Key after);
 
   /**
    * The same for one shard's takedowns whose receipts do not say erased. A replica of an earlier

@@ -18,7 +18,12 @@ final class Messages {
       KnownVersions known,
       Evidence evidence,
       @Added(1) long sinceView,
-      @Added(2) boolean onlyOpen) {}
+      @Added(2) boolean onlyOpen,
+      @Added(3) @Nullable Integer notFrom) {
+    Listings.Changes changes() {
+      return new Listings.Changes(sinceView, notFrom == null ? -1 : notFrom);
+    }
+  }
 
   /** The page is null if the replica declines. */
   record Answer(long id, @Nullable Page page) {}

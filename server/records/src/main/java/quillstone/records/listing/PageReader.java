@@ -109,10 +109,10 @@ public final class PageReader {
       Predicate<Head> isKnown = ask.known().asTest();
       List<Head> wanted =
           heads.stream()
-              .filter(head -> head.version().latestStamp().view() >= ask.sinceView())
+              .filter(head -> ask.changes().include(head.version()))
               .filter(isKnown.negate())
               .toList();
-      if (ask.sinceView() > 0
+      if (!ask.changes().equals(Listings.Changes.ALL)
           && wanted.isEmpty()
           && heads.size() == PAGE_IDS
           && ++skippedPages < MAX_SKIPPED_PAGES) {

@@ -7,14 +7,12 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Index;
 import quillstone.http.ApiException;
-import quillstone.model.document.Action;
 import quillstone.model.document.Change;
-import quillstone.model.document.Condition;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.schema.CollectionEntry;
@@ -28,15 +26,15 @@ import quillstone.records.jobs.Retries;
  * Gives ids in one collection the state that they have in another. It blocks.
  *
  * <p>Invariant: a copy never replaces a copy of a later state. It reads the target, then the
- * source, and writes only if the target is still as it was read. So any number may run at once. It
- * writes even what looks the same, since that is what stops a slower copy.
+ * source, and writes only if the target is still as it was read. So any number may run at once.
  *
- * @param rules gives, for the target as it is at each try, what to do with an id
+ * @param rules gives what to do with an id, anew for each write. That is refused if the target has
+ *     changed since
  */
 record DocumentCopier(
     DocumentSource source,
     IndexBinding target,
-    Function<CollectionEntry, Rule> rules,
+    Supplier<Rule> rules,
     Listener listener,
     Retries retries) {
   /** Chooses the write for an id, or none. It throws an {@link ApiException} for a conflict. */
@@ -46,19 +44,9 @@ record DocumentCopier(
 
   /** Hears once of each id. */
   interface Listener {
-    void done(Change original, JobProgress.Count how);
+    default void done(Change original, JobProgress.Count how) {}
 
     void failed(String id, ApiException cause);
-  }
-
-  /**
-   * The rule that replaces whatever the target has. An external version is kept, and never lowered.
-   */
-  static Write replacing(Change original, Change held) {
-    long external = original.version().external();
-    boolean raises = external > held.version().external();
-    return new Write(original.action(), original.key().id(), raises ? external : 0, original.body())
-        .onCondition(raises ? null : new Condition.Follows(held.version().writeId()));
   }
 
   /** All of a collection, even one that is being deleted. */
@@ -80,7 +68,17 @@ record DocumentCopier(
     copy(List.copyOf(obstacles.keySet()));
   }
 
+  /** For a rule that does not look at the target's sources. */
   void copy(List<String> ids) {
+    copy(ids, false);
+  }
+
+  /** For one that does. */
+  void compare(List<String> ids) {
+    copy(ids, true);
+  }
+
+  private void copy(List<String> ids, boolean withSources) {
     retries.untilDone(
         ids,
         left -> {
@@ -88,7 +86,11 @@ record DocumentCopier(
           var obstacles = new LinkedHashMap<String, Outcome>();
           Map<String, Change> held =
               Retries.found(
-                  left, to.documents().getWithoutSources(left, retries.leftNanos()), obstacles);
+                  left,
+                  withSources
+                      ? to.documents().get(left, retries.leftNanos())
+                      : to.documents().getWithoutSources(left, retries.leftNanos()),
+                  obstacles);
           source.read(
               List.copyOf(held.keySet()),
               retries,
@@ -108,16 +110,12 @@ record DocumentCopier(
       Collection<Change> originals,
       UnaryOperator<Change> heldFor,
       Map<String, Outcome> obstacles) {
-    Rule rule = rules.apply(to.entry());
+    Rule rule = rules.get();
     var writes = new ArrayList<Write>();
     var written = new ArrayList<Change>();
     for (Change original : originals) {
       try {
-        // The lineage carries takedowns.
-        Write write =
-            original.action() == Action.TAKEDOWN
-                ? null
-                : rule.choose(original, heldFor.apply(original));
+        Write write = rule.choose(original, heldFor.apply(original));
         if (write == null) {
           listener.done(original, JobProgress.Count.NOOPS);
         } else {

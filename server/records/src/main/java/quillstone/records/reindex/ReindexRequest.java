@@ -2,7 +2,8 @@ package quillstone.records.reindex;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
-import quillstone.api.document.WriteResult;
+import java.util.Objects;
+import java.util.stream.Stream;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.IndexSelection;
@@ -11,12 +12,7 @@ import quillstone.api.input.Options;
 import quillstone.api.input.SourceChoice;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
-import quillstone.model.document.Action;
-import quillstone.model.document.Change;
-import quillstone.model.document.Condition;
-import quillstone.model.document.Outcome;
-import quillstone.model.document.Version;
-import quillstone.model.document.Write;
+import quillstone.model.schema.Copy;
 import quillstone.model.schema.SourceFilter;
 import quillstone.model.search.Query;
 import quillstone.records.jobs.IndexBinding;
@@ -26,17 +22,23 @@ import quillstone.records.jobs.Matches;
 /**
  * What {@code _reindex} is asked.
  *
- * @param whole whether it copies all of one index, unchanged
+ * @param selection see {@link Copy.Run}
+ * @param separate whether no lineages are to be joined
  */
 record ReindexRequest(
     List<Matches> sources,
     IndexBinding dest,
-    DocumentCopier.Rule rule,
-    boolean whole,
+    ReindexRule rule,
+    long selection,
+    boolean separate,
     int batchSize,
     JobOptions options) {
   Index target() {
     return dest.first();
+  }
+
+  List<IndexBinding> bindings() {
+    return Stream.concat(sources.stream().map(Matches::binding), Stream.of(dest)).toList();
   }
 
   static ReindexRequest read(Request request, Indices indices, IndexNames names) {
@@ -61,7 +63,7 @@ record ReindexRequest(
             IndexBinding.all(indices, names, now -> now.toSearch(selection, request.caller())),
             parser -> query == null ? new Query.MatchAll() : parser.parse(query));
 
-    DocumentCopier.Rule rule = ruleOf(dest);
+    ReindexRule.Mode mode = modeOf(dest);
     String name = dest.required("index");
     dest.finish();
     IndexBinding named =
@@ -75,51 +77,36 @@ record ReindexRequest(
           "reindex cannot write into an index that it reads from [" + target.name() + "]");
     }
     boolean unchanged = kept.equals(SourceChoice.ALL);
-    boolean whole =
+    long maxDocs = options.limits().maxDocs();
+    boolean everything =
         unchanged
-            && sources.size() == 1
-            && sources.getFirst().query() instanceof Query.MatchAll
-            && options.limits().maxDocs() == Long.MAX_VALUE;
+            && maxDocs == Long.MAX_VALUE
+            && sources.stream().allMatch(each -> each.query() instanceof Query.MatchAll);
+    List<String> filters = sources.stream().map(each -> each.index().filter()).distinct().toList();
+    long digest =
+        1L << Integer.SIZE
+            | Objects.hash(
+                String.valueOf(query), filters, kept.includes(), kept.excludes(), maxDocs);
     return new ReindexRequest(
-        sources, named, unchanged ? rule : filtering(kept, rule), whole, batchSize, options);
+        sources,
+        named,
+        new ReindexRule(
+            mode, unchanged ? null : new SourceFilter(kept.includes(), kept.excludes())),
+        everything ? Copy.Run.EVERYTHING : digest,
+        request.parameters().choice("lineage", "join", "separate").equals("separate"),
+        batchSize,
+        options);
   }
 
-  private static DocumentCopier.Rule filtering(SourceChoice kept, DocumentCopier.Rule rule) {
-    var filter = new SourceFilter(kept.includes(), kept.excludes());
-    return (original, held) ->
-        rule.choose(
-            original.action() == Action.PUT
-                ? new Change(original.key(), original.version(), filter.apply(original.body()))
-                : original,
-            held);
-  }
-
-  private static DocumentCopier.Rule ruleOf(Options dest) {
+  private static ReindexRule.Mode modeOf(Options dest) {
     boolean creates = dest.choice("op_type", "index", "create").equals("create");
-    String versioning =
-        dest.choice("version_type", "internal", "external", "external_gt", "external_gte");
-    return (original, held) -> {
-      if (original.action() != Action.PUT) {
-        // A reindex deletes nothing.
-        return original.version().external() != 0 && held.version().equals(Version.NONE)
-            ? DocumentCopier.replacing(original, held)
-            : null;
-      }
-      String id = original.key().id();
-      Write versioned =
-          creates || versioning.equals("internal")
-              ? null
-              : new Write(Action.PUT, id, original.version().number(), original.body())
-                  .onCondition(versioning.equals("external_gte") ? new Condition.NotNewer() : null);
-      Write asked =
-          creates
-              ? new Write(Action.PUT, id, 0, original.body()).onCondition(new Condition.Absent())
-              : versioned;
-      Outcome conflict = asked == null ? null : asked.conflictWith(held.head());
-      if (conflict != null) {
-        throw WriteResult.errorOf(conflict);
-      }
-      return versioned != null ? versioned : DocumentCopier.replacing(original, held);
-    };
+    ReindexRule.Mode versioning =
+        switch (dest.choice(
+            "version_type", "internal", "external", "external_gt", "external_gte")) {
+          case "internal" -> ReindexRule.Mode.INTERNAL;
+          case "external_gte" -> ReindexRule.Mode.EXTERNAL_GTE;
+          default -> ReindexRule.Mode.EXTERNAL;
+        };
+    return creates ? ReindexRule.Mode.CREATE : versioning;
   }
 }

@@ -1,5 +1,5 @@
 /**
- * Copies documents between collections. An alias that moves from a collection to its whole copy
- * loses no acknowledged write: see journal/reindexing.md.
+ * Copies documents between collections. A name that passes between two of them loses no
+ * acknowledged write: see journal/record-of-copies.md.
  */
 package quillstone.records.reindex;

@@ -8,12 +8,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.model.document.Change;
+import quillstone.model.document.Condition;
 import quillstone.model.document.Head;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteIds;
 import quillstone.replication.coordinator.ReadRepair.Goal;
 import quillstone.replication.message.Request.Claim;
 import quillstone.replication.message.Request.Renewal;
@@ -77,7 +79,11 @@ final class Proposer {
     this.needsClaim = write != null;
     if (stamped == null) {
       this.plain = null;
-      this.writeId = Stamp.of(0, 0, quorums.loop.random().nextLong()).unique();
+      long random = quorums.loop.random().nextLong();
+      this.writeId =
+          write != null && write.condition() instanceof Condition.Copies copies
+              ? WriteIds.ofCopy(copies.source(), random)
+              : WriteIds.ofClient(random);
       this.external = write == null ? 0 : write.externalVersion();
       this.base = Head.absent(operation.key());
     } else {

@@ -18,6 +18,7 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Stamp;
+import quillstone.model.document.WriteIds;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.coordinator.Batcher.Batch;
 import quillstone.replication.coordinator.ReadRepair.Goal;
@@ -304,7 +305,8 @@ final class VersionRound {
       operation.finish(refusal);
       return;
     }
-    var stamp = Stamp.of(batch.scope().view(), clock, quorums.loop.random().nextLong());
+    var stamp =
+        Stamp.of(batch.scope().view(), clock, WriteIds.ofClient(quorums.loop.random().nextLong()));
     Change change = operation.change(read.version(), stamp, batch.group());
     if (change.version().isAbove(read.version())) {
       operation.noteStamped(change, read);

@@ -37,7 +37,8 @@ final class Succession {
   static boolean mayFollow(Write write, Head head) {
     long held = head.version().external();
     return switch (write.condition()) {
-      case Condition.Follows _ -> throw new IllegalArgumentException("no client can ask for it");
+      case Condition.Follows _, Condition.Copies _ ->
+          throw new IllegalArgumentException("no client can ask for it");
       case Condition.Stands(long writeId) -> head.version().writeId() == writeId;
       case null -> write.externalVersion() == 0 || write.externalVersion() > held;
       case Condition.NotNewer() -> write.externalVersion() >= held;

@@ -1,0 +1,310 @@
+package quillstone.control.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
+import quillstone.control.state.CollectionCommand.AdvanceCopy;
+import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
+import quillstone.control.state.CollectionCommand.BeginCopy;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.Copy;
+import quillstone.model.schema.Copy.Run;
+import quillstone.model.schema.Copy.Scope;
+import quillstone.model.schema.Copy.Stage;
+import quillstone.model.schema.CopyRecord;
+import quillstone.model.schema.CopyRecord.Relative;
+
+/** When a reindex or a catch-up may begin, and what its steps do to the record of copies. */
+final class CopyRules {
+  /** Of one edge. Beyond that, only a reindex of everything makes up for them. */
+  private static final int MAX_UNFINISHED = 128;
+
+  private final Ledger ledger;
+  private final CollectionCatalog catalog;
+  private final CopyRecord copies;
+
+  CopyRules(Ledger ledger) {
+    this.ledger = ledger;
+    catalog = ledger.catalog();
+    copies = catalog.copies();
+  }
+
+  @Nullable String objectionTo(BeginCopy begin) {
+    CollectionEntry target = entry(begin.target());
+    List<Integer> lineages =
+        begin.sources().stream().map(id -> entry(id).lineage()).distinct().toList();
+    // A join takes documents down, so it is made only where their ids must be one space.
+    if (!begin.separate()
+        && !lineages.equals(List.of(target.lineage()))
+        && (lineages.size() > 1
+            || catalog.heirsOf(target.lineage()).size() > 1
+            || !(isWhole(begin) || begin.targetEmpty()))) {
+      return "[%s] would hold documents of several lineages. If an id means the same in them all, join them first, with POST /A,B/_lineage. If no takedown is to pass between them, add ?lineage=separate"
+          .formatted(target.name());
+    }
+    var homes = new NameHomes(catalog);
+    for (int source : begin.sources()) {
+      // A restore's writes have no view, so no swap would find those that the walk has missed.
+      if (ledger.restorationOf(source).running()) {
+        return "[%s] is being restored: reindex it once that has ended"
+            .formatted(entry(source).name());
+      }
+      if (homes.isInService(target.id()) && mayLagBehind(source, target.id())) {
+        return "[%s] is in service, and [%s] may have older versions of its documents, so this would undo what has been written since: reindex into a new index"
+            .formatted(target.name(), entry(source).name());
+      }
+    }
+    return null;
+  }
+
+  @Nullable String objectionTo(AdvanceCopy advance) {
+    if (advance.step() != Step.FOLLOW && advance.step() != Step.CHECK) {
+      return null;
+    }
+    Copy edge = copies.edge(advance.source(), advance.target());
+    if (edge == null
+        || edge.stage() == Stage.COPYING
+        || (edge.revision() != advance.basis() && !edge.isWatched())
+        || (advance.step() == Step.FOLLOW && !edge.whole())
+        || !catalog.isListed(edge.source())
+        || !catalog.isListed(edge.target())) {
+      return CollectionCommand.OVERTAKEN;
+    }
+    return anyGroup(edge, group -> !group.leftOut().isEmpty())
+        ? NameGate.waivable(
+            "an override has left out a copy of [%s] or [%s], whose writes may yet come back: start its node, or drain it and run `quillstone override wiped`"
+                .formatted(entry(edge.source()).name(), entry(edge.target()).name()))
+        : null;
+  }
+
+  /** Whether no override can have added or lost a write since the catch-up began. */
+  boolean isUndisturbed(Copy edge) {
+    return !anyGroup(edge, group -> !group.leftOut().isEmpty() || group.epoch() > edge.revision());
+  }
+
+  void begin(BeginCopy begin, long view, CopyRecordDraft draft) {
+    int target = begin.target();
+    var homes = new NameHomes(catalog);
+    copies.into(target).forEach(edge -> draft.edit(edge, CopyRules::unwatchIfWatched));
+    for (int source : begin.sources()) {
+      Copy known = copies.edge(source, target);
+      Copy edge = known == null ? firstEdge(begin, source, view, homes) : known;
+      boolean inService = homes.isInService(target);
+      boolean guarded = inService || (mayLagBehind(source, target) && !homes.isInService(source));
+      draft.edit(
+          edge,
+          running -> {
+            if (known != null) {
+              // An index that is in service is being added to, and must not get the source's
+              // deletes.
+              running.whole = known.whole() ? !begin.trims() : isWhole(begin) && !inService;
+              running.ownSince = guarded ? Math.min(known.ownSince(), known.since()) : view;
+            }
+            running.unsure |= mayHideWrites(source, running.whole);
+            running.unfinished = with(running.unfinished, begin.run());
+            running.stage = Stage.COPYING;
+            running.begun = view;
+            running.revision = view;
+          });
+      draft.mixInto(edge, 0);
+      copies.into(target).stream()
+          .filter(other -> other.source() != source && catalog.isListed(other.source()))
+          .filter(other -> homes.succeeds(other.source(), source))
+          .forEach(other -> draft.edit(other, CopyRules::compareAll));
+    }
+    if (begin.content() == BeginCopy.Content.NOTHING) {
+      makeGuest(begin, homes, draft);
+    }
+    draft.relate(target, was -> new Relative(was.family(), view, was.retired(), was.promoted()));
+    draft.unite(begin.ids());
+  }
+
+  /** Gives whether the two collections must move to the view. */
+  boolean advance(AdvanceCopy advance, long view, CopyRecordDraft draft) {
+    Copy edge = copies.edge(advance.source(), advance.target());
+    if (edge == null) {
+      return false;
+    }
+    switch (advance.step()) {
+      case FOLLOW, CHECK -> {
+        return watch(edge, advance.step() == Step.FOLLOW, view, draft);
+      }
+      case FINISH -> {
+        if (edge.stage() == Stage.COPYING) {
+          draft.edit(
+              edge,
+              ended -> {
+                ended.unfinished = without(edge.unfinished(), advance.basis());
+                ended.unsure |= mayHideWrites(edge.source(), edge.whole());
+                ended.unwatch();
+              });
+        }
+      }
+      case ABANDON -> {
+        if (edge.revision() == advance.basis()) {
+          draft.edit(edge, CopyRules::unwatchIfWatched);
+        }
+      }
+      case DOUBT ->
+          draft.edit(
+              edge,
+              doubted -> {
+                doubted.unsure = true;
+                unwatchIfWatched(doubted);
+              });
+    }
+    return false;
+  }
+
+  private boolean watch(Copy edge, boolean carrying, long view, CopyRecordDraft draft) {
+    boolean shared = edge.stage() == Stage.FOLLOWING || (edge.isWatched() && !carrying);
+    if (shared && isUndisturbed(edge)) {
+      return false;
+    }
+    // What an override left out comes back with its old stamps, and a disk may return at any time.
+    long harmless = edge.whole() ? 0 : edge.since();
+    draft.edit(
+        edge,
+        watched -> {
+          watched.unsure |= anyGroup(edge, group -> group.epoch() > harmless);
+          watched.stage = carrying ? Stage.FOLLOWING : Stage.CHECKING;
+          watched.stopped = view;
+          watched.revision = view;
+        });
+    if (carrying || edge.scope() == Scope.MIXED) {
+      draft.mixInto(edge, view);
+    }
+    return true;
+  }
+
+  private static void compareAll(Copy.Draft edge) {
+    edge.scope = edge.scope == Scope.RECENT ? Scope.ALL : edge.scope;
+    edge.unsure |= edge.whole;
+  }
+
+  private static void unwatchIfWatched(Copy.Draft edge) {
+    if (edge.stage == Stage.FOLLOWING || edge.stage == Stage.CHECKING) {
+      edge.unwatch();
+    }
+  }
+
+  private Copy firstEdge(BeginCopy begin, int source, long view, NameHomes homes) {
+    int target = begin.target();
+    boolean kin = copies.areKin(source, target);
+    boolean inService = homes.isInService(target);
+    Copy back = copies.edge(target, source);
+    return Copy.of(source, target, view)
+        .with(
+            edge -> {
+              edge.whole = isWhole(begin) && (!inService || begin.targetEmpty());
+              if (kin
+                  || begin.sources().stream()
+                      .anyMatch(id -> id != source && copies.areKin(id, source))) {
+                edge.scope = Scope.MIXED;
+              } else if (begin.content() != BeginCopy.Content.NOTHING
+                  && homes.succeeds(source, target)) {
+                edge.scope = Scope.ALL;
+              }
+              if (kin ? inService || !homes.isInService(source) : homes.succeeds(target, source)) {
+                edge.ownSince = hasSeenAll(back) ? requireNonNull(back).since() : 0;
+              }
+            });
+  }
+
+  /** Whether its target has all of the source's versions from before {@link Copy#since}. */
+  private static boolean hasSeenAll(@Nullable Copy edge) {
+    return edge != null
+        && edge.whole()
+        && edge.stage() != Stage.COPYING
+        && edge.scope() == Scope.RECENT
+        && !edge.unsure();
+  }
+
+  /** Whether the source may have got its documents from where the target has got later ones. */
+  private boolean mayLagBehind(int source, int target) {
+    Copy edge = copies.edge(source, target);
+    return copies.areKin(source, target)
+        && copies.relative(source).superseded() > 0
+        && (edge == null || !copies.sourceLeads(edge) || edge.scope() == Scope.MIXED);
+  }
+
+  /**
+   * An unused target has none of the writes of an alias that it shares with the source's family.
+   */
+  private void makeGuest(BeginCopy begin, NameHomes homes, CopyRecordDraft draft) {
+    int target = begin.target();
+    for (String name : entry(target).aliases().keySet()) {
+      List<Integer> holders = NameHomes.idsOf(homes.holders(name));
+      List<Integer> others =
+          homes.of(name).stream().filter(id -> id != target && holders.contains(id)).toList();
+      if (!NameHomes.takesWrites(target, name, homes.holders(name))
+          && begin.sources().stream()
+              .anyMatch(source -> others.stream().anyMatch(id -> copies.areKin(id, source)))) {
+        draft.setGuests(name, holders.stream().filter(id -> !others.contains(id)).toList());
+      }
+    }
+  }
+
+  /**
+   * Whether a replica that no walk reads may have a write from an earlier view. Only one that an
+   * override has left out can have been acknowledged, but a read may yet show any other.
+   */
+  private boolean mayHideWrites(int source, boolean evenUnacknowledged) {
+    return anyGroup(
+        Stream.of(source),
+        group -> !group.leftOut().isEmpty() || (evenUnacknowledged && !group.atRest()));
+  }
+
+  private boolean anyGroup(Copy edge, Predicate<Group> test) {
+    return anyGroup(Stream.of(edge.source(), edge.target()), test);
+  }
+
+  private boolean anyGroup(Stream<Integer> ids, Predicate<Group> test) {
+    return ids.map(catalog::ownerOf)
+        .filter(Objects::nonNull)
+        .anyMatch(
+            entry ->
+                ledger.groups().list().stream()
+                    .anyMatch(
+                        group -> group.shards().intersects(entry.shards()) && test.test(group)));
+  }
+
+  private static boolean isWhole(BeginCopy begin) {
+    return begin.sources().size() == 1 && begin.run().selection() == Run.EVERYTHING;
+  }
+
+  /** A run takes the place of an earlier one that selects the same. */
+  private static List<Run> with(List<Run> unfinished, Run begun) {
+    var runs = new ArrayList<>(unfinished);
+    runs.removeIf(run -> run.selection() == begun.selection());
+    if (runs.size() >= MAX_UNFINISHED) {
+      return List.of(new Run(0, Run.EVERYTHING), begun);
+    }
+    runs.add(begun);
+    return runs;
+  }
+
+  /** A run of everything makes up for all that began before it. */
+  private static List<Run> without(List<Run> unfinished, long token) {
+    var runs = new ArrayList<Run>();
+    for (Run run : unfinished) {
+      if (run.token() != token) {
+        runs.add(run);
+      } else if (run.selection() == Run.EVERYTHING) {
+        runs.clear();
+      }
+    }
+    return runs;
+  }
+
+  private CollectionEntry entry(int id) {
+    return requireNonNull(catalog.ownerOf(id));
+  }
+}

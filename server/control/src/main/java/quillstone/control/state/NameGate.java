@@ -1,0 +1,244 @@
+package quillstone.control.state;
+
+import static java.util.Objects.requireNonNull;
+import static quillstone.control.state.NameHomes.idsOf;
+import static quillstone.control.state.NameHomes.takesWrites;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.state.CollectionCommand.Rename;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.Copy;
+import quillstone.model.schema.Copy.Scope;
+import quillstone.model.schema.Copy.Stage;
+import quillstone.model.schema.CopyRecord;
+import quillstone.model.schema.CopyRecord.Relative;
+
+/**
+ * The rule on names. A name <em>passes</em> from one of its {@linkplain NameHomes homes} to a
+ * relative when the relative has it and the home does not, or when the relative gets its writes.
+ *
+ * <p>Invariant: unless it is forced, a name passes only along an edge that has just caught up, or
+ * had when its source was deleted.
+ */
+public final class NameGate {
+  /**
+   * A name's way from one collection to another of its family.
+   *
+   * @param deliberate whether the operator has chosen the receiver to take the other's place.
+   *     Otherwise the name is only left with it, and it must not get the other's deletes for that
+   */
+  public record Pass(String name, int from, int to, boolean deliberate) {}
+
+  private final CollectionCatalog catalog;
+  private final CopyRecord copies;
+  private final NameHomes homes;
+  private final AliasChange change;
+  private final List<Pass> passes = new ArrayList<>();
+  private final Map<String, Set<Integer>> added = new TreeMap<>();
+  private final Map<String, Set<Integer>> homesAfter = new TreeMap<>();
+
+  /** Throws an {@link IllegalArgumentException} if the actions cannot be taken. */
+  public NameGate(CollectionCatalog catalog, List<Alias.Action> actions) {
+    this.catalog = catalog;
+    copies = catalog.copies();
+    homes = new NameHomes(catalog);
+    change = new AliasChange(catalog, actions, Long.MAX_VALUE);
+    for (Alias.Action action : actions) {
+      if (action instanceof Alias.Add add) {
+        added.computeIfAbsent(add.alias(), _ -> new TreeSet<>()).add(add.collection());
+      }
+    }
+    change.names().forEach(this::follow);
+  }
+
+  /** Ends a refusal that the operator may overrule. */
+  public static String waivable(String why) {
+    return why + ", or add ?catch_up=false to leave the name with the index as it is";
+  }
+
+  public List<Pass> passes() {
+    return List.copyOf(passes);
+  }
+
+  /** The finished copies of the collections that are to be deleted, if they stay themselves. */
+  public List<Copy> orphans() {
+    return change.deleted().stream()
+        .flatMap(id -> copies.from(id).stream())
+        .filter(edge -> edge.stage() != Stage.COPYING)
+        .filter(
+            edge -> catalog.isListed(edge.target()) && !change.deleted().contains(edge.target()))
+        .toList();
+  }
+
+  /** Why no catch-up could let the names pass, or null if one could. */
+  public @Nullable String obstacle() {
+    return passes.stream()
+        .map(this::obstacleTo)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(NameGate::waivable)
+        .orElse(null);
+  }
+
+  /** The edge that must catch up for a pass with no obstacle, or null if none need. */
+  public @Nullable Copy edgeFor(Pass pass) {
+    return catalog.isListed(pass.from) ? copies.edge(pass.from, pass.to) : null;
+  }
+
+  @Nullable String objectionTo(Rename rename) {
+    if (rename.forced()) {
+      return null;
+    }
+    String obstacle = obstacle();
+    if (obstacle != null) {
+      return obstacle;
+    }
+    return passes.stream()
+            .map(this::edgeFor)
+            .allMatch(edge -> edge == null || hasCaughtUp(edge, rename))
+        ? null
+        : CollectionCommand.OVERTAKEN;
+  }
+
+  /** Records the change, which takes effect in the view. Gives the collections that it concerns. */
+  Set<Integer> record(Rename rename, long view, CopyRecordDraft draft) {
+    var concerned = new TreeSet<Integer>();
+    for (Copy edge : copies.edges()) {
+      if (hasCaughtUp(edge, rename)) {
+        draft.edit(edge, level -> endCatchUp(level, view));
+        concerned.addAll(List.of(edge.source(), edge.target()));
+      } else if (change.deleted().contains(edge.source())
+          || change.deleted().contains(edge.target())) {
+        draft.edit(edge, Copy.Draft::unwatch);
+      }
+    }
+    for (Pass pass : passes) {
+      concerned.addAll(List.of(pass.from, pass.to));
+      draft.relate(
+          pass.from, was -> new Relative(was.family(), was.filled(), view, was.promoted()));
+      draft.relate(pass.to, was -> new Relative(was.family(), was.filled(), was.retired(), view));
+      Copy edge = edgeFor(pass);
+      if (edge != null && hasCaughtUp(edge, rename)) {
+        openWayBack(pass, view, draft);
+      } else if (edge != null) {
+        // An earlier try of this swap may still be copying.
+        draft.edit(edge, Copy.Draft::unwatch);
+      }
+    }
+    homesAfter.forEach(
+        (name, after) -> {
+          List<Integer> holders = idsOf(change.holders(name));
+          draft.setLeft(name, after.stream().filter(id -> !holders.contains(id)).toList());
+          draft.setGuests(name, holders.stream().filter(id -> !after.contains(id)).toList());
+        });
+    concerned.removeIf(id -> !catalog.isListed(id));
+    return concerned;
+  }
+
+  private void follow(String name) {
+    List<CollectionEntry> before = homes.holders(name);
+    List<CollectionEntry> after = change.holders(name);
+    Set<Integer> had = new TreeSet<>(idsOf(before));
+    Set<Integer> have = new TreeSet<>(idsOf(after));
+    Set<Integer> oldHomes = new TreeSet<>(homes.of(name));
+    Set<Integer> newHomes = new TreeSet<>(oldHomes);
+    var strangers = new ArrayList<Integer>();
+    for (int to : have) {
+      List<Integer> kin = oldHomes.stream().filter(home -> copies.areKin(home, to)).toList();
+      boolean promoted = takesWrites(to, name, after) && !takesWrites(to, name, before);
+      for (int from : kin) {
+        if (from != to && (promoted || !have.contains(from))) {
+          boolean deliberate = kin.size() == 1 && isChosen(name, from, to);
+          passes.add(new Pass(name, from, to, deliberate));
+          newHomes.remove(from);
+          newHomes.add(to);
+        }
+      }
+      if (kin.isEmpty()) {
+        strangers.add(to);
+      }
+      // A guest has none of the name's writes, but the name has shown those made to it directly.
+      for (Copy edge : oldHomes.contains(to) ? copies.into(to) : List.<Copy>of()) {
+        int guest = edge.source();
+        if (had.contains(guest) && !have.contains(guest) && !oldHomes.contains(guest)) {
+          passes.add(new Pass(name, guest, to, false));
+        }
+      }
+    }
+    strangers.stream()
+        .filter(id -> takesWrites(id, name, after) || !followsAny(id, strangers))
+        .forEach(newHomes::add);
+    homesAfter.put(name, newHomes);
+  }
+
+  /** Of relatives that get a new name together, one that awaits its swap is only a guest. */
+  private boolean followsAny(int id, List<Integer> others) {
+    return copies.into(id).stream()
+        .anyMatch(edge -> others.contains(edge.source()) && copies.sourceLeads(edge));
+  }
+
+  /** It is not if the name has only searched both since before the reindex, as a template's may. */
+  private boolean isChosen(String name, int from, int to) {
+    Copy edge = copies.edge(from, to);
+    Alias held = requireNonNull(catalog.ownerOf(to)).aliases().get(name);
+    return added.getOrDefault(name, Set.of()).contains(to)
+        || takesWrites(from, name, homes.holders(name))
+        || (edge != null && held != null && held.since() > edge.since());
+  }
+
+  private @Nullable String obstacleTo(Pass pass) {
+    Copy edge = copies.edge(pass.from, pass.to);
+    String to = nameOf(pass.to);
+    if (!catalog.isListed(pass.from)) {
+      return edge != null && (edge.stage() == Stage.CHECKED || edge.stage() == Stage.FOLLOWED)
+          ? null
+          : "[%s] last stood for an index that has been deleted, and [%s] may lack its latest writes: restore that from a backup"
+              .formatted(pass.name, to);
+    }
+    if (edge == null) {
+      return "[%s] is no direct copy of [%s], and may lack its latest writes: reindex that into a new index"
+          .formatted(to, nameOf(pass.from));
+    }
+    return edge.stage() == Stage.COPYING
+        ? "the reindex into [%s] has not ended well: wait for it, or run it again".formatted(to)
+        : null;
+  }
+
+  private static boolean hasCaughtUp(Copy edge, Rename rename) {
+    return edge.isWatched() && rename.caughtUp().contains(edge);
+  }
+
+  /**
+   * A write that failed meanwhile may be in the source alone, so the next one begins as this did.
+   */
+  private static void endCatchUp(Copy.Draft edge, long view) {
+    edge.stage = edge.stage == Stage.FOLLOWING ? Stage.FOLLOWED : Stage.CHECKED;
+    edge.scope = Scope.RECENT;
+    edge.unsure = false;
+    edge.since = edge.revision;
+    edge.ownSince = Math.min(edge.ownSince, edge.revision);
+    edge.swapped = view;
+    edge.revision = view;
+  }
+
+  /** The old home lacks whatever the new one did not get from it, even before the swap. */
+  private void openWayBack(Pass pass, long view, CopyRecordDraft draft) {
+    Copy known = copies.edge(pass.to, pass.from);
+    if (known == null) {
+      draft.put(Copy.of(pass.to, pass.from, view).with(back -> back.scope = Scope.ALL));
+    }
+  }
+
+  private String nameOf(int id) {
+    return requireNonNull(catalog.ownerOf(id)).name();
+  }
+}

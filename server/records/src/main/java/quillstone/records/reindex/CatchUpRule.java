@@ -1,0 +1,100 @@
+package quillstone.records.reindex;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.api.document.Receipt;
+import quillstone.control.state.NameHomes;
+import quillstone.http.ApiException;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Write;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.Copy;
+import quillstone.model.schema.Copy.Stage;
+import quillstone.records.reindex.Comparison.Need;
+
+/**
+ * Chooses the write that gives a copy's target one id, by one catalog. It throws an {@link
+ * ApiException} if the target lacks something that it cannot be given.
+ */
+record CatchUpRule(Copy edge, CollectionEntry source, CollectionEntry target, boolean inService)
+    implements DocumentCopier.Rule {
+  /** For the edge between the same two, as the catalog has it. */
+  static CatchUpRule of(CollectionCatalog catalog, Copy earlier) {
+    Copy edge = catalog.copies().edge(earlier.source(), earlier.target());
+    CollectionEntry source = catalog.ownerOf(earlier.source());
+    CollectionEntry target = catalog.ownerOf(earlier.target());
+    if (edge == null || source == null || target == null) {
+      throw new ApiException(
+          404, "index_not_found_exception", "an index has been deleted meanwhile");
+    }
+    return new CatchUpRule(edge, source, target, new NameHomes(catalog).isInService(target.id()));
+  }
+
+  @Override
+  public @Nullable Write choose(Change original, Change held) {
+    return choose(original, held, false);
+  }
+
+  /** See {@link Comparison#toCatchUp}. */
+  @Nullable Write choose(Change original, Change held, boolean late) {
+    String id = original.key().id();
+    Need need = new Comparison(edge, original, held).toCatchUp(inService, late);
+    if (need == Need.COPY && original.action() == Action.TAKEDOWN) {
+      return forTakedown(original, held);
+    }
+    return switch (need) {
+      case NOTHING -> null;
+      case REWRITE -> carries() ? Comparison.replacing(edge.source(), original, held) : null;
+      case COPY -> carry(original, held);
+      case DECISION ->
+          throw lack(
+              "[%s] has been written in both [%s] and [%s], and either may be the later: write it alike in both"
+                  .formatted(id, source.name(), target.name()));
+    };
+  }
+
+  /** For a document of the target, which may have been deleted before the source was filled. */
+  void requireNoLeftover(Change original, Change held) {
+    if (new Comparison(edge, original, held).isLeftover()) {
+      throw lack(
+          "[%s] still has [%s], which [%s] does not: delete it there, or reindex into a new index"
+              .formatted(target.name(), held.key().id(), source.name()));
+    }
+  }
+
+  /** Why a document could not be carried over, and what to do. */
+  String explain(String id, ApiException cause) {
+    return cause.status() == 409
+        ? String.valueOf(cause.getMessage())
+        : "[%s] has been written to [%s] since the reindex, and does not fit [%s]: %s. Correct it"
+            .formatted(id, source.name(), target.name(), cause.getMessage());
+  }
+
+  /** No takedown reaches a separate lineage, but the name must not show the document again. */
+  private @Nullable Write forTakedown(Change original, Change held) {
+    if (source.lineage() == target.lineage()) {
+      return Receipt.parse(original.body()).withErased(null).takedown(original.key().id());
+    }
+    return held.action() == Action.PUT ? carry(Change.absent(original.key()), held) : null;
+  }
+
+  private Write carry(Change original, Change held) {
+    if (!carries()) {
+      throw lack(
+          (edge.whole()
+                  ? "[%1$s] has been written to [%2$s], and [%3$s] lacks that: to carry it over, move the alias by a remove and an add in one POST /_aliases"
+                  : "[%1$s] has been written to [%2$s] since the reindex, and cannot be carried over to [%3$s], which is no plain copy of it: stop the writes and reindex into a new index")
+              .formatted(original.key().id(), source.name(), target.name()));
+    }
+    return Comparison.replacing(edge.source(), original, held);
+  }
+
+  private boolean carries() {
+    return edge.whole() && edge.stage() != Stage.CHECKING && edge.stage() != Stage.CHECKED;
+  }
+
+  private static ApiException lack(String why) {
+    return new ApiException(409, "version_conflict_engine_exception", why);
+  }
+}

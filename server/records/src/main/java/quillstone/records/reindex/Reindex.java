@@ -1,0 +1,146 @@
+package quillstone.records.reindex;
+
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import quillstone.control.state.CollectionCommand.AdvanceCopy;
+import quillstone.control.state.CollectionCommand.BeginCopy;
+import quillstone.http.ApiException;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Requester;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Copy;
+import quillstone.model.store.CollectionAdmin;
+import quillstone.records.jobs.DocumentSource;
+import quillstone.records.jobs.IndexBinding;
+import quillstone.records.jobs.JobProgress;
+import quillstone.records.jobs.ListedDocuments;
+import quillstone.records.jobs.MatchReader;
+import quillstone.records.jobs.Matches;
+import quillstone.records.jobs.Retries;
+import quillstone.records.lineage.CollectionService;
+import quillstone.records.listing.Listings;
+import quillstone.records.listing.Page;
+
+/** One reindex that is on the controllers' record. It blocks. */
+record Reindex(
+    CollectionService collections, Listings listings, ReindexRequest asked, BeginCopy begun) {
+  private static final CollectionAdmin.Terms TERMS =
+      new CollectionAdmin.Terms(Retries.PATIENCE_NANOS, Requester.INSIDE);
+
+  /** Throws if the controllers refuse it. */
+  static Reindex begin(
+      CollectionService collections, Listings listings, ReindexRequest asked, Requester requester) {
+    var run = new Copy.Run(ThreadLocalRandom.current().nextLong(), asked.selection());
+    List<Integer> sources = asked.sources().stream().map(Reindex::idOf).toList();
+    int target = asked.target().entry().id();
+    return Overtaken.retrying(
+        () -> {
+          collections.requireUpgraded("a reindex can begin");
+          CollectionCatalog catalog = collections.catalog();
+          var begin =
+              new BeginCopy(
+                  sources,
+                  target,
+                  run,
+                  asked.rule().trims(),
+                  contentOf(asked.dest(), listings),
+                  asked.separate(),
+                  catalog.revisionsOf(
+                      asked.bindings().stream().map(each -> each.current().entry().id()).toList()));
+          if (!asked.separate()) {
+            collections.joinCheck().requireHarmless(catalog, begin.seen().keySet()).join();
+          }
+          var _ = collections.give(begin, requester).join();
+          return new Reindex(collections, listings, asked, begin);
+        });
+  }
+
+  private static BeginCopy.Content contentOf(IndexBinding target, Listings listings) {
+    if (!Matches.allOf(target).first(1).isEmpty()) {
+      return BeginCopy.Content.DOCUMENTS;
+    }
+    var deletions = new AtomicBoolean();
+    CollectionSpec spec = target.first().spec();
+    JobProgress.inParallel(
+        spec.shardCount(),
+        shard -> {
+          for (Key after = new Key(spec.firstShard() + shard, "");
+              after != null && !deletions.get(); ) {
+            Page page = ListedDocuments.read(listings, Listings.Changes.ALL, after, new Retries());
+            if (page.changes().stream().anyMatch(change -> change.action() != Action.TAKEDOWN)) {
+              deletions.set(true);
+            }
+            after = page.next();
+          }
+        });
+    return deletions.get() ? BeginCopy.Content.DELETIONS : BeginCopy.Content.NOTHING;
+  }
+
+  void run(JobProgress job) {
+    asked.sources().forEach(source -> job.expect(source.count()));
+    if (!collections.awaitSettled(begun.ids(), TERMS).join()) {
+      throw CatchUp.unavailable(
+          "[%s] is still taking in the takedowns of its lineage".formatted(asked.target().name()));
+    }
+    if (!collections.publish(begun.ids(), TERMS).join()) {
+      throw CatchUp.unavailable(
+          "a shard of [%s] or its source has no majority in reach"
+              .formatted(asked.target().name()));
+    }
+    asked.sources().forEach(source -> copy(source, job));
+    for (int source : job.hasStopped() ? List.<Integer>of() : begun.sources()) {
+      var finish =
+          new AdvanceCopy(source, begun.target(), AdvanceCopy.Step.FINISH, begun.run().token());
+      var _ = collections.give(finish, Requester.INSIDE).join();
+    }
+  }
+
+  private void copy(Matches source, JobProgress job) {
+    if (asked.selection() != Copy.Run.EVERYTHING) {
+      source.walk(
+          asked.batchSize(),
+          job,
+          ids -> copier(source, new MatchReader(source, job), job).copy(ids));
+      return;
+    }
+    DocumentSource all = DocumentSource.of(() -> source.binding().current().documents());
+    new ListedDocuments(listings, source.binding(), job)
+        .walk(asked.batchSize(), changes -> copier(source, all, job).copyListed(changes));
+  }
+
+  private DocumentCopier copier(Matches source, DocumentSource reader, JobProgress job) {
+    var listener =
+        new DocumentCopier.Listener() {
+          @Override
+          public void done(Change original, JobProgress.Count how) {
+            if (original.action() == Action.PUT) {
+              job.count(how);
+            }
+          }
+
+          @Override
+          public void failed(String id, ApiException cause) {
+            job.fail(asked.target().name(), id, cause);
+          }
+        };
+    return new DocumentCopier(
+        reader, asked.dest(), () -> asked.rule().along(edgeFrom(source)), listener, job.retries());
+  }
+
+  private Copy edgeFrom(Matches source) {
+    Copy edge = collections.catalog().copies().edge(idOf(source), begun.target());
+    if (edge == null || edge.stopped() > asked.target().entry().revision()) {
+      throw IndexBinding.changed(
+          asked.target().name(), "an alias change has overtaken this reindex");
+    }
+    return edge;
+  }
+
+  private static int idOf(Matches source) {
+    return source.index().entry().id();
+  }
+}

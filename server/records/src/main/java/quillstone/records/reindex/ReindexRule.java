@@ -1,0 +1,89 @@
+package quillstone.records.reindex;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.api.document.WriteResult;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Condition;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Version;
+import quillstone.model.document.Write;
+import quillstone.model.schema.Copy;
+import quillstone.model.schema.SourceFilter;
+
+/**
+ * What a reindex does with one id.
+ *
+ * @param kept null if documents stay whole
+ */
+record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
+  /** When it may replace what the target has. */
+  enum Mode {
+    INTERNAL,
+    CREATE,
+    EXTERNAL,
+    EXTERNAL_GTE
+  }
+
+  boolean trims() {
+    return kept != null;
+  }
+
+  DocumentCopier.Rule along(Copy edge) {
+    return (original, held) ->
+        switch (original.action()) {
+          case PUT -> forPut(edge, trimmed(original), held);
+          // A reindex deletes nothing, but a record that has a version keeps older puts out.
+          case DELETE ->
+              original.version().external() != 0 && held.version().equals(Version.NONE)
+                  ? Comparison.replacing(edge.source(), original, held)
+                  : null;
+          case TAKEDOWN -> null; // The lineage carries it.
+        };
+  }
+
+  private @Nullable Write forPut(Copy edge, Change original, Change held) {
+    Write asked = asked(original);
+    Outcome conflict = asked.conflictWith(held.head());
+    if (conflict != null && !held.version().takenDown()) {
+      throw WriteResult.errorOf(conflict);
+    }
+    return switch (new Comparison(edge, original, held).toReindex()) {
+      case NOTHING -> null;
+      case COPY, REWRITE ->
+          Comparison.replacing(
+              edge.source(),
+              original,
+              Math.max(asked.externalVersion(), original.version().external()),
+              held);
+      case DECISION ->
+          throw WriteResult.errorOf(
+              new Outcome.Refused(
+                  Outcome.Reason.VERSION_CONFLICT,
+                  "[%s]: version conflict, what the target has may be newer. Add ?conflicts=proceed to keep all such, or reindex into a new index"
+                      .formatted(asked.id())));
+    };
+  }
+
+  /** The write that a client would send for the same. */
+  private Write asked(Change original) {
+    boolean versioned = mode == Mode.EXTERNAL || mode == Mode.EXTERNAL_GTE;
+    return new Write(
+            Action.PUT,
+            original.key().id(),
+            versioned ? original.version().number() : 0,
+            original.body())
+        .onCondition(
+            switch (mode) {
+              case CREATE -> new Condition.Absent();
+              case EXTERNAL_GTE -> new Condition.NotNewer();
+              case INTERNAL, EXTERNAL -> null;
+            });
+  }
+
+  private Change trimmed(Change original) {
+    return kept == null
+        ? original
+        : new Change(original.key(), original.version(), kept.apply(original.body()));
+  }
+}

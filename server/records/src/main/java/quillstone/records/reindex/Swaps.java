@@ -1,0 +1,139 @@
+package quillstone.records.reindex;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import quillstone.api.index.AliasApi;
+import quillstone.api.index.AliasApi.Lacking;
+import quillstone.api.index.Indices;
+import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.CollectionCommand.AdvanceCopy;
+import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
+import quillstone.control.state.CollectionCommand.Rename;
+import quillstone.control.state.NameGate;
+import quillstone.http.ApiException;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Requester;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.Copy;
+import quillstone.model.store.CollectionAdmin.Terms;
+import quillstone.records.jobs.Retries;
+import quillstone.records.lineage.CollectionService;
+import quillstone.records.listing.Listings;
+
+/**
+ * Changes aliases and deletes collections, after the catch-ups that the controllers' {@link
+ * NameGate} will ask for. Thread-safe.
+ */
+public record Swaps(CollectionService collections, Indices indices, Listings listings)
+    implements AliasApi.Switch {
+  /** An index can be deleted though it, or a copy, cannot be read. */
+  private static final long ORPHAN_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  @Override
+  public CompletableFuture<Boolean> change(
+      List<Alias.Action> actions, boolean separate, Lacking lacking, Terms terms) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            Overtaken.retrying(
+                () ->
+                    lacking == Lacking.WAIVE
+                        ? collections
+                            .rename(new Rename(actions, separate, true, List.of()), terms)
+                            .join()
+                        : new Attempt(terms).run(actions, separate, lacking == Lacking.CARRY)),
+        Indices.OFF_LOOP);
+  }
+
+  /** The edges that must catch up, and how. */
+  static Map<Copy, Step> plan(NameGate gate, boolean mayCarry) {
+    var steps = new LinkedHashMap<Copy, Step>();
+    for (NameGate.Pass pass : gate.passes()) {
+      Copy edge = gate.edgeFor(pass);
+      if (edge != null && steps.get(edge) != Step.FOLLOW) {
+        steps.put(edge, mayCarry && pass.deliberate() && edge.whole() ? Step.FOLLOW : Step.CHECK);
+      }
+    }
+    return steps;
+  }
+
+  /** One try, by one catalog. */
+  private final class Attempt {
+    private final Terms terms;
+    private final long startNanos = System.nanoTime();
+    private final List<Copy> watched = new ArrayList<>();
+    private final List<Copy> caughtUp = new ArrayList<>();
+
+    Attempt(Terms terms) {
+      this.terms = terms;
+    }
+
+    boolean run(List<Alias.Action> actions, boolean separate, boolean mayCarry) {
+      var gate = new NameGate(collections.catalog(), actions);
+      if (!gate.passes().isEmpty()) {
+        collections.requireUpgraded("a name can pass between copies");
+      }
+      String obstacle = gate.obstacle();
+      if (obstacle != null) {
+        throw ApiException.badRequest(obstacle);
+      }
+      Map<Copy, Step> needed = plan(gate, mayCarry);
+      try {
+        needed.forEach(this::watch);
+        var catchUp =
+            new CatchUp(collections, indices, listings, Retries.PATIENCE_NANOS, () -> true);
+        watched.forEach(catchUp::run);
+        caughtUp.addAll(watched);
+        gate.orphans().stream().filter(edge -> !needed.containsKey(edge)).forEach(this::vouchFor);
+        return collections.rename(new Rename(actions, separate, false, caughtUp), terms).join();
+      } finally {
+        watched.forEach(this::abandon);
+      }
+    }
+
+    /** A name of the deleted source can later go only to a copy that is shown to lack nothing. */
+    private void vouchFor(Copy orphan) {
+      var catchUp =
+          new CatchUp(
+              collections,
+              indices,
+              listings,
+              ORPHAN_PATIENCE_NANOS,
+              () -> System.nanoTime() - startNanos < terms.timeoutNanos() / 2);
+      try {
+        if (catchUp.wanted().getAsBoolean()) {
+          watch(orphan, Step.CHECK);
+          catchUp.run(watched.getLast());
+          caughtUp.add(watched.getLast());
+        }
+      } catch (ApiException | CompletionException | IllegalArgumentException _) {
+        // The deletion needs no copy, and the record will say that this one may lack writes.
+      }
+    }
+
+    private void watch(Copy edge, Step step) {
+      var _ = collections.give(AdvanceCopy.of(edge, step), terms.requester()).join();
+      Copy now = collections.catalog().copies().edge(edge.source(), edge.target());
+      if (now == null || !now.isWatched()) {
+        throw new IllegalArgumentException(CollectionCommand.OVERTAKEN);
+      }
+      watched.add(now);
+    }
+
+    /** If this fails too, the source is only watched for longer than it need be. */
+    private void abandon(Copy edge) {
+      Copy now = collections.catalog().copies().edge(edge.source(), edge.target());
+      if (now != null && now.isWatched()) {
+        var _ =
+            collections
+                .give(AdvanceCopy.of(edge, Step.ABANDON), Requester.INSIDE)
+                .exceptionally(_ -> ShardSet.EMPTY)
+                .join();
+      }
+    }
+  }
+}

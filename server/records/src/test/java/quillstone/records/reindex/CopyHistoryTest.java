@@ -1,0 +1,286 @@
+package quillstone.records.reindex;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.CollectionCommand.AdvanceCopy;
+import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
+import quillstone.control.state.CollectionCommand.BeginCopy;
+import quillstone.http.ApiException;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.Copy;
+import quillstone.model.schema.CopyOrigin;
+import quillstone.records.reindex.ReindexRule.Mode;
+
+class CopyHistoryTest {
+  private static final Map<String, String> EDITED = Map.of("edited", "redacted");
+
+  private final ModelCluster cluster = new ModelCluster();
+  private final int a = fill(cluster, cluster.create("a", "live"));
+  private final int b = cluster.create("b");
+  private final int c = cluster.create("c");
+
+  @Test
+  void everyRunHoldsTheSwapBackUntilItOrOneThatCoversItHasEnded() {
+    cluster.reindex(a, b);
+    BeginCopy earlier = cluster.begin(List.of(a), b, 0);
+    cluster.begin(List.of(a), b, 0);
+    cluster.finish(earlier, Mode.INTERNAL, false);
+    part(a, b);
+    assertRefused(() -> swap(a, b), "has not ended well");
+
+    cluster.begin(List.of(a), b, 2);
+    edit(cluster, a);
+    cluster.reindex(a, b);
+    swap(a, b);
+    assertThat(cluster.texts(b)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void aNamePassesOnlyAlongACopyThatHasBeenWatchedWithoutABreak() {
+    cluster.reindex(a, b);
+    List<Alias.Action> move = List.of(remove(a), add(b));
+    assertRefused(() -> cluster.rename(move, false, List.of()), "came in between");
+    assertRefused(
+        () -> cluster.rename(move, false, List.of(cluster.edge(a, b))), "came in between");
+    Copy first = cluster.catchUp(cluster.edge(a, b), Step.FOLLOW);
+    cluster.give(AdvanceCopy.of(first, Step.ABANDON));
+    Copy second = cluster.catchUp(cluster.edge(a, b), Step.FOLLOW);
+    assertRefused(() -> cluster.rename(move, false, List.of(first)), "came in between");
+    assertRefused(
+        () -> cluster.give(new CollectionCommand.UncheckedRename(move, false, Map.of())),
+        "came in between");
+
+    cluster.rename(move, false, List.of(second));
+    assertThat(cluster.catalog().copies().swappedAt(a)).isGreaterThan(second.revision());
+  }
+
+  @Test
+  void aPartialCopyGetsTheNameOnlyIfNothingWasWritten() {
+    part(a, b);
+    edit(cluster, a);
+    part(a, c);
+    assertRefused(() -> swap(a, b), "");
+    swap(a, c);
+    assertThat(cluster.texts(c)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void soDoesOneOfSeveralSources() {
+    cluster.write(b, "other", "text");
+    cluster.give(new CollectionCommand.Join(List.of(a, b)));
+    cluster.begin(List.of(a, b), c, 0);
+    cluster.finish(cluster.begin(List.of(a, b), c, 0), Mode.INTERNAL, false);
+    swap(a, c);
+    swap(c, a);
+    assertThat(cluster.texts(a)).containsOnlyKeys("edited", "deleted", "other");
+  }
+
+  @Test
+  void aCopyWithATemplatesAliasCanBeDroppedOrSwappedInButGetsNoDeletesUnasked() {
+    int trial = cluster.create("trial", "live");
+    cluster.reindex(a, trial);
+    cluster.delete(trial);
+    int next = cluster.create("next", "live");
+    cluster.reindex(a, next);
+    edit(cluster, a);
+
+    assertRefused(() -> cluster.delete(a), "");
+    assertRefused(() -> cluster.change(remove(a)), "");
+    assertThat(cluster.texts(next)).hasSize(2);
+    swap(a, next);
+    assertThat(cluster.texts(next)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void aNameOfADeletedIndexGoesOnlyToACopyThatLackedNothing() {
+    cluster.reindex(a, b);
+    edit(cluster, a);
+    cluster.reindex(a, c);
+    cluster.delete(a);
+
+    assertThat(cluster.texts(b)).as("a snapshot").hasSize(2);
+    assertRefused(() -> cluster.change(add(b)), "has been deleted");
+    assertRefused(() -> cluster.change(new Alias.Add(b, "a", "", null)), "has been deleted");
+    cluster.change(add(c), new Alias.Add(c, "a", "", null));
+  }
+
+  @Test
+  void aNameThatReturnsToItsIndexMovesNothing() {
+    cluster.reindex(a, b);
+    swap(a, b);
+    edit(cluster, a);
+    cluster.change(remove(b));
+    cluster.change(add(b));
+    assertThat(cluster.texts(b)).hasSize(2);
+  }
+
+  @Test
+  void aSwapBackBringsWhatWasWrittenToTheCopyBeforeItsSwap() {
+    cluster.reindex(a, b);
+    edit(cluster, b);
+    swap(a, b);
+    swap(b, a);
+    assertThat(cluster.texts(a)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void aSecondAliasBringsNothingOverWhatTheFirstHasWritten() {
+    cluster.change(new Alias.Add(a, "second", "", null));
+    Runnable second =
+        () -> cluster.change(new Alias.Remove(a, "second"), new Alias.Add(b, "second", "", null));
+    cluster.reindex(a, b);
+    swap(a, b);
+    cluster.write(a, "edited", "earlier");
+    edit(cluster, b);
+
+    assertRefused(second, "");
+    cluster.write(a, "edited", "redacted");
+    second.run();
+    assertThat(cluster.texts(b)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void indicesServeByTurnsAndInAChainAndBack() {
+    for (int[] turn : new int[][] {{a, b}, {b, a}, {a, b}, {b, c}, {c, a}}) {
+      cluster.reindex(turn[0], turn[1]);
+      cluster.write(turn[0], "edited", "in " + turn[0]);
+      swap(turn[0], turn[1]);
+    }
+    edit(cluster, a);
+    swap(a, c);
+    swap(c, b);
+    assertThat(cluster.texts(b)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void theRecordDoesNotGrowWithCopiesThatComeAndGo() {
+    int old = a;
+    for (int i = 0; i < 20; i++) {
+      int next = cluster.create("turn" + i % 2);
+      cluster.reindex(old, next);
+      swap(old, next);
+      cluster.delete(old);
+      old = next;
+    }
+    assertThat(cluster.catalog().copies().edges()).hasSizeLessThan(3);
+    assertThat(cluster.catalog().copies().relatives()).hasSizeLessThan(4);
+  }
+
+  @Test
+  void noCopyUndoesWritesToItsSource() {
+    int own = fill(cluster, cluster.create("own"));
+    cluster.reindex(own, b);
+    edit(cluster, own);
+    assertRefused(() -> cluster.reindex(b, own), "may be newer");
+    assertThat(cluster.texts(own)).isEqualTo(EDITED);
+
+    cluster.reindex(a, c);
+    assertRefused(() -> cluster.reindex(c, a), "is in service");
+    assertRefused(() -> part(c, a), "is in service");
+  }
+
+  @Test
+  void anIndexIsFilledAfterARolloverAroundWhatItHasBeenGiven() {
+    cluster.write(a, "kept", "text");
+    swap(a, b);
+    edit(cluster, b);
+    cluster.begin(List.of(a), b, 0);
+    cluster.finish(cluster.begin(List.of(a), b, 0), Mode.INTERNAL, true);
+    cluster.reindex(b, c);
+    swap(b, c);
+    assertThat(cluster.texts(c)).isEqualTo(Map.of("edited", "redacted", "kept", "text"));
+  }
+
+  @Test
+  void anIndexInServiceIsFedFromAnotherAgainAndAgain() {
+    for (String text : List.of("first", "second")) {
+      cluster.write(b, "edited", text);
+      cluster.reindex(b, a);
+      assertThat(cluster.texts(a)).containsEntry("edited", text);
+    }
+  }
+
+  @Test
+  void aSwapWaitsForWhatAnOverrideLeftOutAndThenCarriesIt() {
+    cluster.leaveOutReplica(a);
+    cluster.reindex(a, b);
+    assertRefused(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW), "override");
+    cluster.merge(a, "edited", "redacted");
+    swap(a, b);
+    assertThat(cluster.texts(b)).containsEntry("edited", "redacted");
+  }
+
+  @Test
+  void aPlainSwapListsOnlyWhatHasChanged() {
+    cluster.reindex(a, b);
+    assertThat(CatchUp.toList(cluster.edge(a, b)).sinceView()).isPositive();
+  }
+
+  @Test
+  void noJoinRestsOnAnOlderCatalog() {
+    BeginCopy first = cluster.beginning(List.of(a), c, 0);
+    BeginCopy second = cluster.beginning(List.of(b), c, 0);
+    var implied = new CollectionCommand.JoinAsSeen(List.of(b, c), second.seen());
+    cluster.give(first);
+    assertRefused(() -> cluster.give(second), "several lineages");
+    assertRefused(() -> cluster.give(implied), "came in between");
+  }
+
+  @Test
+  void aCopyThatAnEarlierReleaseLeftWaitingStillCatchesUp() {
+    var old = new ModelCluster(4);
+    int source = fill(old, old.create("source", "live"));
+    int copy = fill(old, old.create("copy", "preview"));
+    int partial = old.create("partial");
+    old.give(new CollectionCommand.Join(List.of(source, copy, partial)));
+    old.give(new CollectionCommand.Track(copy, source, CopyOrigin.Stage.COPYING, 0));
+    fill(old, copy);
+    long basis = requireNonNull(old.catalog().ownerOf(copy)).revision();
+    old.give(new CollectionCommand.Track(copy, source, CopyOrigin.Stage.COPIED, basis));
+    edit(old, source);
+    assertThat(old.catalog().copyRecord()).isNull();
+    assertRefused(() -> old.reindex(source, copy), "older release");
+
+    old.upgrade();
+    assertRefused(() -> old.change(remove(source), add(partial)), "no direct copy");
+    old.change(remove(source), add(copy));
+    assertThat(old.texts(copy)).isEqualTo(EDITED);
+  }
+
+  private void part(int source, int target) {
+    cluster.finish(cluster.begin(List.of(source), target, 1), Mode.INTERNAL, false);
+  }
+
+  private void swap(int from, int to) {
+    cluster.change(remove(from), add(to));
+  }
+
+  private static int fill(ModelCluster cluster, int index) {
+    cluster.write(index, "edited", "original");
+    cluster.write(index, "deleted", "original");
+    return index;
+  }
+
+  private static void edit(ModelCluster cluster, int index) {
+    cluster.write(index, "edited", "redacted");
+    cluster.write(index, "deleted", null);
+  }
+
+  private static Alias.Action add(int index) {
+    return new Alias.Add(index, "live", "", null);
+  }
+
+  private static Alias.Action remove(int index) {
+    return new Alias.Remove(index, "live");
+  }
+
+  private static void assertRefused(Runnable request, String why) {
+    assertThatThrownBy(request::run).isInstanceOf(ApiException.class).hasMessageContaining(why);
+  }
+}

@@ -1,0 +1,292 @@
+package quillstone.records.reindex;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.placement.Layout;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.control.state.AliasChange;
+import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.CollectionCommand.AdvanceCopy;
+import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
+import quillstone.control.state.CollectionCommand.BeginCopy;
+import quillstone.control.state.Command;
+import quillstone.control.state.Ledger;
+import quillstone.control.state.NameGate;
+import quillstone.http.ApiException;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Condition;
+import quillstone.model.document.Key;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.model.document.Write;
+import quillstone.model.document.WriteIds;
+import quillstone.model.freshness.LogPosition;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Copy;
+import quillstone.model.schema.Mapping;
+
+/**
+ * The controllers' real ledger and the copiers' real rules, over maps of documents and on one
+ * thread. A refusal is an {@link ApiException}.
+ */
+final class ModelCluster {
+  private final Map<Integer, Map<String, Change>> stored = new TreeMap<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private Ledger ledger;
+
+  ModelCluster() {
+    this(FeatureVersion.LATEST);
+  }
+
+  ModelCluster(int featureVersion) {
+    List<Member> nodes = nodes(featureVersion);
+    var spec = new CollectionSpec("archive", 1, Mapping.DEFAULT);
+    ledger = Ledger.of(new Command.Found(1, spec, false, nodes, Layout.place(1, nodes, 1)));
+  }
+
+  void upgrade() {
+    nodes(FeatureVersion.LATEST).forEach(node -> order(new Command.Register(node)));
+  }
+
+  CollectionCatalog catalog() {
+    return ledger.catalog();
+  }
+
+  Copy edge(int source, int target) {
+    return requireNonNull(catalog().copies().edge(source, target));
+  }
+
+  int create(String name, String... aliases) {
+    give(
+        new CollectionCommand.Create(
+            new CollectionSpec(name, 1, Mapping.DEFAULT),
+            Layout.place(1, nodes(0), 1),
+            0,
+            false,
+            "",
+            Stream.of(aliases).map(alias -> new Alias.Add(0, alias, "", null)).toList()));
+    int id = requireNonNull(catalog().named(name)).id();
+    stored.put(id, new TreeMap<>());
+    nodes(0)
+        .forEach(
+            node ->
+                onShards(
+                    new ShardCommand.Recovered(
+                        node.id(), viewOf(id), ShardSet.of(id), LogPosition.START)));
+    return id;
+  }
+
+  /** As an override does. */
+  void leaveOutReplica(int index) {
+    onShards(new ShardCommand.Predates(new NodeId("n1"), ShardSet.of(index)));
+  }
+
+  /** Null deletes it. */
+  void write(int index, String id, @Nullable String text) {
+    byte[] body = text == null ? new byte[0] : text.getBytes(UTF_8);
+    store(index, new Write(text == null ? Action.DELETE : Action.PUT, id, 0, body));
+  }
+
+  /** The replica that was left out hands over a put with a stamp from before every copy. */
+  void merge(int index, String id, String text) {
+    var version = new Version(false, 0, new Stamp(1, 9, 1));
+    documents(index).put(id, new Change(new Key(index, id), version, text.getBytes(UTF_8)));
+    onShards(new ShardCommand.Pooled(new NodeId("n1"), viewOf(index), ShardSet.of(index)));
+  }
+
+  Map<String, String> texts(int index) {
+    var texts = new TreeMap<String, String>();
+    documents(index).values().stream()
+        .filter(change -> change.action() == Action.PUT)
+        .forEach(change -> texts.put(change.key().id(), new String(change.body(), UTF_8)));
+    return texts;
+  }
+
+  BeginCopy beginning(List<Integer> sources, int target, long selection) {
+    var noDocument =
+        documents(target).isEmpty() ? BeginCopy.Content.NOTHING : BeginCopy.Content.DELETIONS;
+    return new BeginCopy(
+        sources,
+        target,
+        new Copy.Run(random.nextLong(), selection),
+        false,
+        texts(target).isEmpty() ? noDocument : BeginCopy.Content.DOCUMENTS,
+        false,
+        catalog().revisionsOf(Stream.concat(sources.stream(), Stream.of(target)).toList()));
+  }
+
+  BeginCopy begin(List<Integer> sources, int target, long selection) {
+    BeginCopy begin = beginning(sources, target, selection);
+    give(begin);
+    return begin;
+  }
+
+  /** Whatever it is said to select, it copies everything, as a query may. */
+  void finish(BeginCopy begun, ReindexRule.Mode mode, boolean pastConflicts) {
+    for (int source : begun.sources()) {
+      DocumentCopier.Rule rule = new ReindexRule(mode, null).along(edge(source, begun.target()));
+      for (Change original : documents(source).values()) {
+        try {
+          store(begun.target(), rule.choose(original, read(begun.target(), original.key().id())));
+        } catch (ApiException conflict) {
+          if (!pastConflicts) {
+            throw conflict;
+          }
+        }
+      }
+    }
+    begun
+        .sources()
+        .forEach(id -> give(new AdvanceCopy(id, begun.target(), Step.FINISH, begun.run().token())));
+  }
+
+  void reindex(int source, int target) {
+    finish(begin(List.of(source), target, Copy.Run.EVERYTHING), ReindexRule.Mode.INTERNAL, false);
+  }
+
+  void change(Alias.Action... actions) {
+    change(List.of(actions), true);
+  }
+
+  void delete(int index) {
+    change(List.of(new Alias.RemoveIndex(index)), false);
+  }
+
+  void force(Alias.Action... actions) {
+    rename(List.of(actions), true, List.of());
+  }
+
+  Copy catchUp(Copy before, Step step) {
+    give(AdvanceCopy.of(before, step));
+    CatchUpRule rule = CatchUpRule.of(catalog(), before);
+    Copy edge = rule.edge();
+    for (Change original : documents(edge.source()).values()) {
+      if (CatchUp.toList(edge).include(original.version())) {
+        store(edge.target(), rule.choose(original, read(edge.target(), original.key().id())));
+      }
+    }
+    if (edge.scope() == Copy.Scope.MIXED) {
+      documents(edge.target())
+          .forEach((id, held) -> rule.requireNoLeftover(read(edge.source(), id), held));
+    }
+    return edge;
+  }
+
+  void rename(List<Alias.Action> actions, boolean forced, List<Copy> caughtUp) {
+    for (AliasChange.Move move : new AliasChange(catalog(), actions, Long.MAX_VALUE).moves()) {
+      if (move.plain()) {
+        give(
+            new CollectionCommand.Join(
+                Stream.of(move.from(), move.to())
+                    .flatMap(lineage -> catalog().membersOf(lineage.getFirst()).stream())
+                    .map(CollectionEntry::id)
+                    .toList()));
+      }
+    }
+    give(new CollectionCommand.Rename(actions, false, forced, caughtUp));
+  }
+
+  /** Settles the lineages too. */
+  void give(CollectionCommand command) {
+    order(new Command.OnCollections(command));
+    for (int lineage : catalog().unsettled()) {
+      var settle = new CollectionCommand.Settle(lineage, catalog().revisionOf(lineage), false);
+      order(new Command.OnCollections(settle));
+    }
+  }
+
+  private void change(List<Alias.Action> actions, boolean mayCarry) {
+    var gate = new NameGate(catalog(), actions);
+    var caughtUp = new ArrayList<Copy>();
+    if (gate.obstacle() == null) {
+      Map<Copy, Step> needed = Swaps.plan(gate, mayCarry);
+      needed.forEach((edge, step) -> tryCatchUp(edge, step, caughtUp));
+      gate.orphans().stream()
+          .filter(edge -> !needed.containsKey(edge))
+          .forEach(edge -> tryCatchUp(edge, Step.CHECK, caughtUp));
+    }
+    rename(actions, false, caughtUp);
+  }
+
+  /** It is left to the controllers to refuse what needs one that has failed. */
+  private void tryCatchUp(Copy edge, Step step, List<Copy> caughtUp) {
+    try {
+      caughtUp.add(catchUp(edge, step));
+    } catch (ApiException _) {
+      give(AdvanceCopy.of(edge(edge.source(), edge.target()), Step.ABANDON));
+    }
+  }
+
+  private void order(Command command) {
+    Ledger.Applied applied = ledger.apply(command);
+    if (applied.outcome() instanceof ShardOutcome.Rejected(String why)) {
+      throw ApiException.badRequest(why);
+    }
+    ledger = applied.ledger();
+  }
+
+  private void onShards(ShardCommand command) {
+    order(new Command.OnShards(command));
+  }
+
+  private long viewOf(int index) {
+    return ledger.groups().list().stream()
+        .filter(group -> group.shards().contains(index))
+        .findFirst()
+        .orElseThrow()
+        .view();
+  }
+
+  private void store(int index, @Nullable Write write) {
+    if (write != null) {
+      long writeId =
+          write.condition() instanceof Condition.Copies copies
+              ? WriteIds.ofCopy(copies.source(), random.nextLong())
+              : WriteIds.ofClient(random.nextLong());
+      var version = new Version(false, 0, new Stamp(viewOf(index), 1, writeId));
+      documents(index)
+          .put(write.id(), new Change(new Key(index, write.id()), version, write.body()));
+    }
+  }
+
+  private Change read(int index, String id) {
+    return documents(index).getOrDefault(id, Change.absent(new Key(index, id)));
+  }
+
+  private Map<String, Change> documents(int index) {
+    return requireNonNull(stored.get(index));
+  }
+
+  private static List<Member> nodes(int featureVersion) {
+    return IntStream.rangeClosed(1, 3)
+        .mapToObj(
+            i ->
+                new Member(
+                    new NodeId("n" + i),
+                    "r" + i,
+                    List.of(Role.DATA),
+                    "host:" + i,
+                    "",
+                    featureVersion))
+        .toList();
+  }
+}
