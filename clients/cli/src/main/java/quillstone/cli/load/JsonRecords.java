@@ -14,11 +14,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quillstone.cli.text.InputFile;
+import quillstone.cli.text.JsonLines;
 import quillstone.cli.text.TextLines;
 import quillstone.cli.text.TextLines.BadLineException;
 
@@ -34,26 +38,39 @@ sealed interface JsonRecords extends Closeable {
     BufferedInputStream in = InputFile.open(file);
     String head = new String(InputFile.head(in), UTF_8);
     if (!Values.START.matcher(head).lookingAt()) {
-      return new Lines(new TextLines(file, in));
+      return new Lines(file, new JsonLines(new TextLines(file, in)));
     }
     in.skipNBytes(head.startsWith("\uFEFF") ? "\uFEFF".getBytes(UTF_8).length : 0);
-    return new Values(file, in);
+    return new Values(file, new InputStreamReader(in, UTF_8.newDecoder()));
   }
 
-  /** One on each line, so that bad JSON costs only its own. */
-  record Lines(TextLines lines) implements JsonRecords {
+  /** One on each line, so that bad JSON costs only its own, until one proves to span lines. */
+  final class Lines implements JsonRecords {
+    private final Path file;
+    private final JsonLines lines;
+    private final Queue<String> restOfLine = new ArrayDeque<>();
+    private @Nullable Values rest;
+
+    private Lines(Path file, JsonLines lines) {
+      this.file = file;
+      this.lines = lines;
+    }
+
     @Override
     public @Nullable String next() throws IOException {
-      String line = lines.next();
-      while (line != null && line.isBlank()) {
-        line = lines.next();
+      if (rest == null && restOfLine.isEmpty() && lines.next() != null) {
+        if (lines.beginsLongerValue()) {
+          rest = new Values(file, lines.rest());
+        } else {
+          restOfLine.addAll(lines.objects());
+        }
       }
-      return line;
+      return rest == null ? restOfLine.poll() : rest.next();
     }
 
     @Override
     public String place() {
-      return lines.place();
+      return rest == null ? lines.place() : rest.place();
     }
 
     @Override
@@ -78,9 +95,9 @@ sealed interface JsonRecords extends Closeable {
     private long number;
     private int line = 1;
 
-    private Values(Path file, BufferedInputStream in) throws IOException {
+    private Values(Path file, Reader text) throws IOException {
       this.file = file;
-      json = JSON.createParser(new InputStreamReader(in, UTF_8.newDecoder()));
+      json = JSON.createParser(text);
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.api.input.Names;
+import quillstone.cli.text.JsonLines;
 import quillstone.cli.text.TextLines;
 import quillstone.cli.text.TextLines.BadLineException;
 import quillstone.model.schema.InvalidValueException;
@@ -96,15 +97,20 @@ final class IdList {
   }
 
   void addFile(Path file) throws IOException {
-    try (var lines = new TextLines(file)) {
+    try (var lines = new JsonLines(new TextLines(file))) {
+      int depth = 0;
       while (true) {
         try {
           String line = lines.next();
           if (line == null) {
             return;
+          } else if (depth > 0 || lines.beginsLongerValue()) {
+            depth = Math.max(0, depth + lines.opened());
+            throw new BadLineException(
+                "it is part of JSON that spans lines: put each object on one line, as jq -c does");
           } else if (line.stripLeading().startsWith("{")) {
             addObject(JSON.readTree(line), lines.place());
-          } else if (!line.isBlank()) {
+          } else {
             addBare(line, lines.place());
           }
         } catch (BadLineException e) {

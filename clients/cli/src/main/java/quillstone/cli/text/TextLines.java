@@ -72,7 +72,15 @@ public final class TextLines implements AutoCloseable {
 
   /** The file and number of the line last read. */
   public String place() {
-    return file + ", line " + number;
+    return placeOf(number);
+  }
+
+  String placeOf(long line) {
+    return file + ", line " + line;
+  }
+
+  long number() {
+    return number;
   }
 
   /** The next line, without its line end or a byte order mark, or null at the end of the file. */

@@ -33,12 +33,45 @@ class JsonRecordsTest {
       strings = {
         "A\nB",
         "\uFEFFA\r\n\r\nB\r\n",
+        "AB",
+        "A B\n",
+        "A\n[\nB\n]",
         "[A,B]",
         "\uFEFF[\r\n A,\r\n B\r\n]\r\n",
         "[A]\n[]\n[B]"
       })
   void linesAndArraysGiveTheSameRecords(String layout) throws IOException {
     assertThat(read(layout.replace("A", A).replace("B", B).getBytes(UTF_8))).containsExactly(A, B);
+  }
+
+  @Test
+  void whereverLinesEndANestedObjectIsNoRecord() throws IOException {
+    String[] tokens =
+        "{ 'id':1 , 'cites': [ { 'id':3} , {'id':4} ] }".replace('\'', '"').split(" ");
+    for (int breaks = 0; breaks < 1 << tokens.length; breaks++) {
+      var text = new StringBuilder(B + "\n");
+      for (int i = 0; i < tokens.length; i++) {
+        text.append(tokens[i]).append((breaks >> i & 1) == 0 ? "" : "\n");
+      }
+      assertThat(read((text + B).getBytes(UTF_8)))
+          .as(text.toString())
+          .containsExactly(B, String.join("", tokens), B);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"var all = [", "{'id': 1, 'cites': [", "{\"é\": ["})
+  void norIsOneInsideWhatCannotBeRead(String opening) {
+    assertThatIOException()
+        .isThrownBy(() -> read((B + "\n\n" + opening + "\n" + B + "\n]").getBytes(ISO_8859_1)))
+        .withMessageContaining("line 3");
+  }
+
+  @Test
+  void aRecordThatIsCutOffCostsOnlyItsLine() throws IOException {
+    String cut = "{\"cites\":[";
+    List<String> lines = List.of(cut, B, cut, "nonsense", cut, B, B, cut, B);
+    assertThat(read(String.join("\n", lines).getBytes(UTF_8))).isEqualTo(lines);
   }
 
   @Test

@@ -29,6 +29,23 @@ class IdListTest {
   }
 
   @Test
+  void norDoesAnObjectOrANumberThatIsNestedInIt(@TempDir Path folder) throws IOException {
+    String docket =
+        """
+        { "_id": "sealed", "replaced_by": [
+        { "_id": "redacted" }
+        ], "pages": [
+        12
+        ] }
+        {"_id": "cut off
+        {"_id": "whole"}
+        """;
+    var list = new IdList("archive", (_, _) -> {});
+    list.addFile(Files.writeString(folder.resolve("docket"), docket));
+    assertThat(list.entries()).extracting(IdList.Entry::id).containsExactly("whole");
+  }
+
+  @Test
   void noLineOfIndentedJsonPassesForAnId(@TempDir Path folder) throws IOException {
     String docket = "[\n{\n  \"_id\": \"a\"\n}\n]\n[{\n  \"_id\": \"b\"\n}]\nplain\n";
     var list = new IdList("archive", (_, _) -> {});
