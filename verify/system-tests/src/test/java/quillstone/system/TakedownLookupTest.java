@@ -5,6 +5,7 @@ import static quillstone.system.harness.Program.quillstone;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.FaultyProxy;
@@ -30,6 +31,39 @@ class TakedownLookupTest {
       assertThat(sentBytes(cluster) - before).isLessThan(text.length());
       assertThat(proxy.requestsTo("/archive/_mget")).isZero();
       assertThat(api.put("large", "back").status()).isEqualTo(410);
+    }
+  }
+
+  @Test
+  void itFindsEveryDocumentThatTheApiWouldTakeDown(@TempDir Path folder) throws IOException {
+    try (var cluster = new RunningCluster(folder, 3, 1, "--heap", "512m")) {
+      Http api = cluster.http("n1");
+      List<String> ids = List.of("closed", "elsewhere", "aliased");
+      for (String index : List.of("/old", "/new")) {
+        assertThat(api.send("PUT", index, "{\"aliases\":{\"both\":{}}}").status()).isEqualTo(200);
+      }
+      assertThat(api.post("/old,new/_lineage", "").status()).isEqualTo(200);
+      for (String id : ids) {
+        assertThat(api.send("PUT", "/old/_doc/" + id + "?timeout=20s", "{}").status())
+            .isEqualTo(201);
+      }
+      assertThat(api.post("/old/_close", "").status()).isEqualTo(200);
+
+      quillstone("takedown", "--url", api.url(), "--collection", "old", "closed").expectSuccess();
+      quillstone("takedown", "--url", api.url(), "--collection", "new", "elsewhere")
+          .expectSuccess();
+      var mixed =
+          quillstone(
+              "takedown", "--url", api.url(), "--collection", "both", "closed", "aliased", "typo");
+
+      assertThat(mixed.output())
+          .contains("closed is taken down, as it was already.", "no document has the id [typo]");
+      assertThat(api.post("/old/_open", "").status()).isEqualTo(200);
+      for (String id : ids) {
+        assertThat(api.send("PUT", "/old/_doc/" + id + "?timeout=20s", "{}").status())
+            .isEqualTo(410);
+      }
+      assertThat(api.send("PUT", "/old/_doc/typo?timeout=20s", "{}").status()).isEqualTo(201);
     }
   }
 

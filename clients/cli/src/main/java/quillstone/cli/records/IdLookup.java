@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Patience;
 import quillstone.client.Client;
@@ -85,18 +87,24 @@ record IdLookup(Client client) {
     if (Patience.isPassing(response.status())) {
       return Collections.nCopies(ids.size(), new Finding(State.UNKNOWN));
     }
-    JsonNode docs = Connection.expectOk(response).path("docs");
-    var receipts = new ArrayList<CompletableFuture<Response>>();
+    // A closed index and an alias of several refuse reads, but neither takedowns nor receipts.
+    boolean unread = response.status() == 400;
+    JsonNode docs = (unread ? response.json() : Connection.expectOk(response)).path("docs");
+    Finding otherwise =
+        unread
+            ? new Finding(State.REFUSED, Connection.reason(400, response.json()))
+            : new Finding(State.ABSENT);
+    var receipts = new HashMap<Integer, CompletableFuture<Response>>();
     for (int i = 0; i < ids.size(); i++) {
-      if (isAbsent(docs.path(i))) {
-        receipts.add(receipt(ids.get(i)));
+      if (unread || isAbsent(docs.path(i))) {
+        receipts.put(i, receipt(ids.get(i)));
       }
     }
-    var answers = receipts.iterator();
     var findings = new ArrayList<Finding>();
     for (int i = 0; i < ids.size(); i++) {
-      if (isAbsent(docs.path(i))) {
-        findings.add(byReceipt(ids.get(i), answers.next()));
+      CompletableFuture<Response> answer = receipts.get(i);
+      if (answer != null) {
+        findings.add(byReceipt(ids.get(i), answer, otherwise));
       } else {
         boolean live = docs.path(i).path("found").asBoolean();
         findings.add(new Finding(live ? State.LIVE : State.UNKNOWN));
@@ -115,9 +123,11 @@ record IdLookup(Client client) {
     return !answer.path("found").asBoolean(true);
   }
 
-  private static Finding byReceipt(String id, CompletableFuture<Response> answer) {
+  private static Finding byReceipt(
+      String id, CompletableFuture<Response> answer, Finding otherwise) {
     try {
-      return new Finding(stateOf(id, answer.join()));
+      State state = stateOf(id, answer.join());
+      return state == null ? otherwise : new Finding(state);
     } catch (CompletionException _) {
       return new Finding(State.UNKNOWN);
     } catch (IOException | UncheckedIOException refusal) {
@@ -125,12 +135,17 @@ record IdLookup(Client client) {
     }
   }
 
-  private static State stateOf(String id, Response response) throws IOException {
+  /** Null if there is no receipt, and the node is too old to say whether there is a document. */
+  private static @Nullable State stateOf(String id, Response response) throws IOException {
     if (Patience.isPassing(response.status())) {
       return State.UNKNOWN;
     }
     if (isAbsent(response.json())) {
-      return State.ABSENT;
+      JsonNode live = response.json().get("live");
+      if (live == null) {
+        return null;
+      }
+      return live.isNull() ? State.UNKNOWN : live.asBoolean() ? State.LIVE : State.ABSENT;
     }
     boolean same = Connection.expectOk(response).path("_id").asText().equals(id);
     return same ? State.TAKEN_DOWN : State.ABSENT;

@@ -174,7 +174,7 @@ public final class IndexNames {
     Integer lineage =
         name != null && permits(caller, name) ? catalog.formerNames().get(name) : null;
     if (lineage == null || !caller.indices().isEmpty() || byName.containsKey(name)) {
-      return toExport(name, caller);
+      return toWrite(name, caller, /* takedown= */ true);
     }
     return open(
         Index.of(

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -69,6 +70,31 @@ public record LineageReceipts(
                     "the indices of the lineage did not all confirm these takedowns in time");
               }
             });
+  }
+
+  /** Whether another member has a document with the id. Empty if one that may cannot be read. */
+  CompletableFuture<Optional<Boolean>> isLiveElsewhere(
+      CollectionEntry read, String id, long nanos) {
+    CompletableFuture<Optional<Boolean>> live = completedFuture(Optional.of(false));
+    for (CollectionEntry other : states.get().catalog().heirsOf(read.lineage())) {
+      if (other.id() != read.id() && other.isOpen()) {
+        live =
+            live.thenCombine(
+                documents.apply(other).getWithoutSources(List.of(id), nanos),
+                (soFar, outcomes) -> {
+                  if (!(outcomes.getFirst() instanceof Outcome.Found(Change theirs))) {
+                    return soFar.filter(known -> known);
+                  }
+                  return switch (theirs.action()) {
+                    case PUT -> Optional.of(true);
+                    case DELETE -> soFar;
+                    // That read has spread it, so another try finds the receipt.
+                    case TAKEDOWN -> throw Indices.changed();
+                  };
+                });
+      }
+    }
+    return live;
   }
 
   /**

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import quillstone.api.document.Receipt;
@@ -105,9 +106,11 @@ public final class ReceiptApi {
     String name = nameOf(request, index);
     String id = Names.requireId(request.parameters().text("id"));
     ReceiptSigner signer = signer(index);
+    long nanos = Timeouts.remainingNanos(request, 1);
+    long dueNanos = request.clock().nanos() + nanos;
     return index
         .documents()
-        .getWithoutSources(List.of(id), Timeouts.remainingNanos(request, 1))
+        .getWithoutSources(List.of(id), nanos)
         .thenApply(
             outcomes -> {
               if (outcomes.getFirst().isIndexChanged()) {
@@ -116,18 +119,38 @@ public final class ReceiptApi {
               return outcomes;
             })
         .thenCompose(
-            outcomes ->
-                outcomes.getFirst() instanceof Outcome.Found(Change change)
-                    ? lineages
-                        .qualify(index.entry(), List.of(change))
-                        .thenCompose(
-                            shown ->
-                                unreachedFor(shown)
-                                    .thenApplyAsync(
-                                        absent -> receipt(name, shown.getFirst(), absent, signer),
-                                        Indices.OFF_LOOP))
-                    : CompletableFuture.completedFuture(
-                        WriteResult.errorOf(outcomes.getFirst()).toResponse()));
+            outcomes -> {
+              if (!(outcomes.getFirst() instanceof Outcome.Found(Change change))) {
+                throw WriteResult.errorOf(outcomes.getFirst());
+              }
+              boolean found = change.version().takenDown();
+              ObjectNode body = JsonNodeFactory.instance.objectNode();
+              body.put("_index", name).put("_id", id).put("found", found);
+              return found
+                  ? receipt(body, index, change, signer)
+                  : noReceipt(body, index, change, dueNanos - request.clock().nanos());
+            });
+  }
+
+  private CompletableFuture<Response> receipt(
+      ObjectNode body, Index index, Change takedown, ReceiptSigner signer) {
+    var shown = lineages.qualify(index.entry(), List.of(takedown));
+    return shown.thenCombineAsync(
+        shown.thenCompose(this::unreachedFor),
+        (changes, absent) -> {
+          signer.signReceipt(body.setAll(fieldsOf(changes.getFirst(), absent)));
+          return TreeResponse.small(200, body);
+        },
+        Indices.OFF_LOOP);
+  }
+
+  /** It says whether a takedown would remove a document, which no read of a closed index can. */
+  private CompletableFuture<Response> noReceipt(
+      ObjectNode body, Index index, Change read, long nanos) {
+    return (read.head().live()
+            ? CompletableFuture.completedFuture(Optional.of(true))
+            : lineages.isLiveElsewhere(index.entry(), read.key().id(), nanos))
+        .thenApply(live -> TreeResponse.small(404, body.put("live", live.orElse(null))));
   }
 
   private CompletableFuture<UnreachedHolders.Found> unreachedFor(List<Change> changes) {
@@ -144,17 +167,6 @@ public final class ReceiptApi {
           .forEach(node -> fields.withArrayProperty("unreached").add(node.name()));
     }
     return fields;
-  }
-
-  private static Response receipt(
-      String index, Change change, UnreachedHolders.Found absent, ReceiptSigner signer) {
-    boolean found = change.version().takenDown();
-    ObjectNode body = JsonNodeFactory.instance.objectNode();
-    body.put("_index", index).put("_id", change.key().id()).put("found", found);
-    if (found) {
-      signer.signReceipt(body.setAll(fieldsOf(change, absent)));
-    }
-    return TreeResponse.small(found ? 200 : 404, body);
   }
 
   private CompletableFuture<Response> list(Request request, Index index) {
