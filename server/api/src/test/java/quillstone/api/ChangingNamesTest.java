@@ -120,9 +120,30 @@ class ChangingNamesTest {
     assertThat(client.call("POST /_search", page).status()).isEqualTo(status);
   }
 
+  @Test
+  void onlyTheVersionThatWasReadCanBeHiddenByAFilter() throws IOException {
+    client.call("PUT /archive/_doc/1", "{'kind':'public'}");
+    known = withAliasAt("archive", "{\"term\":{\"kind\":\"public\"}}");
+    assertThat(client.call("GET /live/_doc/1").status()).isEqualTo(200);
+    assertThat(client.call("GET /live/_doc/2").status()).isEqualTo(404);
+
+    int shard = Served.COLLECTION.keyOf("1").shard();
+    served.collection.missing = ShardSet.of(shard);
+    assertThat(client.call("GET /live/_doc/1").status()).isEqualTo(503);
+    served.collection.missing = ShardSet.of(shard ^ 1);
+    assertThat(client.call("GET /live/_doc/1").status()).isEqualTo(200);
+
+    served.collection.deletedOnOneReplica = "1";
+    assertThat(client.call("GET /live/_doc/1").status()).isEqualTo(429);
+  }
+
   private static CollectionCatalog withAliasAt(String index) {
+    return withAliasAt(index, "");
+  }
+
+  private static CollectionCatalog withAliasAt(String index, String filter) {
     var copy = new CollectionSpec("copy", 8, Served.COLLECTION.mapping(), 8);
-    var alias = Map.of("live", new Alias("", null, 0, false));
+    var alias = Map.of("live", new Alias(filter, null, 0, false));
     List<CollectionEntry> entries =
         Stream.of(Served.COLLECTION, copy)
             .map(spec -> CollectionCatalog.of(spec).entries().getFirst())

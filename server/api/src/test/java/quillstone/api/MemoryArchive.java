@@ -80,6 +80,9 @@ final class MemoryArchive implements Documents, Searches {
   /** If set, what every search comes to. */
   volatile CompletableFuture<Answer> forcedAnswer;
 
+  /** An id that reads find, and searches do not. */
+  volatile String deletedOnOneReplica;
+
   volatile ShardSet missing = ShardSet.EMPTY;
 
   /** Whether its gate says that many searches have just been refused. */
@@ -169,7 +172,11 @@ final class MemoryArchive implements Documents, Searches {
     ShardSet searched = all.minus(missing).minus(search.skipped(all));
     ShardSet covered = searched.union(search.skipped(all));
     var visible =
-        changes.values().stream().filter(c -> searched.contains(c.key().shard())).toList();
+        changes.values().stream()
+            .filter(
+                c ->
+                    searched.contains(c.key().shard()) && !c.key().id().equals(deletedOnOneReplica))
+            .toList();
     Statistics statistics =
         Objects.requireNonNullElseGet(
             lastSearch.statistics(), () -> bruteForce.statistics(search.query(), visible));

@@ -13,10 +13,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Requester;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.Alias;
@@ -25,6 +28,7 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
 import quillstone.model.store.CollectionAdmin;
+import quillstone.records.api.LineageReceipts;
 import quillstone.records.lineage.CollectionService;
 import quillstone.replication.message.Request;
 import quillstone.simulation.fault.MessageKind;
@@ -50,6 +54,24 @@ class HalfDoneTakedownTest {
     cut.lift();
     assertThat(isServedBy("new")).isTrue();
     assertThat(showsTakedown(ask(request))).isTrue();
+    assertThat(isServedBy("new")).isFalse();
+  }
+
+  @Test
+  void norDoesAList() {
+    Fabric.Rule cut = leaveHalfDone();
+    stopSweeps();
+    var receipts =
+        new LineageReceipts(script.cluster.node(Y).control()::state, service(Y)::documentsOf);
+    var version = new Version(true, 0, new Stamp(1, 1, 1));
+    var page =
+        List.of(new Change(entry("old").spec().keyOf(ID), version, script.takedown().body()));
+    var refused = receipts.finish(entry("old"), page);
+    script.await(refused::isDone);
+    assertThat(refused).isCompletedExceptionally();
+
+    cut.lift();
+    script.world.await(receipts.finish(entry("old"), page));
     assertThat(isServedBy("new")).isFalse();
   }
 

@@ -1,12 +1,20 @@
 package quillstone.api.document;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import quillstone.api.index.Index;
+import quillstone.api.index.Indices;
 import quillstone.api.query.QueryParser;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Outcome;
@@ -17,7 +25,8 @@ import quillstone.model.search.Search;
 
 /**
  * Reads by id through a filtered alias. Only a replica can tell whether a document matches the
- * filter, so a search follows the read, and must find that very source.
+ * filter, so a search follows the read, and must find that very source. A search may see a write
+ * that is not safe yet, so it hides a document only by finding that source outside the filter.
  */
 final class FilteredReads {
   private static final Outcome CHANGED =
@@ -27,45 +36,116 @@ final class FilteredReads {
       new Outcome.Refused(
           Outcome.Reason.NO_MAJORITY, "the alias's filter could not be applied in time");
 
+  /** Of a document that is written between the read and the search. */
+  private static final int MAX_TRIES = 8;
+
   private FilteredReads() {}
 
   /** A document that the filter hides is absent. */
   static CompletableFuture<List<Outcome>> get(
-      Index index, List<String> ids, long nowNanos, long timeoutNanos) {
-    long deadlineNanos = nowNanos + timeoutNanos;
+      Index index, List<String> ids, LongSupplier clock, long timeoutNanos) {
+    return get(index, ids, clock, clock.getAsLong() + timeoutNanos, 1);
+  }
+
+  private static CompletableFuture<List<Outcome>> get(
+      Index index, List<String> ids, LongSupplier clock, long deadlineNanos, int tries) {
+    return readAndScreen(index, ids, deadlineNanos - clock.getAsLong(), deadlineNanos)
+        .thenComposeAsync(
+            outcomes -> {
+              List<String> changed =
+                  IntStream.range(0, ids.size())
+                      .filter(place -> outcomes.get(place).equals(CHANGED))
+                      .mapToObj(ids::get)
+                      .toList();
+              if (changed.isEmpty()
+                  || tries == MAX_TRIES
+                  || clock.getAsLong() - deadlineNanos >= 0) {
+                return completedFuture(outcomes);
+              }
+              return get(index, changed, clock, deadlineNanos, tries + 1)
+                  .thenApply(List::iterator)
+                  .thenApply(
+                      again ->
+                          outcomes.stream()
+                              .map(first -> first.equals(CHANGED) ? again.next() : first)
+                              .toList());
+            },
+            Indices.OFF_LOOP);
+  }
+
+  private static CompletableFuture<List<Outcome>> readAndScreen(
+      Index index, List<String> ids, long leftNanos, long deadlineNanos) {
+    Query all = new Query.Ids(ids.stream().distinct().toList());
     Query shown =
         new QueryParser(index.spec().mapping(), System.currentTimeMillis())
-            .limited(new Query.Ids(ids.stream().distinct().toList()), index.filter());
+            .limited(all, index.filter());
+    Query hidden = new Query.Bool(List.of(all), List.of(), List.of(), List.of(shown), 0);
+    BiFunction<Query, Long, CompletableFuture<Answer>> search =
+        (query, dueNanos) ->
+            index.searches().search(Search.top(query, ids.size(), Fetch.SOURCE), false, dueNanos);
     return index
         .documents()
-        .get(ids, timeoutNanos / 2)
+        .get(ids, leftNanos / 2)
         .thenCompose(
             outcomes ->
-                index
-                    .searches()
-                    .search(Search.top(shown, ids.size(), Fetch.SOURCE), false, deadlineNanos)
-                    .thenApply(answer -> screen(outcomes, answer)));
+                search
+                    .apply(shown, deadlineNanos - leftNanos / 4)
+                    .thenApply(
+                        answer ->
+                            new Screen(outcomes, index.entry().id())
+                                .by(answer, Outcome.Found::new)))
+        .thenCompose(
+            screen ->
+                screen.outcomes.contains(CHANGED)
+                    ? search
+                        .apply(hidden, deadlineNanos)
+                        .thenApply(
+                            answer ->
+                                screen.by(
+                                    answer, read -> new Outcome.Found(Change.absent(read.key()))))
+                    : completedFuture(screen))
+        .thenApply(screen -> screen.outcomes);
   }
 
-  private static List<Outcome> screen(List<Outcome> outcomes, Answer answer) {
-    if (!(answer instanceof Answer.Found found) || found.coverage().partial()) {
-      return outcomes.stream()
-          .map(outcome -> outcome instanceof Outcome.Found ? UNCHECKED : outcome)
-          .toList();
-    }
-    var sources = new HashMap<String, byte[]>();
-    found.ranked().hits().forEach(hit -> sources.put(hit.id(), hit.source()));
-    return outcomes.stream().map(outcome -> screen(outcome, sources)).toList();
-  }
+  /**
+   * What is known of the documents that were read. Each counts as changed until a search finds it.
+   */
+  private static final class Screen {
+    final List<Outcome> outcomes;
+    private final List<Outcome> read;
+    private final int firstShard;
 
-  private static Outcome screen(Outcome outcome, Map<String, byte[]> sources) {
-    if (!(outcome instanceof Outcome.Found(Change change)) || change.action() != Action.PUT) {
-      return outcome;
+    Screen(List<Outcome> read, int firstShard) {
+      this.firstShard = firstShard;
+      this.read = read;
+      outcomes = new ArrayList<>(read);
+      outcomes.replaceAll(
+          outcome ->
+              outcome instanceof Outcome.Found(Change change) && change.action() == Action.PUT
+                  ? CHANGED
+                  : outcome);
     }
-    byte[] shown = sources.get(change.key().id());
-    if (shown == null) {
-      return new Outcome.Found(Change.absent(change.key()));
+
+    Screen by(Answer answer, Function<Change, Outcome> ifFound) {
+      ShardSet covered = ShardSet.EMPTY;
+      var sources = new HashMap<String, byte[]>();
+      if (answer instanceof Answer.Found found) {
+        covered =
+            found.coverage().covered().union(found.coverage().restoring()).shifted(firstShard);
+        found.ranked().hits().forEach(hit -> sources.put(hit.id(), hit.source()));
+      }
+      for (int i = 0; i < read.size(); i++) {
+        if (read.get(i) instanceof Outcome.Found(Change change)) {
+          if (!covered.contains(change.key().shard())) {
+            // An absent id too, or the refusal would give a hidden document away.
+            outcomes.set(i, UNCHECKED);
+          } else if (outcomes.get(i).equals(CHANGED)
+              && Arrays.equals(sources.get(change.key().id()), change.body())) {
+            outcomes.set(i, ifFound.apply(change));
+          }
+        }
+      }
+      return this;
     }
-    return Arrays.equals(shown, change.body()) ? outcome : CHANGED;
   }
 }

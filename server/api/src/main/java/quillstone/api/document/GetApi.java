@@ -188,7 +188,7 @@ public final class GetApi {
   private static CompletableFuture<List<Outcome>> read(
       Request request, Index index, List<String> ids, boolean sources, long nanos) {
     if (!index.filter().isEmpty()) {
-      return FilteredReads.get(index, ids, request.clock().nanos(), nanos);
+      return FilteredReads.get(index, ids, request.clock()::nanos, nanos);
     }
     return sources
         ? index.documents().get(ids, nanos)
