@@ -14,6 +14,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Telling an old disk](old-disks.md)
 - [Ordering writes against what an override left out](epochs.md)
 - [Conditional writes without a leader](conditional-writes.md)
+- [A noop is stored again under a ballot](final-noops.md)
 - [Which cursors a damaged log may keep](damaged-logs.md)
 - [What a job relies on](what-a-job-relies-on.md)
 - [Seeing a hang-up behind a pipeline](pipelined-writes.md)
@@ -132,6 +133,7 @@ and [the layout](layout.md) lists those that have changed since.
 ## Takedowns, backups and security
 
 - [A receipt is the body of its takedown, and a repeat settles the first](receipts.md)
+- [Finishing a takedown that has reached only part of its lineage](half-done-takedowns.md)
 - [Receipts are signed when they are read](signed-receipts.md)
 - [Each node erases alone, and a receipt waits for those that held its shard](erasure.md)
 - [Erasure rewrites segments, and old edits go within a day](rewriting-for-erasure.md)
