@@ -76,6 +76,30 @@ class HalfDoneTakedownTest {
   }
 
   @Test
+  void aListedTakedownOutlivesTheOneReplicaThatHadIt() {
+    script.acknowledge(script.put());
+    Write takedown = script.takedown();
+    script.strandOn(Script.A, takedown);
+    CollectionEntry alone = service(Y).catalog().entries().getFirst();
+    List<Change> page =
+        script.world.await(
+            script
+                .cluster
+                .node(Script.A)
+                .data()
+                .store()
+                .read(List.of(alone.spec().keyOf(ID)), 1 << 20));
+    var receipts =
+        new LineageReceipts(script.cluster.node(Y).control()::state, _ -> script.client(Y));
+
+    script.world.await(receipts.finish(alone, page));
+    script.restartEmpty(Script.A);
+    script.healAndRecover();
+
+    assertThat(script.get().body()).isEqualTo(takedown.body());
+  }
+
+  @Test
   void theClusterFinishesItWithinSecondsThoughItsCoordinatorIsDead() {
     Fabric.Rule cut = leaveHalfDone();
     script.crash(X);

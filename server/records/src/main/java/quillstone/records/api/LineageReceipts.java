@@ -40,9 +40,8 @@ public record LineageReceipts(
    * every member. It fails with an {@link ApiException} otherwise.
    */
   public CompletableFuture<Void> finish(CollectionEntry listed, List<Change> takedowns) {
-    CollectionCatalog catalog = states.get().catalog();
-    CollectionEntry own = catalog.ownerOf(listed.id());
-    if (own == null || takedowns.isEmpty() || catalog.membersOf(own.lineage()).size() == 1) {
+    CollectionEntry own = states.get().catalog().ownerOf(listed.id());
+    if (own == null || takedowns.isEmpty()) {
       return completedFuture(null);
     }
     List<Write> again =
@@ -67,7 +66,7 @@ public record LineageReceipts(
                 throw new ApiException(
                     503,
                     "unavailable_shards_exception",
-                    "the indices of the lineage did not all confirm these takedowns in time");
+                    "recent takedowns were not confirmed in time by a majority of their shard in every index of the lineage. `quillstone receipts --incomplete` exports them unsigned");
               }
             });
   }
