@@ -184,6 +184,10 @@ public record Ledger(
     if (after.changedCatalog == changedCatalog || featureVersion() < FeatureVersion.PROVENANCE) {
       return applied;
     }
+    String objection = LeftOutTakedowns.objectionTo(after.catalog(), this);
+    if (objection != null) {
+      return rejected(objection);
+    }
     after = after.with(LineageIdentities.in(this).carryInto(after.catalog()));
     int firstNew = catalog().nextShard();
     for (CollectionEntry entry : after.catalog().entries()) {
