@@ -121,15 +121,7 @@ final class DataRole {
     listening.set(true);
     LOG.info("{} takes searches", network.self());
     var copies = new Copies(index, replica::inUse, replica::trimLog);
-    var eraser =
-        Eraser.start(
-            loop,
-            network,
-            copies,
-            () -> controllers.state().groups(),
-            () -> replica.status().serving(),
-            eraseWithin,
-            metrics);
+    var eraser = Eraser.start(loop, network, copies, replica::watchServing, eraseWithin, metrics);
     controllers.reportProblemsFrom(() -> eraser.problems(replica.keepsDamagedFiles()));
     Purger.start(loop, network.self(), controllers, copies, eraseWithin);
     return index;

@@ -37,7 +37,6 @@ import quillstone.model.store.CollectionAdmin;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.oracle.Filing;
 import quillstone.simulation.records.ErasureWatch;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Drive;
 import quillstone.testkit.world.Fabric;
@@ -123,7 +122,6 @@ class ErasureRulesTest {
   }
 
   @Test
-  @KnownBug("deleting-an-index-while-a-node-is-away-holds-up-every-receipt")
   void norDoesOneThatHeldOnlyADeletedIndexOfAnotherLineage() {
     var collections = s.cluster.node(X).front().collections();
     var terms = new CollectionAdmin.Terms(5 * SECONDS, Requester.INSIDE);

@@ -189,6 +189,7 @@ public record Ledger(
       return rejected(objection);
     }
     after = after.with(LineageIdentities.in(this).carryInto(after.catalog()));
+    after = after.with(after.catalog().withRemains(UnpurgedShards.carry(this, after)));
     int firstNew = catalog().nextShard();
     for (CollectionEntry entry : after.catalog().entries()) {
       if (entry.id() >= firstNew) {

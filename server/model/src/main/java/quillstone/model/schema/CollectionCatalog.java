@@ -27,6 +27,7 @@ import quillstone.model.wire.Added;
  * @param copyRecord null until the first change at feature version 5. Use {@link #copies}
  * @param identities by lineage, the marks that do not follow from its present members
  * @param ended the latest lineages that left no takedown, the earliest first
+ * @param remains whose the dropped shards were, while some disk may have them
  */
 public record CollectionCatalog(
     List<CollectionEntry> entries,
@@ -39,7 +40,8 @@ public record CollectionCatalog(
     @Added(2) Map<String, String> templates,
     @Added(3) @Nullable CopyRecord copyRecord,
     @Added(6) Map<Integer, LineageIdentity> identities,
-    @Added(7) List<EndedLineage> ended) {
+    @Added(7) List<EndedLineage> ended,
+    @Added(9) List<Remains> remains) {
   /** Every node is sent them all whenever one changes. */
   public static final int MAX_COLLECTIONS = 1000;
 
@@ -83,6 +85,7 @@ public record CollectionCatalog(
         templates,
         copyRecord,
         Map.of(),
+        List.of(),
         List.of());
   }
 
@@ -99,7 +102,24 @@ public record CollectionCatalog(
         templates,
         copyRecord,
         newIdentities,
-        newEnded);
+        newEnded,
+        remains);
+  }
+
+  public CollectionCatalog withRemains(List<Remains> newRemains) {
+    return new CollectionCatalog(
+        entries,
+        unsettled,
+        formerNames,
+        leftBehind,
+        dropped,
+        nextShard,
+        era,
+        templates,
+        copyRecord,
+        identities,
+        ended,
+        newRemains);
   }
 
   /** That of a cluster which has only the collection that it was created with. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.api.index.Indices;
 import quillstone.control.state.ClusterState;
+import quillstone.control.state.UnpurgedShards;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
@@ -121,12 +122,8 @@ public record LineageReceipts(
    * Whether a member that cannot be asked, being deleted or new to the takedowns, may have some.
    */
   private static boolean mayHideText(ClusterState state, CollectionEntry own) {
-    CollectionCatalog catalog = state.catalog();
-    // Nothing records whose a dropped shard was. But each change of a lineage's members raises
-    // their revisions, which never fall.
-    boolean mayHaveHadOthers = own.revision() > 0;
-    return catalog.unsettled().contains(own.lineage())
-        || (mayHaveHadOthers && state.formerHolders().shards().intersects(catalog.dropped()));
+    return state.catalog().unsettled().contains(own.lineage())
+        || !UnpurgedShards.of(own.lineage(), state).isEmpty();
   }
 
   private static CompletableFuture<List<Change>> compare(

@@ -9,10 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlClient;
 import quillstone.control.state.ClusterState;
+import quillstone.control.state.UnpurgedShards;
 import quillstone.control.status.ClusterStatus;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.CollectionEntry;
 
 /** Finds the nodes that may have a shard's text, and cannot be asked to erase it. Thread-safe. */
 final class UnreachedHolders {
@@ -56,15 +58,17 @@ final class UnreachedHolders {
 
   private static Found among(ClusterState state, ClusterStatus status) {
     Map<NodeId, ShardSet> holders = state.groups().holders(state.shardMap().allShards());
-    state
-        .formerHolders()
-        .byNode()
-        .forEach(
-            (n, shards) ->
-                holders.merge(
-                    n,
-                    shards.intersects(state.catalog().dropped()) ? ShardSet.ALL : shards,
-                    ShardSet::union));
+    Map<NodeId, ShardSet> former = state.formerHolders().byNode();
+    former.forEach((node, shards) -> holders.merge(node, shards, ShardSet::union));
+    for (CollectionEntry collection : state.catalog().entries()) {
+      ShardSet unpurged = UnpurgedShards.of(collection.lineage(), state);
+      former.forEach(
+          (node, shards) -> {
+            if (shards.intersects(unpurged)) {
+              holders.merge(node, collection.shards(), ShardSet::union);
+            }
+          });
+    }
     status.nodes().stream()
         .filter(node -> node.alive() && node.member().has(Role.DATA))
         .forEach(node -> holders.remove(node.member().id()));

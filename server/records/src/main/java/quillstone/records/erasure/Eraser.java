@@ -11,11 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quillstone.control.shards.Group;
-import quillstone.control.shards.Groups;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -48,7 +46,6 @@ public final class Eraser {
   private final NodeId self;
   private final Network.Port<Report> port;
   private final Copies copies;
-  private final Supplier<Groups> groups;
   private final Duration within;
   private final long periodNanos;
   private final Counter passes;
@@ -56,6 +53,15 @@ public final class Eraser {
   /** By shard, what the latest pass to succeed has covered. */
   private final Map<Integer, OpenTakedowns> erased = new TreeMap<>();
 
+  /**
+   * By shard that serves, the number of its <em>spell</em>: a stretch of unbroken service. A copy
+   * is replaced only between spells. A view is no guide, since it changes with other collections
+   * too.
+   */
+  private final Map<Integer, Long> spells = new TreeMap<>();
+
+  private long lastSpell;
+  private boolean recovered;
   private ShardSet serving = ShardSet.EMPTY;
   private ShardSet wanted = ShardSet.EMPTY;
   private boolean passing;
@@ -68,18 +74,11 @@ public final class Eraser {
   /** When the latest whole pass to end had begun. */
   private volatile long coveredNanos;
 
-  private Eraser(
-      Loop loop,
-      Network network,
-      Copies copies,
-      Supplier<Groups> groups,
-      Duration within,
-      MeterRegistry meters) {
+  private Eraser(Loop loop, Network network, Copies copies, Duration within, MeterRegistry meters) {
     this.loop = loop;
     this.self = network.self();
     this.port = network.port(Messages.REPORT);
     this.copies = copies;
-    this.groups = groups;
     this.within = within;
     // A takedown waits half of its time at most for a pass, which leaves the pass the other half.
     this.periodNanos = within.toNanos() / 2;
@@ -91,19 +90,22 @@ public final class Eraser {
   /**
    * Starts the passes.
    *
-   * @param caughtUp the shards that have caught up since the node started
+   * @param watchServing has a watcher told of the shards that serve, at once and at every change
    */
   public static Eraser start(
       Loop loop,
       Network network,
       Copies copies,
-      Supplier<Groups> groups,
-      Supplier<ShardSet> caughtUp,
+      Consumer<Consumer<ShardSet>> watchServing,
       Duration within,
       MeterRegistry meters) {
-    var eraser = new Eraser(loop, network, copies, groups, within, meters);
+    var eraser = new Eraser(loop, network, copies, within, meters);
     network.listen(Messages.ASK, loop, eraser::receive);
-    loop.execute(() -> eraser.tick(caughtUp));
+    loop.execute(
+        () -> {
+          watchServing.accept(eraser::noteServing);
+          eraser.tick();
+        });
     return eraser;
   }
 
@@ -131,12 +133,26 @@ public final class Eraser {
     return List.of();
   }
 
-  private void tick(Supplier<ShardSet> caughtUp) {
-    loop.schedule(Math.min(TICK_NANOS, periodNanos), () -> tick(caughtUp));
+  private void noteServing(ShardSet now) {
+    for (int shard : serving.minus(now)) {
+      spells.remove(shard);
+    }
+    for (int shard : now.minus(serving)) {
+      spells.put(shard, ++lastSpell);
+      recovered = true;
+    }
+    serving = now;
+  }
+
+  private long spellOf(int shard) {
+    return spells.getOrDefault(shard, 0L);
+  }
+
+  private void tick() {
+    loop.schedule(Math.min(TICK_NANOS, periodNanos), this::tick);
     // A replica that has just recovered may have an old disk, or a peer's files.
-    boolean recovered = !serving.containsAll(caughtUp.get());
-    serving = caughtUp.get();
     if (recovered || loop.nanos() - dueNanos >= 0) {
+      recovered = false;
       pass(ShardSet.ALL);
     } else if (!passing && loop.nanos() - retryNanos >= 0) {
       pass(failed);
@@ -190,16 +206,14 @@ public final class Eraser {
     int share = KEYS_PER_NODE / Math.max(1, held.size());
     int limit = Math.min(KEYS_PER_REPORT, share);
     CompletableFuture<Void> listed = completedFuture(null);
-    for (Group group : groups.get().list()) {
-      for (int shard : group.servedBy(self).intersect(shards).intersect(held)) {
-        listed =
-            listed
-                .thenCompose(
-                    _ -> OpenTakedowns.list(copies.store(), shard, group.view(), limit, share))
-                .thenAcceptAsync(open -> found.put(shard, open), loop)
-                // The shard has been dropped or lost meanwhile.
-                .exceptionally(_ -> null);
-      }
+    for (int shard : serving.intersect(shards).intersect(held)) {
+      long spell = spellOf(shard);
+      listed =
+          listed
+              .thenCompose(_ -> OpenTakedowns.list(copies.store(), shard, spell, limit, share))
+              .thenAcceptAsync(open -> found.put(shard, open), loop)
+              // The shard has been dropped or lost meanwhile.
+              .exceptionally(_ -> null);
     }
     return listed;
   }
@@ -214,8 +228,8 @@ public final class Eraser {
         break;
       }
       answered = answered.union(ShardSet.of(shard));
-      // In another view this node may have a different copy, which that pass did not erase.
-      if (open != null && open.view() == ask.view()) {
+      // In another spell this node may have a different copy, which that pass did not erase.
+      if (open != null && open.spell() == spellOf(shard)) {
         lists.put(shard, open);
         keys += open.keys().size();
       }

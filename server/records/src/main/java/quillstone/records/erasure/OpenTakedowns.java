@@ -21,7 +21,8 @@ import quillstone.model.store.ShardStore;
  * the first are kept by name. As their receipts are closed, the next are found again by their
  * hashes.
  *
- * @param view in which the replica served when they were listed
+ * @param spell of the replica's service, as the {@link Eraser} numbers them, in which they were
+ *     listed
  * @param limit the most that are named at once, or fewer if their ids are long, but at least one
  * @param keys the first in order of id, so that the three replicas' lists overlap
  * @param reached the last that has been named or passed over
@@ -29,7 +30,7 @@ import quillstone.model.store.ShardStore;
  * @param omitted about how many are not named
  */
 record OpenTakedowns(
-    long view, int limit, List<Key> keys, Key reached, long[] later, long omitted) {
+    long spell, int limit, List<Key> keys, Key reached, long[] later, long omitted) {
   /** Ids may have 512 bytes, so a limit on their number alone would not bound the heap. */
   private static final int USUAL_ID_CHARS = 48;
 
@@ -48,8 +49,8 @@ record OpenTakedowns(
    * @param share how many names the heap that it may take would hold
    */
   static CompletableFuture<OpenTakedowns> list(
-      ShardStore store, int shard, long view, int limit, int share) {
-    var none = new OpenTakedowns(view, limit, List.of(), new Key(shard, ""), new long[0], 0);
+      ShardStore store, int shard, long spell, int limit, int share) {
+    var none = new OpenTakedowns(spell, limit, List.of(), new Key(shard, ""), new long[0], 0);
     return store
         .openTakedowns(shard, "", limit)
         .thenCompose(
@@ -74,7 +75,7 @@ record OpenTakedowns(
         .thenApply(all -> all.stream().filter(OpenTakedowns::isOpen).map(Head::key).toList())
         .thenCompose(
             open ->
-                new OpenTakedowns(view, limit, open, reached, later, omitted)
+                new OpenTakedowns(spell, limit, open, reached, later, omitted)
                     .refill(store, PAGES_PER_REFILL));
   }
 
@@ -97,7 +98,7 @@ record OpenTakedowns(
                   ? hashRest(store, page.getLast().key(), hashes, count + limit, mostHashes)
                   : completedFuture(
                       new OpenTakedowns(
-                          view,
+                          spell,
                           limit,
                           keys,
                           reached,
@@ -116,7 +117,7 @@ record OpenTakedowns(
             page ->
                 page.isEmpty()
                     ? completedFuture(
-                        new OpenTakedowns(view, limit, keys, reached, new long[0], omitted))
+                        new OpenTakedowns(spell, limit, keys, reached, new long[0], omitted))
                     : naming(page, head -> Arrays.binarySearch(later, hash(head)) >= 0)
                         .refill(store, pages - 1));
   }
@@ -133,7 +134,7 @@ record OpenTakedowns(
       }
     }
     return new OpenTakedowns(
-        view, limit, named, last, later, Math.max(0, omitted - (named.size() - keys.size())));
+        spell, limit, named, last, later, Math.max(0, omitted - (named.size() - keys.size())));
   }
 
   private boolean isFull(int count, long chars) {

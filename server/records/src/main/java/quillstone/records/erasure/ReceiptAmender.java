@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import quillstone.api.document.Receipt;
 import quillstone.control.state.ClusterState;
-import quillstone.model.cluster.ShardSet;
+import quillstone.control.state.UnpurgedShards;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
@@ -50,14 +50,6 @@ final class ReceiptAmender {
   ReceiptAmender(Loop loop, Function<CollectionEntry, Documents> documents) {
     this.loop = loop;
     this.documents = documents;
-  }
-
-  /**
-   * The shards of deleted collections that some disk may still have. Any lineage's text may be
-   * among them.
-   */
-  static ShardSet unpurged(ClusterState state) {
-    return state.formerHolders().shards().intersect(state.catalog().dropped());
   }
 
   long amended() {
@@ -114,7 +106,8 @@ final class ReceiptAmender {
 
   /** An unsettled lineage may have a deleted member that is still on the disks. */
   private static boolean isReady(int lineage, ClusterState state) {
-    return !state.catalog().unsettled().contains(lineage) && unpurged(state).isEmpty();
+    return !state.catalog().unsettled().contains(lineage)
+        && UnpurgedShards.of(lineage, state).isEmpty();
   }
 
   /**

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 import quillstone.control.Controllers;
 import quillstone.control.shards.Group;
 import quillstone.control.state.ClusterState;
+import quillstone.control.state.UnpurgedShards;
 import quillstone.control.status.ClusterStatus;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
@@ -37,7 +38,8 @@ import quillstone.model.schema.CollectionEntry;
  * and amends a receipt once both of these hold, in this order. Owned by the loop.
  *
  * <ol>
- *   <li>Each of the three replicas has reported a pass, in one view, that covered the takedown.
+ *   <li>Each of the three replicas of a view has reported a pass over its present copy that covered
+ *       the takedown.
  *   <li>The controllers show that the shard still has that view, is not moving, and has no former
  *       holder. So those three copies are the only ones, and any later copy is of them.
  * </ol>
@@ -52,6 +54,9 @@ public final class Registrar {
   private static final long LONGEST_PAUSE_NANOS = SECONDS.toNanos(60);
   private static final int ROUNDS_PER_PERIOD = 8;
   private static final int ROUNDS_PER_EXTRA = 4;
+
+  /** Of a group whose view has changed during its poll. */
+  private static final int FURTHER_POLLS = 8;
 
   /**
    * What it uses of its coordinator.
@@ -130,6 +135,15 @@ public final class Registrar {
     return CompletableFuture.completedFuture(null);
   }
 
+  private static ShardSet unpurgedKinOf(ShardSet shards, ClusterState state) {
+    return ShardSet.unionOf(
+        state.catalog().entries(),
+        each ->
+            each.shards().intersects(shards)
+                ? UnpurgedShards.of(each.lineage(), state)
+                : ShardSet.EMPTY);
+  }
+
   /** One turn of every group. Its steps run on the loop. */
   private final class Round {
     private final ClusterStatus status;
@@ -177,13 +191,12 @@ public final class Registrar {
       if (shards.isEmpty()) {
         return done();
       }
-      return poll.ask(
-              group.members().stream().filter(alive::contains).toList(), group.view(), shards)
+      return ask(group, shards)
           .thenCompose(
               result -> {
                 open += result.open();
                 silent.addAll(result.silent());
-                return confirm(result.erased(), group.view())
+                return confirm(result.erased(), group.view(), FURTHER_POLLS)
                     .thenCompose(_ -> result.silent().isEmpty() ? done() : seeWhoIsAlive())
                     .thenComposeAsync(_ -> inspect(group, shards.minus(result.shards())), loop);
               });
@@ -198,7 +211,7 @@ public final class Registrar {
           .thenAcceptAsync(latest -> alive = latest.alive(), loop);
     }
 
-    private CompletableFuture<Void> confirm(List<Key> keys, long view) {
+    private CompletableFuture<Void> confirm(List<Key> keys, long view, int pollsLeft) {
       if (keys.isEmpty()) {
         return done();
       }
@@ -207,17 +220,37 @@ public final class Registrar {
           .read(READ_NANOS)
           .thenComposeAsync(
               after -> {
+                ShardSet reported = ShardSet.of(keys, Key::shard);
                 ShardSet clean = confinedTo(view, after);
-                heldUp =
-                    heldUp
-                        .union(ShardSet.of(keys, Key::shard).minus(clean))
-                        .union(ReceiptAmender.unpurged(after));
-                return amender.take(
-                    keys.stream().filter(key -> clean.contains(key.shard())).toList(),
-                    after,
-                    means.clock.instant());
+                heldUp = heldUp.union(reported.minus(clean)).union(unpurgedKinOf(reported, after));
+                return amender
+                    .take(
+                        keys.stream().filter(key -> clean.contains(key.shard())).toList(),
+                        after,
+                        means.clock.instant())
+                    .thenComposeAsync(_ -> pollAgain(reported, view, after, pollsLeft), loop);
               },
               loop);
+    }
+
+    /** A change of any collection gives a new view to all that share a group with it. */
+    private CompletableFuture<Void> pollAgain(
+        ShardSet shards, long view, ClusterState state, int pollsLeft) {
+      CompletableFuture<Void> steps = done();
+      for (Group group : state.groups().list()) {
+        if (pollsLeft > 0 && group.view() != view && group.shards().intersects(shards)) {
+          steps =
+              steps
+                  .thenComposeAsync(_ -> ask(group, shards.intersect(group.shards())), loop)
+                  .thenCompose(result -> confirm(result.erased(), group.view(), pollsLeft - 1));
+        }
+      }
+      return steps;
+    }
+
+    private CompletableFuture<ReplicaPoll.Result> ask(Group group, ShardSet shards) {
+      return poll.ask(
+          group.members().stream().filter(alive::contains).toList(), group.view(), shards);
     }
 
     private CompletableFuture<Void> finishShared() {

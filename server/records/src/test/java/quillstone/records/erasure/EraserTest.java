@@ -25,8 +25,7 @@ class EraserTest {
             node.loop(),
             node.network(),
             new Copies(node.store(), () -> Stage.SHARDS, () -> trim),
-            () -> stage.state().groups(),
-            () -> Stage.SHARDS,
+            watcher -> watcher.accept(Stage.SHARDS),
             Duration.ofSeconds(4),
             new SimpleMeterRegistry());
     assertThat(eraser.problems(/* keepsDamagedFiles= */ true)).isEmpty();

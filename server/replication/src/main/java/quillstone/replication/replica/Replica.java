@@ -8,6 +8,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,6 +65,7 @@ public final class Replica implements Prover {
   private volatile ShardSet reliedOn = ShardSet.EMPTY;
 
   private @Nullable Duties duties;
+  private Consumer<ShardSet> servingWatcher = _ -> {};
   private volatile ReplicaStatus status =
       new ReplicaStatus(ShardSet.EMPTY, ShardSet.EMPTY, List.of(), List.of(), List.of());
 
@@ -100,6 +102,15 @@ public final class Replica implements Prover {
   /** Any thread may call it. */
   public ReplicaStatus status() {
     return status;
+  }
+
+  /**
+   * Tells the one watcher which shards serve, now and at every change. It hears that a copy has
+   * ceased to serve before another can take its place. Call it on the loop.
+   */
+  public void watchServing(Consumer<ShardSet> watcher) {
+    servingWatcher = watcher;
+    tellServing();
   }
 
   /** Whether any damaged file is kept, which holds up erasure. Any thread may call it. */
@@ -293,5 +304,11 @@ public final class Replica implements Prover {
           latest.silentPeers().isEmpty() ? "" : ", with no answer from " + latest.silentPeers());
     }
     status = latest;
+    tellServing();
+  }
+
+  private void tellServing() {
+    ShardSet replacing = started.isDone() ? started.join().imports.replacing() : ShardSet.EMPTY;
+    servingWatcher.accept(status.serving().minus(replacing));
   }
 }

@@ -92,13 +92,7 @@ public final class ErasureWatch {
       var copies = new Copies(data.store(), data.replica()::inUse, data.replica()::trimLog);
       var eraser =
           Eraser.start(
-              data.loop(),
-              network,
-              copies,
-              () -> control.state().groups(),
-              () -> data.replica().status().serving(),
-              within,
-              node.meters());
+              data.loop(), network, copies, data.replica()::watchServing, within, node.meters());
       control.reportProblemsFrom(() -> eraser.problems(/* keepsDamagedFiles= */ false));
       Purger.start(data.loop(), node.id(), control, copies, within);
     }
