@@ -15,6 +15,7 @@ import quillstone.model.store.CollectionAccess;
 import quillstone.records.backup.RestoringSearches;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.reindex.FollowedDocuments;
+import quillstone.records.reindex.HandoverGate;
 import quillstone.replication.coordinator.Coordinator;
 
 /** The collections as clients' requests reach them. */
@@ -37,7 +38,8 @@ record ClientAccess(
 
   @Override
   public Documents documentsOf(CollectionEntry collection) {
-    return new FollowedDocuments(collection, access, copies);
+    return HandoverGate.around(
+        new FollowedDocuments(collection, access, copies), collection, access);
   }
 
   @Override

@@ -208,7 +208,7 @@ public record Group(
   }
 
   /** Whether nothing but the members sets this group apart from another. */
-  public boolean atRest() {
+  boolean atRest() {
     return !moving() && seats.stream().allMatch(seat -> seat.serving() && seat.mark() == null);
   }
 }

@@ -69,7 +69,7 @@ public final class AliasChange {
     return Collections.unmodifiableSet(deleted);
   }
 
-  private static boolean isWriteIndex(CollectionEntry entry, String name) {
+  static boolean isWriteIndex(CollectionEntry entry, String name) {
     Alias alias = entry.aliases().get(name);
     return alias != null && Boolean.TRUE.equals(alias.writeIndex());
   }

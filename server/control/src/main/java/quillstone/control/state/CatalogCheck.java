@@ -183,6 +183,16 @@ final class CatalogCheck {
       return "a cluster's indices may have at most %d shards together"
           .formatted(CollectionCatalog.MAX_LIVE_SHARDS);
     }
+    for (Alias.Add add :
+        before.featureVersion() < FeatureVersion.PROVENANCE
+            ? List.<Alias.Add>of()
+            : create.aliases()) {
+      if (Boolean.TRUE.equals(add.writeIndex())
+          && catalog.withAlias(add.alias()).stream()
+              .anyMatch(holder -> AliasChange.isWriteIndex(holder, add.alias()))) {
+        return "alias [%s] has more than one write index".formatted(add.alias());
+      }
+    }
     Integer own = catalog.formerNames().get(spec.name());
     Integer inherited = lineageOf(create.predecessor());
     if (own != null && inherited != null && !own.equals(inherited)) {

@@ -152,9 +152,17 @@ public sealed interface CollectionCommand {
       /** The catch-up whose revision is the basis has failed. */
       @Tag(3)
       ABANDON,
-      /** A write from before {@link Copy#since} has ended late, and the target may lack it. */
+      /** A write from before {@link Copy#since} may have come to light late, or may yet. */
       @Tag(4)
-      DOUBT
+      DOUBT,
+      /**
+       * That catch-up has walked a source whose replicas were level, so the next can begin there.
+       */
+      @Tag(5)
+      LEVEL,
+      /** The source of the handover whose view is the basis answers in no earlier view. */
+      @Tag(6)
+      FENCED
     }
   }
 

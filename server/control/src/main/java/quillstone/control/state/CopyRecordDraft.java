@@ -1,5 +1,6 @@
 package quillstone.control.state;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ final class CopyRecordDraft {
   private final CopyRecord before;
   private final TreeMap<Copy, Copy> edges =
       new TreeMap<>(Comparator.comparingInt(Copy::source).thenComparingInt(Copy::target));
+  private final List<CopyRecord.Handover> handovers;
   private final TreeMap<Integer, Relative> relatives;
   private final TreeMap<String, List<Integer>> left;
   private final TreeMap<String, List<Integer>> guests;
@@ -28,6 +30,7 @@ final class CopyRecordDraft {
     this.before = before;
     before.edges().forEach(this::put);
     relatives = new TreeMap<>(before.relatives());
+    handovers = new ArrayList<>(before.handovers());
     left = new TreeMap<>(before.left());
     guests = new TreeMap<>(before.guests());
   }
@@ -89,6 +92,14 @@ final class CopyRecordDraft {
                 : each);
   }
 
+  void begin(CopyRecord.Handover handover) {
+    handovers.add(handover);
+  }
+
+  void end(CopyRecord.Handover handover) {
+    handovers.remove(handover);
+  }
+
   void setLeft(String name, List<Integer> ids) {
     left.put(name, ids);
   }
@@ -125,11 +136,14 @@ final class CopyRecordDraft {
     left.values().forEach(kept::addAll);
     relatives.keySet().retainAll(kept);
     edges.values().removeIf(e -> !kept.contains(e.source()) || !entries.containsKey(e.target()));
+    handovers.removeIf(
+        each -> !entries.containsKey(each.from()) || !entries.containsKey(each.to()));
     return new CopyRecord(
         List.copyOf(edges.values()),
         Collections.unmodifiableMap(new TreeMap<>(relatives)),
         Collections.unmodifiableMap(new TreeMap<>(left)),
-        Collections.unmodifiableMap(new TreeMap<>(guests)));
+        Collections.unmodifiableMap(new TreeMap<>(guests)),
+        List.copyOf(handovers));
   }
 
   private Relative relative(int id) {

@@ -107,7 +107,7 @@ final class CopyRules {
               running.whole = known.whole() ? !begin.trims() : isWhole(begin) && !inService;
               running.ownSince = guarded ? Math.min(known.ownSince(), known.since()) : view;
             }
-            running.unsure |= mayHideWrites(source, running.whole);
+            running.unsure |= anyGroup(Stream.of(source), group -> !group.leftOut().isEmpty());
             running.unfinished = with(running.unfinished, begin.run());
             running.stage = Stage.COPYING;
             running.begun = view;
@@ -129,6 +129,9 @@ final class CopyRules {
   /** Gives whether the two collections must move to the view. */
   boolean advance(AdvanceCopy advance, long view, CopyRecordDraft draft) {
     Copy edge = copies.edge(advance.source(), advance.target());
+    if (advance.step() == Step.FENCED) {
+      draft.end(new CopyRecord.Handover(advance.source(), advance.target(), advance.basis()));
+    }
     if (edge == null) {
       return false;
     }
@@ -142,9 +145,14 @@ final class CopyRules {
               edge,
               ended -> {
                 ended.unfinished = without(edge.unfinished(), advance.basis());
-                ended.unsure |= mayHideWrites(edge.source(), edge.whole());
                 ended.unwatch();
               });
+        }
+      }
+      case FENCED -> {}
+      case LEVEL -> {
+        if (edge.isWatched() && edge.revision() == advance.basis()) {
+          draft.edit(edge, CopyRules::level);
         }
       }
       case ABANDON -> {
@@ -182,6 +190,14 @@ final class CopyRules {
       draft.mixInto(edge, view);
     }
     return true;
+  }
+
+  /** A write that has failed since the watch began may be in the source alone. */
+  private static void level(Copy.Draft edge) {
+    edge.scope = Scope.RECENT;
+    edge.unsure = false;
+    edge.since = edge.revision;
+    edge.ownSince = Math.min(edge.ownSince, edge.revision);
   }
 
   private static void compareAll(Copy.Draft edge) {
@@ -250,16 +266,6 @@ final class CopyRules {
         draft.setGuests(name, holders.stream().filter(id -> !others.contains(id)).toList());
       }
     }
-  }
-
-  /**
-   * Whether a replica that no walk reads may have a write from an earlier view. Only one that an
-   * override has left out can have been acknowledged, but a read may yet show any other.
-   */
-  private boolean mayHideWrites(int source, boolean evenUnacknowledged) {
-    return anyGroup(
-        Stream.of(source),
-        group -> !group.leftOut().isEmpty() || (evenUnacknowledged && !group.atRest()));
   }
 
   private boolean anyGroup(Copy edge, Predicate<Group> test) {

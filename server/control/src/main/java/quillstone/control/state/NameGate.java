@@ -5,12 +5,14 @@ import static quillstone.control.state.NameHomes.idsOf;
 import static quillstone.control.state.NameHomes.takesWrites;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.model.schema.Alias;
@@ -43,6 +45,7 @@ public final class NameGate {
   private final NameHomes homes;
   private final AliasChange change;
   private final List<Pass> passes = new ArrayList<>();
+  private final Map<Integer, Set<Integer>> predecessors = new TreeMap<>();
   private final Map<String, Set<Integer>> added = new TreeMap<>();
   private final Map<String, Set<Integer>> homesAfter = new TreeMap<>();
 
@@ -134,6 +137,10 @@ public final class NameGate {
         draft.edit(edge, Copy.Draft::unwatch);
       }
     }
+    if (!rename.forced()) {
+      predecessors.forEach(
+          (to, all) -> all.forEach(from -> draft.begin(new CopyRecord.Handover(from, to, view))));
+    }
     homesAfter.forEach(
         (name, after) -> {
           List<Integer> holders = idsOf(change.holders(name));
@@ -155,6 +162,11 @@ public final class NameGate {
     for (int to : have) {
       List<Integer> kin = oldHomes.stream().filter(home -> copies.areKin(home, to)).toList();
       boolean promoted = takesWrites(to, name, after) && !takesWrites(to, name, before);
+      if (promoted) {
+        lastHolders(name, have)
+            .filter(from -> from != to)
+            .forEach(from -> predecessors.computeIfAbsent(to, _ -> new TreeSet<>()).add(from));
+      }
       for (int from : kin) {
         if (from != to && (promoted || !have.contains(from))) {
           boolean deliberate = kin.size() == 1 && isChosen(name, from, to);
@@ -178,6 +190,21 @@ public final class NameGate {
         .filter(id -> takesWrites(id, name, after) || !followsAny(id, strangers))
         .forEach(newHomes::add);
     homesAfter.put(name, newHomes);
+  }
+
+  /** Where a coordinator that has missed this change may still take the name to lead. */
+  private Stream<Integer> lastHolders(String name, Set<Integer> staying) {
+    List<CollectionEntry> before = homes.holders(name);
+    if (before.isEmpty()) {
+      return homes.of(name).stream()
+          .map(catalog::ownerOf)
+          .filter(Objects::nonNull)
+          .max(Comparator.comparingLong(CollectionEntry::revision))
+          .map(CollectionEntry::id)
+          .stream();
+    }
+    return idsOf(before).stream()
+        .filter(id -> !staying.contains(id) || takesWrites(id, name, before));
   }
 
   /** Of relatives that get a new name together, one that awaits its swap is only a guest. */
@@ -214,18 +241,11 @@ public final class NameGate {
   }
 
   private static boolean hasCaughtUp(Copy edge, Rename rename) {
-    return edge.isWatched() && rename.caughtUp().contains(edge);
+    return rename.caughtUp().stream().anyMatch(edge::continues);
   }
 
-  /**
-   * A write that failed meanwhile may be in the source alone, so the next one begins as this did.
-   */
   private static void endCatchUp(Copy.Draft edge, long view) {
     edge.stage = edge.stage == Stage.FOLLOWING ? Stage.FOLLOWED : Stage.CHECKED;
-    edge.scope = Scope.RECENT;
-    edge.unsure = false;
-    edge.since = edge.revision;
-    edge.ownSince = Math.min(edge.ownSince, edge.revision);
     edge.swapped = view;
     edge.revision = view;
   }

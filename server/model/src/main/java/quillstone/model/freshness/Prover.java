@@ -18,4 +18,12 @@ public interface Prover {
    * Decides at once where it can, and waits at most {@code patienceNanos} for a peer or a cursor.
    */
   void prove(ShardSet shards, Evidence evidence, long patienceNanos, Verdict verdict);
+
+  /**
+   * The same, but fresh only once this replica has also taken all that both its peers had when it
+   * was called, acknowledged or not.
+   */
+  default void proveLevel(ShardSet shards, Evidence evidence, long patienceNanos, Verdict verdict) {
+    verdict.unproven(shards);
+  }
 }

@@ -64,7 +64,8 @@ public final class StoredOrigins {
         List.copyOf(edges),
         Collections.unmodifiableMap(relatives),
         Collections.unmodifiableMap(left),
-        Collections.unmodifiableMap(guests));
+        Collections.unmodifiableMap(guests),
+        List.of());
   }
 
   /** Its source, if it still waits for its swap, and otherwise itself. */

@@ -101,6 +101,14 @@ public record Copy(
     return stage == Stage.FOLLOWING || stage == Stage.CHECKING;
   }
 
+  /** Whether it is watched, and has been without a break since it was as given. */
+  public boolean continues(Copy earlier) {
+    return isWatched()
+        && source == earlier.source
+        && target == earlier.target
+        && revision == earlier.revision;
+  }
+
   public Copy with(Consumer<Draft> edit) {
     var draft = new Draft(this);
     edit.accept(draft);

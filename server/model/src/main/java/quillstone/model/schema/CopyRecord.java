@@ -13,12 +13,20 @@ import org.jspecify.annotations.Nullable;
  * @param relatives by id. A deleted collection stays while it is a home
  * @param left for each name, the homes that it has left with no relative in their place
  * @param guests for each alias, the holders that got it beside a relative, and never its writes
+ * @param handovers those that are not known to have ended
  */
 public record CopyRecord(
     List<Copy> edges,
     Map<Integer, Relative> relatives,
     Map<String, List<Integer>> left,
-    Map<String, List<Integer>> guests) {
+    Map<String, List<Integer>> guests,
+    List<Handover> handovers) {
+  /**
+   * A name's writes have gone to a collection in this view, which takes none until the other, a
+   * relative or not, answers in no earlier one.
+   */
+  public record Handover(int from, int to, long view) {}
+
   /**
    * A collection's place among its copies.
    *

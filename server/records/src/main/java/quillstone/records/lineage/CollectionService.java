@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import quillstone.control.CollectionOrders;
 import quillstone.control.ControlClient;
 import quillstone.control.state.AliasChange;
@@ -34,6 +35,7 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Copy;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
@@ -141,6 +143,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   public CompletableFuture<Boolean> create(CollectionSpec spec, Purpose purpose, Terms terms) {
     var call = new Call(terms);
     return call.requireNoneLeftBehind(spec.name())
+        .thenCompose(_ -> requireHarmless(spec.name(), purpose))
         .thenCompose(_ -> call.orders.create(spec, purpose, means.clock.millis()))
         .thenCompose(
             created -> call.await(List.of(created.id()), entry -> entry.phase() == Phase.OPENING));
@@ -193,6 +196,11 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     return new JoinCheck(means);
   }
 
+  /** Gives whether the collection, even a deleted one, answers in no earlier view than its own. */
+  public CompletableFuture<Boolean> fence(int id, Terms terms) {
+    return new Call(terms).fence(id);
+  }
+
   /** Gives whether their lineages are settled in time. */
   public CompletableFuture<Boolean> awaitSettled(List<Integer> ids, Terms terms) {
     return new Call(terms).awaitSettled(ids);
@@ -210,6 +218,17 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
           "finish the upgrade before %s: a listed node last ran an older release, so start it with this one, or drain it"
               .formatted(before));
     }
+  }
+
+  /** A new collection unites the lineages that its name and its aliases have had. */
+  private CompletableFuture<?> requireHarmless(String name, Purpose purpose) {
+    CollectionCatalog catalog = catalog();
+    return joinCheck()
+        .requireHarmless(
+            catalog,
+            Stream.concat(Stream.of(name), purpose.aliases().stream().map(Alias.Add::alias))
+                .flatMap(each -> Stream.ofNullable(catalog.formerNames().get(each)))
+                .toList());
   }
 
   private boolean isUpgraded() {
@@ -264,7 +283,12 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       }
       for (Set<Integer> union : unions) {
         requireUpgraded("an alias can join lineages");
-        steps = steps.thenCompose(_ -> joinCheck().requireHarmless(catalog, union));
+        steps =
+            steps.thenCompose(
+                _ ->
+                    joinCheck()
+                        .requireHarmless(
+                            catalog, union, entry -> isCopyOfAnother(entry, union, catalog)));
       }
       for (Set<Integer> union : unions) {
         List<Integer> ids =
@@ -387,6 +411,20 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
                     });
       }
       return steps;
+    }
+
+    /** Whether all that it was filled from is one whole collection of another of the lineages. */
+    private static boolean isCopyOfAnother(
+        CollectionEntry entry, Set<Integer> lineages, CollectionCatalog catalog) {
+      List<Copy> edges = catalog.copies().into(entry.id());
+      CollectionEntry source =
+          edges.size() == 1 && edges.getFirst().whole()
+              ? catalog.ownerOf(edges.getFirst().source())
+              : null;
+      return lineages.size() == 2
+          && source != null
+          && source.lineage() != entry.lineage()
+          && lineages.contains(source.lineage());
     }
 
     private static String refusalOf(AliasChange.Move move, CollectionEntry left) {

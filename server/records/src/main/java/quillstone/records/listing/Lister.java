@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import quillstone.control.shards.Group;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap;
 import quillstone.model.cluster.ShardSet;
@@ -29,6 +31,7 @@ import quillstone.records.listing.Messages.Ask;
 public final class Lister implements Listings {
   private static final long ATTEMPT_NANOS = SECONDS.toNanos(1);
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(50);
+  private static final long LEVEL_NANOS = SECONDS.toNanos(2);
   private static final long GIVE_UP_NANOS = SECONDS.toNanos(10);
 
   /** A page takes in further shards until it is this long, or this old. */
@@ -82,6 +85,26 @@ public final class Lister implements Listings {
         after);
   }
 
+  @Override
+  public CompletableFuture<Boolean> level(int shard) {
+    return CompletableFuture.allOf(
+            IntStream.range(0, Group.REPLICAS)
+                .mapToObj(
+                    replica -> {
+                      var walk =
+                          new Walk(
+                              Selection.TAKEDOWNS,
+                              shard + 1,
+                              Changes.ALL,
+                              false,
+                              KnownVersions.NONE);
+                      walk.levelled = replica;
+                      return start(walk, new Key(shard, ""));
+                    })
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, failure) -> failure == null);
+  }
+
   private CompletableFuture<Page> start(Walk walk, Key after) {
     loop.execute(
         () -> {
@@ -129,6 +152,10 @@ public final class Lister implements Listings {
     private Key after = START;
     private long id;
     private long askedNanos;
+
+    /** The one replica, in order of name, that is to level with its peers, or -1. */
+    private int levelled = -1;
+
     private Loop.Timer timer = () -> {};
 
     Walk(Selection selection, int endShard, Changes wanted, boolean onlyOpen, KnownVersions known) {
@@ -170,10 +197,13 @@ public final class Lister implements Listings {
 
     private void attempt() {
       if (untried.isEmpty()) {
-        untried.addAll(replicasOf(after.shard()));
+        List<NodeId> replicas = replicasOf(after.shard());
+        untried.addAll(
+            levelled < 0 ? replicas : replicas.stream().sorted().skip(levelled).limit(1).toList());
       }
       // A shard has no replicas once its collection is gone.
-      if (untried.isEmpty() || loop.nanos() - askedNanos >= GIVE_UP_NANOS) {
+      if (untried.isEmpty()
+          || loop.nanos() - askedNanos >= (levelled < 0 ? GIVE_UP_NANOS : LEVEL_NANOS)) {
         asking.remove(id);
         result.completeExceptionally(new UnavailableException(after.shard()));
         return;
@@ -194,7 +224,8 @@ public final class Lister implements Listings {
                       marks.about(ShardSet.of(key.shard())),
                       wanted.sinceView(),
                       onlyOpen,
-                      wanted.notFrom() < 0 ? null : wanted.notFrom())),
+                      wanted.notFrom() < 0 ? null : wanted.notFrom(),
+                      levelled >= 0)),
           _ -> {});
       timer =
           loop.schedule(

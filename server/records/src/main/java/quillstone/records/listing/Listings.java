@@ -40,7 +40,13 @@ public interface Listings {
   /** The same, without the bodies of the known versions. */
   CompletableFuture<Page> page(Selection selection, Key after, int endShard, KnownVersions known);
 
-  /** The same for some of one shard's versions. */
+  /**
+   * Has each replica of the shard take all that the others have, even writes that were given up on.
+   * Gives whether all three have done so in time.
+   */
+  CompletableFuture<Boolean> level(int shard);
+
+  /** As {@link #page}, for some of one shard's versions. */
   CompletableFuture<Page> changed(Changes wanted, Key after);
 
   /**

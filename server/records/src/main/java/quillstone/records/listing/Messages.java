@@ -19,7 +19,8 @@ final class Messages {
       Evidence evidence,
       @Added(1) long sinceView,
       @Added(2) boolean onlyOpen,
-      @Added(3) @Nullable Integer notFrom) {
+      @Added(3) @Nullable Integer notFrom,
+      @Added(4) boolean level) {
     Listings.Changes changes() {
       return new Listings.Changes(sinceView, notFrom == null ? -1 : notFrom);
     }

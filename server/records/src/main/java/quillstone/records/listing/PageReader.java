@@ -80,12 +80,20 @@ public final class PageReader {
     }
 
     void start() {
-      prover.prove(ShardSet.of(shard), ask.evidence(), PROOF_NANOS, this);
+      if (ask.level()) {
+        prover.proveLevel(ShardSet.of(shard), ask.evidence(), PROOF_NANOS, this);
+      } else {
+        prover.prove(ShardSet.of(shard), ask.evidence(), PROOF_NANOS, this);
+      }
     }
 
     @Override
     public void fresh(ShardSet shards) {
-      scan(ask.after().id());
+      if (ask.level()) {
+        answer(new Page(List.of(), null, List.of()));
+      } else {
+        scan(ask.after().id());
+      }
     }
 
     private void scan(String afterId) {

@@ -1,16 +1,19 @@
 package quillstone.records.reindex;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import quillstone.api.index.Indices;
 import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.NameGate;
 import quillstone.http.ApiException;
 import quillstone.model.document.Key;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Copy;
 import quillstone.model.schema.Copy.Scope;
 import quillstone.model.store.CollectionAdmin;
@@ -40,7 +43,7 @@ record CatchUp(
     CatchUpRule rule = CatchUpRule.of(collections.catalog(), edge);
     if (edge.unsure() && !edge.whole()) {
       throw refusal(
-          "[%s] is no plain copy of [%s], and may lack some of its writes: stop those and reindex into a new index"
+          "[%s] is no plain copy of [%s], and may lack some of its writes: stop those, and reindex into a new index while all its replicas are up"
               .formatted(rule.target().name(), rule.source().name()));
     }
     var terms = new CollectionAdmin.Terms(patienceNanos, Requester.INSIDE);
@@ -49,6 +52,7 @@ record CatchUp(
           "a shard of [%s] or [%s] has no majority in reach"
               .formatted(rule.source().name(), rule.target().name()));
     }
+    boolean level = level(listings, rule.source().spec());
     walk(edge, rule.source(), rule.target(), toList(edge), rule, rule);
     if (edge.scope() == Scope.MIXED) {
       DocumentCopier.Rule backwards =
@@ -58,6 +62,23 @@ record CatchUp(
           };
       walk(edge, rule.target(), rule.source(), Listings.Changes.ALL, backwards, rule);
     }
+    if (level) {
+      var _ =
+          collections.give(AdvanceCopy.of(edge, AdvanceCopy.Step.LEVEL), Requester.INSIDE).join();
+    }
+  }
+
+  /** Unless this succeeds, one replica may have a write that spreads only after a walk. */
+  static boolean level(Listings listings, CollectionSpec source) {
+    var level = new AtomicBoolean(true);
+    JobProgress.inParallel(
+        source.shardCount(),
+        shard -> {
+          if (level.get() && !listings.level(source.firstShard() + shard).join()) {
+            level.set(false);
+          }
+        });
+    return level.get();
   }
 
   static Listings.Changes toList(Copy edge) {
@@ -76,7 +97,7 @@ record CatchUp(
       CatchUpRule rule) {
     Function<CollectionCatalog, DocumentCopier.Rule> whileWatched =
         catalog -> {
-          if (!edge.equals(catalog.copies().edge(edge.source(), edge.target()))) {
+          if (!CatchUpRule.of(catalog, edge).edge().continues(edge)) {
             throw new IllegalArgumentException(CollectionCommand.OVERTAKEN);
           }
           return choice;

@@ -100,6 +100,12 @@ record Reindex(
   }
 
   private void copy(Matches source, JobProgress job) {
+    if (!CatchUp.level(listings, source.index().spec())) {
+      var _ =
+          collections
+              .give(AdvanceCopy.of(edgeFrom(source), AdvanceCopy.Step.DOUBT), Requester.INSIDE)
+              .join();
+    }
     if (asked.selection() != Copy.Run.EVERYTHING) {
       source.walk(
           asked.batchSize(),

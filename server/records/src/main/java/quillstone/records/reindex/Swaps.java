@@ -38,15 +38,25 @@ public record Swaps(CollectionService collections, Indices indices, Listings lis
   public CompletableFuture<Boolean> change(
       List<Alias.Action> actions, boolean separate, Lacking lacking, Terms terms) {
     return CompletableFuture.supplyAsync(
-        () ->
-            Overtaken.retrying(
-                () ->
-                    lacking == Lacking.WAIVE
-                        ? collections
-                            .rename(new Rename(actions, separate, true, List.of()), terms)
-                            .join()
-                        : new Attempt(terms).run(actions, separate, lacking == Lacking.CARRY)),
-        Indices.OFF_LOOP);
+            () ->
+                Overtaken.retrying(
+                    () ->
+                        lacking == Lacking.WAIVE
+                            ? collections
+                                .rename(new Rename(actions, separate, true, List.of()), terms)
+                                .join()
+                            : new Attempt(terms).run(actions, separate, lacking == Lacking.CARRY)),
+            Indices.OFF_LOOP)
+        .whenComplete(
+            (_, _) ->
+                collections
+                    .catalog()
+                    .copies()
+                    .handovers()
+                    .forEach(
+                        each -> {
+                          var _ = HandoverGate.end(each, collections);
+                        }));
   }
 
   /** The edges that must catch up, and how. */

@@ -15,6 +15,7 @@ import quillstone.http.ApiException;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.Copy;
 import quillstone.model.schema.CopyOrigin;
+import quillstone.model.schema.CopyRecord.Handover;
 import quillstone.records.reindex.ReindexRule.Mode;
 
 class CopyHistoryTest {
@@ -220,6 +221,18 @@ class CopyHistoryTest {
   void aPlainSwapListsOnlyWhatHasChanged() {
     cluster.reindex(a, b);
     assertThat(CatchUp.toList(cluster.edge(a, b)).sinceView()).isPositive();
+  }
+
+  @Test
+  void aNamesLastIndexIsOnRecordUntilItHasBeenFenced() {
+    cluster.change(remove(a));
+    cluster.change(add(b));
+    long view = requireNonNull(cluster.catalog().ownerOf(b)).revision();
+    cluster.give(new AdvanceCopy(a, b, Step.FENCED, view - 1));
+    assertThat(cluster.catalog().copies().handovers()).containsExactly(new Handover(a, b, view));
+
+    cluster.give(new AdvanceCopy(a, b, Step.FENCED, view));
+    assertThat(cluster.catalog().copies().handovers()).isEmpty();
   }
 
   @Test

@@ -188,6 +188,7 @@ final class ModelCluster {
       documents(edge.target())
           .forEach((id, held) -> rule.requireNoLeftover(read(edge.source(), id), held));
     }
+    give(AdvanceCopy.of(edge, Step.LEVEL));
     return edge;
   }
 

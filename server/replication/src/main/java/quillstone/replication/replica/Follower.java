@@ -149,7 +149,7 @@ final class Follower {
               Math.min(2 * periods, QUIET_PERIODS));
       pullAfter(periods);
     }
-    proofs.provenByPeer(result.withServingPeer(), latestQuery);
+    proofs.provenByPeer(peer, result.withServingPeer(), latestQuery);
     onProgress.run();
   }
 }

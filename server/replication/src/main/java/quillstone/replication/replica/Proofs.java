@@ -3,8 +3,11 @@ package quillstone.replication.replica;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.Mark;
@@ -46,6 +49,13 @@ final class Proofs implements Prover {
     }
   }
 
+  /** One that waits for a pull from each peer. */
+  private record Levelling(
+      long number, ShardSet shards, Verdict verdict, Map<NodeId, ShardSet> pulled) {}
+
+  private static final int PEERS = 2;
+
+  private final List<Levelling> levelling = new ArrayList<>();
   private final ReplicaContext local;
   private final Consumer<ShardSet> urgeFollowers;
   private final List<Waiter> waiting = new ArrayList<>();
@@ -86,6 +96,28 @@ final class Proofs implements Prover {
             });
   }
 
+  @Override
+  public void proveLevel(ShardSet shards, Evidence evidence, long patienceNanos, Verdict verdict) {
+    if (evidence instanceof Evidence.ByMarks marks) {
+      local.placement.catchUpWith(marks.revisionFor(shards));
+    }
+    // Only marks show that this node is in the caller's view, and so takes no write of an earlier.
+    if (!shards.minus(freshByMarks(evidence)).isEmpty() || levelling.size() >= MAX_WAITING) {
+      verdict.unproven(shards);
+      return;
+    }
+    var waiter = new Levelling(++latestQuery, shards, verdict, new TreeMap<>());
+    levelling.add(waiter);
+    urgeFollowers.accept(shards);
+    local.loop.schedule(
+        patienceNanos,
+        () -> {
+          if (levelling.remove(waiter)) {
+            verdict.unproven(shards);
+          }
+        });
+  }
+
   /**
    * The number of the latest batch to arrive. A pull that begins now can prove it, and no later.
    */
@@ -94,7 +126,19 @@ final class Proofs implements Prover {
   }
 
   /** These shards have caught up with a serving peer, by a pull begun after the given batch. */
-  void provenByPeer(ShardSet shards, long latestQueryBefore) {
+  void provenByPeer(NodeId peer, ShardSet shards, long latestQueryBefore) {
+    for (Levelling waiter : List.copyOf(levelling)) {
+      if (waiter.number <= latestQueryBefore) {
+        waiter.pulled.merge(peer, shards, ShardSet::union);
+      }
+      if (waiter.pulled.values().stream()
+              .filter(some -> waiter.shards.minus(some).isEmpty())
+              .count()
+          >= PEERS) {
+        levelling.remove(waiter);
+        waiter.verdict.fresh(waiter.shards);
+      }
+    }
     for (Waiter waiter : List.copyOf(waiting)) {
       if (waiter.number <= latestQueryBefore) {
         judge(waiter, shards);

@@ -1,0 +1,123 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.JsonCalls;
+import quillstone.system.harness.RunningCluster;
+
+/** What copies and swaps owe to single writes, on a real cluster. */
+class SwapsTest {
+  @TempDir static Path folder;
+
+  @SuppressWarnings("NullAway.Init")
+  private static RunningCluster cluster;
+
+  private final JsonCalls one = new JsonCalls(cluster.http("n1"));
+  private final JsonCalls two = new JsonCalls(cluster.http("n2"));
+  private final JsonCalls three = new JsonCalls(cluster.http("n3"));
+
+  @BeforeAll
+  static void start() {
+    cluster = new RunningCluster(folder.resolve("cluster"), 3, 1);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aHigherExternalVersionGetsNoCopyPastItsCondition() {
+    create("v");
+    two.ok("PUT /v/_doc/a?version=5&version_type=external&timeout=20s", "{'text':'secret'}");
+    assertThat(
+            two.send("DELETE /v/_doc/b?version=5&version_type=external&timeout=20s", "").status())
+        .isEqualTo(404);
+    two.ok("PUT /v-2/_doc/a?timeout=20s", "{'text':'own'}");
+    two.ok("PUT /v-2/_doc/b?timeout=20s", "{'text':'own'}");
+
+    two.ok(
+        "POST /_reindex?conflicts=proceed",
+        "{'source':{'index':'v'},'dest':{'index':'v-2','op_type':'create'}}");
+
+    assertThat(two.ids("v-2", "{'query':{'match':{'text':'own'}}}")).containsOnly("a", "b");
+  }
+
+  @Test
+  void whatAReadHasShownDuringASwapOutlastsIt() {
+    create("r");
+    load("r", "a", 3000);
+    reindex("r");
+    load("r", "z", 10_000);
+    var shown = new ArrayList<String>();
+    var swapped = CompletableFuture.runAsync(() -> swap("r"), Thread::startVirtualThread);
+    for (int i = 0; i < 3000 && (shown.isEmpty() || !swapped.isDone()); i++) {
+      one.send("PUT /r/_doc/a%d?timeout=%dms".formatted(i, 4 << i % 6), "{'text':'redacted'}");
+      if (three.send("GET /r/_doc/a" + i, "").text().contains("redacted")) {
+        shown.add("a" + i);
+      }
+    }
+    swapped.join();
+
+    assertThat(two.ids("r", "{'size':3000,'query':{'match':{'text':'redacted'}}}"))
+        .isNotEmpty()
+        .containsAll(shown);
+  }
+
+  @Test
+  void aWriteThatSatOnAPausedReplicaDuringTheReindexIsCarriedOver() {
+    create("p");
+    load("p", "a", 1);
+    List.of(two, three).forEach(node -> node.ok("POST /_faults", "{'kind':'lag','ms':60000}"));
+    assertThat(one.send("PUT /p/_doc/a0?timeout=3s", "{'text':'redacted'}").status())
+        .isEqualTo(500);
+    cluster.pause("n1");
+    try {
+      List.of(two, three).forEach(node -> node.ok("DELETE /_faults", ""));
+      reindex("p");
+    } finally {
+      cluster.resume("n1");
+    }
+    cluster.awaitGreen("n2");
+
+    swap("p");
+
+    assertThat(two.ok("GET /p/_doc/a0?timeout=20s", "").toString()).contains("p-2", "redacted");
+  }
+
+  private void create(String alias) {
+    two.ok("PUT /" + alias + "-1", "{'aliases':{'" + alias + "':{}}}");
+    two.ok("PUT /" + alias + "-2", "");
+  }
+
+  private void load(String alias, String prefix, int count) {
+    String bulk =
+        IntStream.range(0, count)
+            .mapToObj(i -> "{'index':{'_id':'%s%d'}}\n{'text':'secret'}\n".formatted(prefix, i))
+            .collect(Collectors.joining());
+    assertThat(two.ok("POST /" + alias + "/_bulk", bulk).get("errors").asBoolean()).isFalse();
+  }
+
+  private void reindex(String alias) {
+    two.ok(
+        "POST /_reindex", "{'source':{'index':'%1$s'},'dest':{'index':'%1$s-2'}}".formatted(alias));
+  }
+
+  private void swap(String alias) {
+    two.ok(
+        "POST /_aliases",
+        "{'actions':[{'remove':{'index':'%1$s-1','alias':'%1$s'}},{'add':{'index':'%1$s-2','alias':'%1$s'}}]}"
+            .formatted(alias));
+  }
+}
