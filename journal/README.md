@@ -42,6 +42,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Collections, lineages and aliases](collections.md)
 - [Mappings that grow](growing-mappings.md)
 - [Reindexing under load](reindexing.md)
+- [The record of copies](record-of-copies.md)
 - [Why five controllers formed no cluster of 975 nodes](thousand-nodes.md)
 - [When a node starts to search, and how it stops](starting-and-stopping.md)
 - [What a restart and a rebuild wait for](restarts-and-rebuilds.md)

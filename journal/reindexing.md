@@ -22,7 +22,7 @@ Only the last was built. The others fell on paper.
 `DocumentCopier` reads the target, then the source, and writes only if the target is unchanged. So a reindex, a catch-up and any number of writers can copy one id at once.
 A reindex needs neither read for an id that the target never had.
 
-The catalog records a `CopyOrigin`, and the views do the rest:
+The catalog records a `CopyOrigin`, since replaced by [the record of copies](record-of-copies.md), and the views do the rest:
 
 1. The reindex begins in a new view, V. A write is then in its walk, or has a stamp of V or later, or began before V and settled in it. The coordinator of that last kind knows of V, and copies its own write.
 2. The swap begins another view, from which `FollowedDocuments` copies every write before it is acknowledged.

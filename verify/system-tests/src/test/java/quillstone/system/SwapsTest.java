@@ -18,6 +18,9 @@ import quillstone.system.harness.RunningCluster;
 
 /** What copies and swaps owe to single writes, on a real cluster. */
 class SwapsTest {
+  private static final List<String> OTHERS = List.of("n2", "n3");
+  private static final String REDACTED = JsonCalls.json("{'text':'redacted'}");
+
   @TempDir static Path folder;
 
   @SuppressWarnings("NullAway.Init")
@@ -40,12 +43,11 @@ class SwapsTest {
   @Test
   void aHigherExternalVersionGetsNoCopyPastItsCondition() {
     create("v");
-    two.ok("PUT /v/_doc/a?version=5&version_type=external&timeout=20s", "{'text':'secret'}");
-    assertThat(
-            two.send("DELETE /v/_doc/b?version=5&version_type=external&timeout=20s", "").status())
+    two.ok("PUT /v/_doc/a?version=5&version_type=external", "{'text':'secret'}");
+    assertThat(two.send("DELETE /v/_doc/b?version=5&version_type=external", "").status())
         .isEqualTo(404);
-    two.ok("PUT /v-2/_doc/a?timeout=20s", "{'text':'own'}");
-    two.ok("PUT /v-2/_doc/b?timeout=20s", "{'text':'own'}");
+    two.ok("PUT /v-2/_doc/a", "{'text':'own'}");
+    two.ok("PUT /v-2/_doc/b", "{'text':'own'}");
 
     two.ok(
         "POST /_reindex?conflicts=proceed",
@@ -63,7 +65,7 @@ class SwapsTest {
     var shown = new ArrayList<String>();
     var swapped = CompletableFuture.runAsync(() -> swap("r"), Thread::startVirtualThread);
     for (int i = 0; i < 3000 && (shown.isEmpty() || !swapped.isDone()); i++) {
-      one.send("PUT /r/_doc/a%d?timeout=%dms".formatted(i, 4 << i % 6), "{'text':'redacted'}");
+      one.http().send("PUT", "/r/_doc/a%d?timeout=%dms".formatted(i, 4 << i % 6), REDACTED);
       if (three.send("GET /r/_doc/a" + i, "").text().contains("redacted")) {
         shown.add("a" + i);
       }
@@ -79,12 +81,11 @@ class SwapsTest {
   void aWriteThatSatOnAPausedReplicaDuringTheReindexIsCarriedOver() {
     create("p");
     load("p", "a", 1);
-    List.of(two, three).forEach(node -> node.ok("POST /_faults", "{'kind':'lag','ms':60000}"));
-    assertThat(one.send("PUT /p/_doc/a0?timeout=3s", "{'text':'redacted'}").status())
-        .isEqualTo(500);
+    lagAllButOne();
+    assertThat(one.http().send("PUT", "/p/_doc/a0?timeout=3s", REDACTED).status()).isEqualTo(500);
     cluster.pause("n1");
     try {
-      List.of(two, three).forEach(node -> node.ok("DELETE /_faults", ""));
+      OTHERS.forEach(node -> cluster.http(node).send("DELETE", "/_faults", ""));
       reindex("p");
     } finally {
       cluster.resume("n1");
@@ -93,7 +94,51 @@ class SwapsTest {
 
     swap("p");
 
-    assertThat(two.ok("GET /p/_doc/a0?timeout=20s", "").toString()).contains("p-2", "redacted");
+    assertThat(two.ok("GET /p/_doc/a0", "").toString()).contains("p-2", "redacted");
+  }
+
+  @Test
+  void aWriteThatIsHeldUpAcrossTwoSwapsIsNotAcknowledgedAndLost() throws InterruptedException {
+    create("h");
+    two.ok("PUT /h-3", "");
+    load("h", "a", 1);
+    reindex("h");
+    lagAllButOne();
+    var deleted =
+        CompletableFuture.supplyAsync(
+            () -> one.send("DELETE /h/_doc/a0", "").status(), Thread::startVirtualThread);
+    Thread.sleep(500); // If it has not been sent by then, it goes to the new index.
+    cluster.pause("n1");
+    try {
+      OTHERS.forEach(node -> cluster.http(node).send("DELETE", "/_faults", ""));
+      swap("h");
+      two.ok("POST /_reindex", "{'source':{'index':'h'},'dest':{'index':'h-3'}}");
+      two.ok(
+          "POST /_aliases",
+          "{'actions':[{'remove':{'index':'h-2','alias':'h'}},{'add':{'index':'h-3','alias':'h'}}]}");
+    } finally {
+      cluster.resume("n1");
+    }
+    int status = deleted.join();
+    cluster.awaitGreen("n2");
+
+    assertThat(List.of(status, two.send("GET /h/_doc/a0", "").status()))
+        .isNotEqualTo(List.of(200, 200));
+  }
+
+  @Test
+  void anIndexIsNotCreatedWithoutItsAliases() {
+    String definition = "{'aliases':{'news':{},'latest':{'is_write_index':true}}}";
+    two.ok("PUT /news-1", definition);
+
+    assertThat(two.send("PUT /news-2", definition).text()).contains("more than one write index");
+    assertThat(two.http().get("/news-2").status()).isEqualTo(404);
+  }
+
+  private static void lagAllButOne() {
+    String fault = JsonCalls.json("{'kind':'lag','ms':60000}");
+    OTHERS.forEach(
+        node -> assertThat(cluster.http(node).post("/_faults", fault).status()).isEqualTo(200));
   }
 
   private void create(String alias) {

@@ -9,6 +9,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Indices;
 import quillstone.model.document.Documents;
+import quillstone.model.document.ForwardingDocuments;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Write;
@@ -27,7 +28,7 @@ import quillstone.records.lineage.CollectionService;
  * known after that outcome, has it or is watched no more. A later watch begins a later view, and
  * its walk finds the version.
  */
-public final class FollowedDocuments implements Documents {
+public final class FollowedDocuments implements ForwardingDocuments {
   private record Waiting(CollectionCatalog catalog, boolean gone, List<Copy> edges) {}
 
   private final CollectionEntry collection;
@@ -43,6 +44,11 @@ public final class FollowedDocuments implements Documents {
     this.documents = collections.documentsOf(collection);
     this.collections = collections;
     this.targets = targets;
+  }
+
+  @Override
+  public Documents documents() {
+    return documents;
   }
 
   @Override

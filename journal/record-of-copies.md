@@ -1,0 +1,47 @@
+# The record of copies
+
+## The problem
+
+Twelve scripts lost acknowledged writes on `5c2822c0`, and so did 22 of 40 random sequences of reindexes, alias moves and deletions. Each index had one `CopyOrigin`, which the next copy overwrote.
+Coordinators guessed from names whether a move was a swap, and accepted what they did not recognize.
+
+## The design
+
+| part | job |
+| --- | --- |
+| `CopyRecord` | In the catalog: an edge for each source and target, families, and each name's *homes*, the indices that have its writes. |
+| `CopyRules` | `BeginCopy` checks, joins and records in one command, on every run. |
+| `NameGate` | A name passes from a home to a relative only along an edge that has just caught up. |
+| `Comparison` | Decides for one id which of two versions stands, or that nobody can tell. |
+| `Vouching` | While an edge is watched, carries an id over before any answer shows it. If the copy cannot take it, the swap ends and the answer goes out. |
+| `HandoverGate` | Holds back writes through a moved name until its last index is fenced. |
+
+## Options
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| Writes during a swap | Carry before answering. A read then costs two more, and at times a write. | A seal. Its last walk reads every id, so the pause grows with the index. |
+| Partial copies | Look for later writes, and refuse. | Keeping the query and applying it again: `max_docs` and `now` cannot be applied again. |
+| Telling a client's write from a copier's | A copy's write id names its source, so the way back lists only what the old index did not supply. | Comparing every document at a swap back, which would also put trimmed documents over whole ones. A new field in every stored version. |
+| `DELETE` of a source | Check its copies for half of the `timeout`, and record those that lack nothing. | Carrying: a snapshot would get the deletes that it was kept against. Not checking: "reindex, delete, add the alias" would always need the flag. |
+| Writes with old stamps that spread late | Each replica pulls from both peers before a walk. If one cannot in 2 s, the next catch-up compares everything. | Always comparing everything. Going by marks and seats, which was built first: a paused replica has no mark until it misses a write. |
+| A reindex into an index in service | Refuse it if the source has been filled or retired since it last led. Otherwise a newer document is a conflict. | Ancestry as a graph, which must keep deleted indices. |
+| Old catalogs | A lineage is a family. | Trusting the origins, which leave out every partial copy. |
+
+## Wrong guesses
+
+`RandomOperatorTest` runs the real ledger and rules over maps of documents. It found these in the first draft, each within seconds.
+
+- *An index that only shares an alias with the source is not in service.* It may have been its write index.
+- *An empty index has none of a name's writes.* It may have its deletes.
+- *A client's write in the target always stands against an earlier version.* Across a rollover nobody knows which is earlier.
+- *Only clients' writes need guarding.* A carried write is a client's too.
+- *Two homes can both be carried into one index.* The second undid the first.
+
+## Costs and limits
+
+- With a replica away, a reindex and a swap each wait 2 s, and the swap reads every document of both indices. After an override every swap does.
+- Moves between editions of one source need `catch_up=false`.
+- A copy that raises an external version checks its condition in its first round only, as any versioned write does.
+- A write is still missed if its coordinator stalls from before the reindex until after the walk, stores it, and dies before telling anyone. It was never acknowledged, but a read can show it.
+- An index that gets a name's writes as it is created, or by `catch_up=false`, waits for no fence.
