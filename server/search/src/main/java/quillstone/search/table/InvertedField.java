@@ -48,6 +48,11 @@ final class InvertedField implements SegmentRows.Words {
     }
   }
 
+  /** With the handle that each term will get. */
+  long heapBytes() {
+    return termBytes.get() + Integer.BYTES * (2L * ends.length + buffer.length + terms.size());
+  }
+
   @Override
   public int termCount() {
     return terms.size();

@@ -88,7 +88,7 @@ final class SegmentRows implements AutoCloseable {
   }
 
   /** Reads all the postings of the fields that have no rows. The poll may throw to stop it. */
-  void invert(Mapping mapping, BlockPool pool, Runnable poll) {
+  void invert(Mapping mapping, BlockPool pool, TableHeap heap, Runnable poll) {
     if (hasTooLongRow(mapping, segment)) {
       throw new TableFullException();
     }
@@ -110,7 +110,9 @@ final class SegmentRows implements AutoCloseable {
                 throw new TableFullException();
               }
             };
-        fields[i] = new InvertedField(field, isText, segment.size(), scratch, check);
+        var inverted = new InvertedField(field, isText, segment.size(), scratch, check);
+        heap.hold(inverted.heapBytes());
+        fields[i] = inverted;
       }
     }
   }

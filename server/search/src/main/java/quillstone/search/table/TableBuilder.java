@@ -71,7 +71,8 @@ final class TableBuilder {
         rows -> words += SegmentRows.countWords(mapping, rows.segment, 0, rows.segment.size()));
     var memory = new IntMemory(feed.pool(), YoungTable.bytesFor(mapping, words, capacity));
     try {
-      sources.forEach(rows -> rows.invert(mapping, feed.pool(), poll));
+      var heap = new TableHeap();
+      sources.forEach(rows -> rows.invert(mapping, feed.pool(), heap, poll));
       var lists = new KeyLists(memory, capacity, docs);
       TextKeys texts = addWords(memory, lists, growth);
       PairKeys pairs = addPairs(memory, lists, growth);

@@ -7,7 +7,24 @@ final class TableHeap {
   /** The most words in one field of one document. Each takes up to 32 bytes on its way in. */
   static final int MAX_ROW_WORDS = (int) (MAX_BYTES / 32);
 
-  private TableHeap() {}
+  private long leftBytes;
+
+  /** For one build. A node has one at a time. */
+  TableHeap() {
+    this(4 * MAX_BYTES);
+  }
+
+  TableHeap(long bytes) {
+    leftBytes = bytes;
+  }
+
+  /** For what a build keeps of each field of each segment, until it ends. */
+  void hold(long bytes) {
+    leftBytes -= bytes;
+    if (leftBytes < 0) {
+      throw new TableFullException();
+    }
+  }
 
   /** For one field's terms in a segment, or its keys in a document. */
   static void requireRoomFor(long bytes) {

@@ -248,7 +248,7 @@ public final class YoungTier implements IndexFollower {
           try (var rows =
               new SegmentRows(
                   table.mapping, view.segment(), SegmentRows.noHandles(table.mapping))) {
-            rows.invert(table.mapping, feed.pool(), this::poll);
+            rows.invert(table.mapping, feed.pool(), new TableHeap(), this::poll);
             follower.appendAll(view, rows, this::poll);
           }
         }
