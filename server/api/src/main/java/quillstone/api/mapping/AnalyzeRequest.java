@@ -26,6 +26,7 @@ import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.analysis.AnalyzerSpec;
+import quillstone.model.schema.analysis.Rescans;
 
 /** {@code _analyze}: the terms that an analyzer makes of a text. */
 public final class AnalyzeRequest {
@@ -75,7 +76,7 @@ public final class AnalyzeRequest {
     var _ = body.choice("explain", "false");
     try (Analyzer analyzer = AnalyzerSpec.build(definition())) {
       body.finish();
-      texts.forEach(text -> add(analyzer, text));
+      Rescans.runCharged(() -> texts.forEach(text -> add(analyzer, text)));
     } catch (InvalidValueException e) {
       throw ApiException.badRequest("cannot analyze: " + e.getMessage());
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.apache.lucene.analysis.TokenStream;
@@ -80,6 +81,18 @@ public final class Analyzers {
   public static Analyzer ofPhrases(Mapping.Field field) {
     AnalyzerSpec own = field.quoteAnalyzer();
     return own == null ? ofQueries(field) : own.analyzer();
+  }
+
+  /** The mapping's long analyzers that have yet to be built. */
+  public static List<AnalyzerSpec> slowToBuild(Mapping mapping) {
+    if (mapping.analysisSettings().isEmpty()) {
+      return List.of();
+    }
+    return mapping.fields().stream()
+        .flatMap(
+            field -> Stream.of(field.analyzer(), field.searchAnalyzer(), field.quoteAnalyzer()))
+        .filter(spec -> spec != null && spec.isSlowToBuild())
+        .toList();
   }
 
   /**

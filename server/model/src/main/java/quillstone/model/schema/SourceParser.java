@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.schema.analysis.Rescans;
 
 /**
  * Reads the values of a mapping's fields out of a JSON source. Thread-safe.
@@ -100,7 +101,7 @@ public final class SourceParser {
         throw new InvalidValueException("the document is not valid UTF-8");
       }
     }
-    DocumentRoom.require(this, source, heapBytes);
+    Rescans.runCharged(() -> DocumentRoom.require(this, source, heapBytes));
   }
 
   /** Gives the sink every value of every mapped field. */

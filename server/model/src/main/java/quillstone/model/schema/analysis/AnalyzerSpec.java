@@ -1,7 +1,5 @@
 package quillstone.model.schema.analysis;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
@@ -26,12 +24,17 @@ public record AnalyzerSpec(String name, String definition) {
   /** The type that sets a normalizer's definition apart. */
   public static final String NORMALIZER = "normalizer";
 
-  private static final LoadingCache<String, Analyzer> BUILT =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(4096).build(AnalyzerSpec::build);
+  /** A definition of up to this length is built in some milliseconds. */
+  private static final int QUICK_CHARS = 2_048;
 
   /** The shared analyzer. Throws {@link InvalidValueException} for a bad definition. */
   public Analyzer analyzer() {
-    return BUILT.get(definition);
+    return BuiltAnalyzers.SHARED.of(this);
+  }
+
+  /** Whether {@link #analyzer} would first have to build a long definition. */
+  public boolean isSlowToBuild() {
+    return definition.length() > QUICK_CHARS && !BuiltAnalyzers.SHARED.has(this);
   }
 
   /** Whether it may put several terms at one position. */

@@ -29,6 +29,9 @@ public final class ChainAnalyzer extends Analyzer {
   /** Of each kind of filter. */
   public static final int MAX_PARTS = 32;
 
+  /** Filters' buffers never shrink, so a thread does not keep those that a longer value grew. */
+  private static final int MAX_CHARS_FOR_REUSE = 16 << 10;
+
   private final List<Part<Reader>> charFilters;
   private final Function<WorkBudget, Tokenizer> tokenizer;
   private final List<Part<TokenStream>> filters;
@@ -96,6 +99,21 @@ public final class ChainAnalyzer extends Analyzer {
       terms = new Metered(filter.wrap().apply(terms, budget), budget);
     }
     terms = new RemoveDuplicatesTokenFilter(new LengthFilter(terms, 1, Integer.MAX_VALUE));
+    terms =
+        new TokenFilter(terms) {
+          @Override
+          public boolean incrementToken() throws IOException {
+            return input.incrementToken();
+          }
+
+          @Override
+          public void close() throws IOException {
+            super.close();
+            if (budget.charsRead() > MAX_CHARS_FOR_REUSE) {
+              getReuseStrategy().setReusableComponents(ChainAnalyzer.this, field, null);
+            }
+          }
+        };
     return new TokenStreamComponents(text -> source.setReader(filtered(text, budget)), terms);
   }
 

@@ -24,7 +24,9 @@ final class CharFilters {
             switch (type) {
               case "html_strip" -> {
                 Set<String> kept = Set.copyOf(settings.texts("escaped_tags"));
-                yield Part.of(Kind.WHOLE, in -> new HTMLStripCharFilter(in, kept));
+                yield new Part<Reader>(
+                    Kind.WHOLE,
+                    (in, budget) -> new HTMLStripCharFilter(Rescans.ofMarkup(in, budget), kept));
               }
               case "mapping" -> mapping(settings);
               case "pattern_replace" -> PatternParts.charFilter(settings);

@@ -11,12 +11,12 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.cjk.CJKBigramFilter;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.fr.FrenchAnalyzer;
+import org.apache.lucene.analysis.icu.ICUFoldingFilter;
 import org.apache.lucene.analysis.icu.ICUNormalizer2Filter;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.apache.lucene.analysis.miscellaneous.LengthFilter;
 import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
-import org.apache.lucene.analysis.ngram.NGramTokenFilter;
 import org.apache.lucene.analysis.util.ElisionFilter;
 import quillstone.model.schema.analysis.Part.Kind;
 
@@ -43,7 +43,6 @@ final class TokenFilters {
       case "uppercase",
           "decimal_digit",
           "cjk_width",
-          "icu_folding",
           "scandinavian_folding",
           "arabic_normalization",
           "bengali_normalization",
@@ -63,9 +62,11 @@ final class TokenFilters {
               case "nfkc" -> Normalizer2.getNFKCInstance();
               default -> Normalizer2.getNFKCCasefoldInstance();
             };
-        yield Part.of(Kind.CHARS, in -> new ICUNormalizer2Filter(in, normalizer));
+        yield Rescans.normalizing(normalizer, in -> new ICUNormalizer2Filter(in, normalizer));
       }
-      case "folded" -> Part.of(Kind.CHARS, FoldingAnalyzer.FoldedWords::new);
+      case "icu_folding" -> Rescans.normalizing(ICUFoldingFilter.NORMALIZER, ICUFoldingFilter::new);
+      case "folded" ->
+          Rescans.normalizing(ICUFoldingFilter.NORMALIZER, FoldingAnalyzer.FoldedWords::new);
       case "asciifolding" -> {
         boolean both = settings.flag("preserve_original", false);
         yield Part.of(both ? Kind.STACKING : Kind.CHARS, in -> new ASCIIFoldingFilter(in, both));
@@ -139,6 +140,6 @@ final class TokenFilters {
         in ->
             edges
                 ? new EdgeNGramTokenFilter(in, min, max, whole)
-                : new NGramTokenFilter(in, min, max, whole));
+                : new GramFilter(in, min, max, whole));
   }
 }

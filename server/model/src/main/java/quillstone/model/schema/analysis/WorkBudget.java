@@ -29,6 +29,10 @@ final class WorkBudget {
     chars = FREE_CHARS + inAll;
   }
 
+  long charsRead() {
+    return chars - FREE_CHARS;
+  }
+
   void spend(long more) {
     steps += more;
     if (steps > Math.min(MAX_STEPS, STEPS_PER_CHAR * chars)) {
