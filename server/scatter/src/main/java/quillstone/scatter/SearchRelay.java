@@ -6,8 +6,11 @@ import java.util.function.Supplier;
 import quillstone.model.cluster.ShardMap;
 import quillstone.model.cluster.ShardTally;
 import quillstone.model.freshness.Evidence;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
+import quillstone.model.search.Finding;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Dispatcher;
@@ -26,8 +29,10 @@ import quillstone.scatter.serve.ShardJob;
 public final class SearchRelay implements RequestServer.Worker {
   private final Loop loop;
   private final Dispatcher dispatcher;
+  private final Allowance memory;
 
-  private SearchRelay(Loop loop, Dispatcher dispatcher) {
+  private SearchRelay(Loop loop, Dispatcher dispatcher, Allowance memory) {
+    this.memory = memory;
     this.loop = loop;
     this.dispatcher = dispatcher;
   }
@@ -39,8 +44,19 @@ public final class SearchRelay implements RequestServer.Worker {
       Supplier<ShardMap> maps,
       ScatterSettings settings,
       MeterRegistry meters) {
+    start(loop, network, maps, settings, meters, Allowance.of(HeapShare.MERGED_FINDINGS));
+  }
+
+  /** The same, with this memory for the large findings that it holds back. */
+  static void start(
+      Loop loop,
+      Network network,
+      Supplier<ShardMap> maps,
+      ScatterSettings settings,
+      MeterRegistry meters,
+      Allowance memory) {
     var dispatcher = Dispatcher.start(Level.RELAY, loop, network, maps, settings, meters);
-    RequestServer.start(Level.RELAY, loop, network, new SearchRelay(loop, dispatcher));
+    RequestServer.start(Level.RELAY, loop, network, new SearchRelay(loop, dispatcher, memory));
   }
 
   @Override
@@ -68,13 +84,15 @@ public final class SearchRelay implements RequestServer.Worker {
    * Merges a job's parts until all are there. After a third of its time it passes on what it has,
    * so that a late copyset costs only its own shards. That must be well before half time, when the
    * coordinator starts its backup over the shards that have answered. Those that it cannot ask for,
-   * it declines.
+   * it declines. If there is no room to hold its parts, it passes them on as they come.
    */
   private final class RelayedJob implements Gather.Listener {
     private final ShardJob job;
     private final Task task;
     private final Gather gather;
     private PartMerger held;
+    private long chargedBytes;
+    private long unchargedBytes;
 
     /** Its asker's floor, or the bar of the best part that it has passed on. */
     private ScoreFloor passedBar;
@@ -94,14 +112,15 @@ public final class SearchRelay implements RequestServer.Worker {
 
     void start() {
       holdTime = loop.schedule((job.cutoffNanos() - loop.nanos()) / 3, this::release);
-      job.onCancel(gather::cancel);
+      job.onCancel(this::cancel);
       dispatcher.submit(gather);
     }
 
     @Override
     public void found(Part part) {
+      unchargedBytes += part.heapBytes();
       held.add(part);
-      if (!holding) {
+      if (!holding || !tryCharge()) {
         release();
       }
     }
@@ -123,10 +142,34 @@ public final class SearchRelay implements RequestServer.Worker {
       job.decline(gather.missing());
     }
 
+    private boolean tryCharge() {
+      if (unchargedBytes > Finding.SMALL_BYTES) {
+        if (!memory.tryTake(unchargedBytes, 0)) {
+          return false;
+        }
+        chargedBytes += unchargedBytes;
+        unchargedBytes = 0;
+      }
+      return true;
+    }
+
+    private void cancel() {
+      gather.cancel();
+      holdTime.cancel();
+      dropHeld();
+    }
+
     private void release() {
       holding = false;
       passedBar = floor();
       job.answer(held.merged());
+      dropHeld();
+    }
+
+    private void dropHeld() {
+      memory.release(chargedBytes);
+      chargedBytes = 0;
+      unchargedBytes = 0;
       held = new PartMerger(task, job.shards());
     }
   }

@@ -21,6 +21,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.Prover;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
@@ -45,6 +46,11 @@ final class SearchCluster {
   private static final ScatterSettings SETTINGS =
       new ScatterSettings(ScatterSettings.AUTOMATIC, 4, 20);
 
+  static final long RELAY_BYTES = 2 << 20;
+
+  /** All relays share it. */
+  final Allowance relayMemory = new Allowance(RELAY_BYTES);
+
   final World world;
   ShardMap map;
   final RandomCorpus corpus;
@@ -62,10 +68,16 @@ final class SearchCluster {
       () -> CompletableFuture.completedFuture(new Evidence.ByPeer());
 
   private final MeterRegistry meters = new SimpleMeterRegistry();
+  private final ScatterSettings settings;
   private Searches coordinator;
   private NodeId coordinatorId = new NodeId("c0");
 
   SearchCluster(long seed, int nodes, int shards, boolean relayed) {
+    this(seed, nodes, shards, relayed, SETTINGS);
+  }
+
+  SearchCluster(long seed, int nodes, int shards, boolean relayed, ScatterSettings settings) {
+    this.settings = settings;
     this.world = new World(seed);
     this.map = Maps.of(nodes, 3, 1, shards, 1, Maps.dataRoles(relayed));
     this.corpus = new RandomCorpus(world.random().split(), Mapping.DEFAULT, shards);
@@ -105,7 +117,7 @@ final class SearchCluster {
   private void startCoordinator(Boot boot, Loop loop) {
     coordinator =
         SearchCoordinator.start(
-                loop, boot.network(), () -> map, () -> evidence.get(), SETTINGS, meters)
+                loop, boot.network(), () -> map, () -> evidence.get(), settings, meters)
             .searchesOf(map.allShards());
   }
 
@@ -184,6 +196,6 @@ final class SearchCluster {
           verdict.fresh(shards.minus(behind));
         };
     SearchLeaf.start(boot.loop(), boot.network(), prover, searcher, meters);
-    SearchRelay.start(boot.newLoop(), boot.network(), () -> map, SETTINGS, meters);
+    SearchRelay.start(boot.newLoop(), boot.network(), () -> map, settings, meters, relayMemory);
   }
 }
