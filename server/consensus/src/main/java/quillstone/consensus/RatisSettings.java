@@ -76,6 +76,7 @@ final class RatisSettings {
     Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("128KB"));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("128KB"));
+    // A leader steps down if it is offered a larger entry. See Consensus.MAX_ENTRY_BYTES.
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf("3MB"));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("256KB"));

@@ -73,6 +73,9 @@ final class SoloLog implements Consensus {
 
   @Override
   public void propose(byte[] entry) {
+    if (entry.length > MAX_ENTRY_BYTES) {
+      throw new AssertionError("an entry of " + entry.length + " bytes");
+    }
     loop.schedule(MILLIS, () -> machine.apply(new Position(term, ++committed), entry));
   }
 

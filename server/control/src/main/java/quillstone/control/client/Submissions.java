@@ -13,10 +13,13 @@ import quillstone.control.wire.Order;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
 import quillstone.model.runtime.Loop;
+import quillstone.model.wire.Codec;
 
 /** Commands on their way: sent to the leader, and to every controller once it seems slow. */
 public final class Submissions {
   private record Pending(Order order, CompletableFuture<Receipt> result) {}
+
+  private static final Codec<Command> COMMAND = Codec.of(Command.class);
 
   private final Link link;
   private final LocalCopy copy;
@@ -35,6 +38,11 @@ public final class Submissions {
       @Nullable Position basis,
       CompletableFuture<Receipt> result,
       long timeoutNanos) {
+    int bytes = COMMAND.encode(command).length;
+    if (bytes > Order.MAX_COMMAND_BYTES) {
+      result.complete(new Receipt(tooLarge(bytes), copy.state()));
+      return;
+    }
     long number = link.nextNumber();
     var submission =
         new Pending(new Order(new Order.Ticket(link.self(), number), command, basis), result);
@@ -67,6 +75,12 @@ public final class Submissions {
   /** The boot number that this process was given, or 0. */
   public long boot() {
     return boot;
+  }
+
+  private static ShardOutcome tooLarge(int bytes) {
+    return new ShardOutcome.Rejected(
+        "the change takes %d bytes, and the controllers record at most %d at once: shorten it. A mapping counts whole, and an analyzer's lists count again for each field that uses it"
+            .formatted(bytes, Order.MAX_COMMAND_BYTES));
   }
 
   private void sendUntilAnswered(Pending submission) {

@@ -6,6 +6,9 @@ import quillstone.model.cluster.NodeId;
 
 /** One controller's part in the replicated log. The controller's loop calls it, and none blocks. */
 public interface Consensus {
+  /** The largest entry that the log of every release takes, less room for its own framing. */
+  int MAX_ENTRY_BYTES = (2 << 20) - 256;
+
   /** What the log drives. One thread at a time calls it, and it need not be the loop. */
   interface Machine {
     /** Takes each committed entry in order. An entry that the log made for itself is empty. */

@@ -96,10 +96,18 @@ public final class Proposals {
     for (int bytes = 0; bytes < ENTRY_BYTES && !queued.isEmpty(); ) {
       var first = queued.values().iterator();
       Order order = first.next();
+      byte[] encoded = LedgerMachine.ORDER.encode(order);
+      if (bytes > 0 && bytes + encoded.length > ENTRY_BYTES) {
+        break;
+      }
       first.remove();
-      inFlight.add(order.ticket());
-      orders.add(LedgerMachine.ORDER.encode(order));
-      bytes += orders.getLast().length;
+      if (encoded.length > Order.MAX_BYTES) {
+        dropped.increment(); // Only a node of an earlier release sends one.
+      } else {
+        inFlight.add(order.ticket());
+        orders.add(encoded);
+        bytes += encoded.length;
+      }
     }
     if (!orders.isEmpty()) {
       proposedNanos = loop.nanos();

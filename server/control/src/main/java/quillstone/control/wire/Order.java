@@ -1,6 +1,7 @@
 package quillstone.control.wire;
 
 import org.jspecify.annotations.Nullable;
+import quillstone.control.log.Consensus;
 import quillstone.control.log.Position;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Command;
@@ -14,6 +15,12 @@ import quillstone.model.wire.Added;
  *     It is where the log stood at a read that the sender made for this order. Null for no guard
  */
 public record Order(Ticket ticket, Command command, @Added(1) @Nullable Position basis) {
+  /** Encoded. It then just fits in an entry of its own. */
+  public static final int MAX_BYTES = Consensus.MAX_ENTRY_BYTES - 64;
+
+  /** The same for its command, which leaves room for the rest, and for what the leader adds. */
+  public static final int MAX_COMMAND_BYTES = MAX_BYTES - 512;
+
   /** The outcome of a guarded order if another has been carried out since its basis. */
   public static final ShardOutcome OVERTAKEN =
       new ShardOutcome.Rejected("another command has taken effect since this one was given");
