@@ -2,6 +2,7 @@ package quillstone.cli.cluster;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import quillstone.cli.client.Connection;
 import quillstone.client.Client;
 import quillstone.client.ClientOptions;
@@ -19,6 +21,9 @@ import quillstone.client.Response;
 final class Readiness {
   static final Duration PATIENCE = Duration.ofMinutes(10);
   private static final int LOG_LINES_SHOWN = 5;
+
+  /** Few enough for one URL, and for one deadline. */
+  private static final int INDICES_PER_SEARCH = 16;
 
   /** The wait has ended, but no node has failed. One may be migrating a large folder. */
   static final class StillStarting extends IOException {
@@ -63,20 +68,27 @@ final class Readiness {
     }
     // A coordinator may have ended its own rehearsal before the last data node had started.
     for (URI coordinator : cluster.coordinators()) {
-      await(
-          coordinator,
-          "/_search?size=1&_source=false&allow_partial_search_results=true",
-          answer -> Connection.everyShardAnswered(answer.json()));
+      var names =
+          await(coordinator, "/_alias").json().properties().stream()
+              .map(index -> URLEncoder.encode(index.getKey(), StandardCharsets.UTF_8));
+      for (List<String> some : names.gather(Gatherers.windowFixed(INDICES_PER_SEARCH)).toList()) {
+        await(
+            coordinator,
+            "/"
+                + String.join(",", some)
+                + "/_search?size=1&_source=false&allow_partial_search_results=true&ignore_unavailable=true",
+            answer -> Connection.everyShardAnswered(answer.json()));
+      }
     }
     // A node that could not listen has exited by now, and it was another server that answered.
     failIfAnyExited();
   }
 
-  private void await(URI node, String target) throws IOException, InterruptedException {
-    await(node, target, _ -> true);
+  private Response await(URI node, String target) throws IOException, InterruptedException {
+    return await(node, target, _ -> true);
   }
 
-  private void await(URI node, String target, Predicate<Response> ready)
+  private Response await(URI node, String target, Predicate<Response> ready)
       throws IOException, InterruptedException {
     try (var client = new Client(options.withCoordinators(List.of(node)))) {
       while (true) {
@@ -85,7 +97,7 @@ final class Readiness {
           var response =
               client.send(Request.read(target).withTimeout(Duration.ofSeconds(2))).join();
           if (response.ok() && ready.test(response)) {
-            return;
+            return response;
           }
           last = response.text();
         } catch (CompletionException e) {
