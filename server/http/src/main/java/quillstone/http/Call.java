@@ -150,6 +150,7 @@ final class Call {
               pass.agent(),
               pass.cluster(),
               channel.eventLoop(),
+              workers,
               resources.clock);
       Route route = pass.route();
       var response =

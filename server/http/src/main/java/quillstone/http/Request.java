@@ -1,6 +1,8 @@
 package quillstone.http;
 
+import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param agent its User-Agent header, or empty
  * @param cluster the {@code cluster_uuid} of the cluster that serves it, once the node has joined
  * @param loop the connection's event loop, which must not be blocked
+ * @param workers its lane's threads, for what would hold the loop up
  */
 public record Request(
     Parameters parameters,
@@ -28,7 +31,13 @@ public record Request(
     String agent,
     @Nullable String cluster,
     ScheduledExecutorService loop,
+    Executor workers,
     ServerClock clock) {
+  /** Whether the calling thread is that of its {@code loop}. */
+  public boolean isOnLoop() {
+    return loop instanceof EventExecutor executor && executor.inEventLoop();
+  }
+
   /** Tells the milliseconds since it arrived, and does not keep its body in memory. */
   public LongSupplier stopwatch() {
     ServerClock time = clock;

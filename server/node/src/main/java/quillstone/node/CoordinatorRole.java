@@ -95,6 +95,7 @@ final class CoordinatorRole {
     var settings = ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory());
     Loop writes = machine.newLoop("writes");
     SigningKeyMaker.start(writes, controllers);
+    controllers.watch(writes, new AnalyzerBuilder()::update);
     var coordinator = Coordinator.start(writes, network, controllers, settings, metrics);
 
     var searches =

@@ -1,5 +1,6 @@
 package quillstone.api.search;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +15,7 @@ import quillstone.http.ApiException;
 import quillstone.http.Caller;
 import quillstone.http.Request;
 import quillstone.model.runtime.Allowance;
+import quillstone.model.schema.analysis.Rescans;
 import quillstone.model.search.Answer;
 
 /**
@@ -30,24 +32,42 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
     SearchRequest read(SearchParser parser, List<Index> chosen);
   }
 
-  /** See {@link SearchRunner#run}. */
+  /**
+   * See {@link SearchRunner#run}.
+   *
+   * @param timeout the longest that the search may turn out to have, once it is parsed
+   */
   CompletableFuture<Result> run(
-      Request request,
+      ParsingTurns turns,
+      Duration timeout,
       IndexSelection selection,
       Reader reader,
       CompletableFuture<Void> others,
       BiFunction<SearchPlan, Answer.Found, Result> present) {
+    Request request = turns.request();
+    Supplier<CompletableFuture<Result>> onWorker =
+        () -> turns.defer(timeout, () -> run(turns, timeout, selection, reader, others, present));
+    if (turns.isSocketTimeSpent()) {
+      return onWorker.get();
+    }
     BiFunction<IndexNames, List<Index>, CompletableFuture<Result>> search =
         (names, chosen) -> {
+          if (turns.isTooSlowHere(chosen)) {
+            return onWorker.get();
+          }
+          Function<SearchParser, SearchRequest> read =
+              parser -> {
+                SearchRequest parsed = Rescans.charged(() -> reader.read(parser, chosen));
+                if (chosen.size() > ParsingTurns.MAX_INDICES_ON_SOCKET) {
+                  turns.requireTime(parsed.policy().timeout());
+                }
+                return parsed;
+              };
           var lookups = new LikenessLookups(named -> names.toSearch(named, request.caller()));
           Supplier<SearchPlan> parse =
               () ->
                   InnerHitSearches.addTo(
-                      SearchPlan.of(
-                          chosen,
-                          indices.gate(),
-                          lookups::sourceFor,
-                          parser -> reader.read(parser, chosen)),
+                      SearchPlan.of(chosen, indices.gate(), lookups::sourceFor, read),
                       request.clock()::nanos);
           return parseAndRun(request, parse, lookups, others, present)
               .thenApply(

@@ -2,6 +2,7 @@ package quillstone.api.search;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -102,7 +103,14 @@ public final class SearchApi {
                     ? null
                     : ScrollId.opening(
                         WalkTarget.of(selection, chosen, request.caller()), url, request.body()));
-    return run(request, selection, pitOf(body), reader, NO_OTHERS, _ -> {})
+    return run(
+            new ParsingTurns(request),
+            SearchParser.longestTimeout(url, body, policy),
+            selection,
+            pitOf(body),
+            reader,
+            NO_OTHERS,
+            _ -> {})
         .thenApply(Result::toResponse);
   }
 
@@ -129,7 +137,8 @@ public final class SearchApi {
     SearchPolicy policy = defaults.get().forSearch().overriddenBy(url);
     Options body = Options.parse("search", id.body());
     return run(
-        request,
+        new ParsingTurns(request),
+        SearchParser.longestTimeout(url, body, policy, /* isWalk= */ true),
         id.index().selection(),
         id.index(),
         (parser, _) -> parser.search(url, body, policy, id),
@@ -158,7 +167,8 @@ public final class SearchApi {
     Options body = Options.parse("count", request.body());
     return searches
         .run(
-            request,
+            new ParsingTurns(request),
+            policy.timeout(),
             IndexSelection.of(request.parameters()),
             (parser, _) -> parser.count(request.parameters(), body, policy),
             NO_OTHERS,
@@ -193,6 +203,7 @@ public final class SearchApi {
     SearchPolicy shared = defaults.get().forSearch().overriddenBy(request.parameters());
     var lines = new Lines(request.body());
     var regexps = new RegularExpressions();
+    var turns = new ParsingTurns(request);
     var heldBytes = new AtomicLong();
     var ended = new CompletableFuture<Void>();
     // No search starts until every line has proved to be JSON.
@@ -203,7 +214,7 @@ public final class SearchApi {
       }
       Options header = lines.nextOptions();
       Options body = lines.nextFilledOptions();
-      starters.add(() -> searchOneOfMany(request, shared, header, body, regexps, heldBytes, ended));
+      starters.add(() -> searchOneOfMany(turns, shared, header, body, regexps, heldBytes, ended));
     } while (lines.hasMoreThanBlanks());
     List<CompletableFuture<Result>> pending = starters.stream().map(Supplier::get).toList();
     return CompletableFuture.allOf(pending.toArray(CompletableFuture<?>[]::new))
@@ -223,13 +234,14 @@ public final class SearchApi {
 
   /** It never fails, so the other items are answered, and what they hold is given back. */
   private CompletableFuture<Result> searchOneOfMany(
-      Request request,
+      ParsingTurns turns,
       SearchPolicy shared,
       Options header,
       Options body,
       RegularExpressions regexps,
       AtomicLong heldBytes,
       CompletableFuture<Void> ended) {
+    Request request = turns.request();
     try {
       List<String> named = header.texts("index");
       IndexSelection selection =
@@ -239,7 +251,8 @@ public final class SearchApi {
       SearchPolicy policy = shared.overriddenBy(header);
       header.finish();
       return run(
-              request,
+              turns,
+              SearchParser.longestTimeout(request.parameters(), body, policy),
               selection,
               pitOf(body),
               (parser, _) ->
@@ -284,14 +297,16 @@ public final class SearchApi {
 
   /** A page of a walk is of the walk's index, which the request need not name. */
   private CompletableFuture<Result> run(
-      Request request,
+      ParsingTurns turns,
+      Duration timeout,
       IndexSelection named,
       @Nullable WalkTarget walk,
       NamedSearches.Reader reader,
       CompletableFuture<Void> others,
       Consumer<Finding> onFound) {
     return searches.run(
-        request,
+        turns,
+        timeout,
         walk != null && named.expression() == null ? walk.selection() : named,
         (parser, chosen) -> {
           if (walk != null) {
@@ -301,7 +316,7 @@ public final class SearchApi {
         },
         others,
         (plan, found) -> {
-          var result = SearchResult.of(plan, found, request.stopwatch());
+          var result = SearchResult.of(plan, found, turns.request().stopwatch());
           onFound.accept(result.found().ranked());
           return result.toResult();
         });

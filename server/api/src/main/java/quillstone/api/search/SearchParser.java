@@ -1,6 +1,7 @@
 package quillstone.api.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.aggregation.SearchAggregations;
@@ -67,7 +68,7 @@ record SearchParser(
       Parameters url, Options body, SearchPolicy given, @Nullable ScrollId scroll) {
     Mapping mapping = mappingFor(url, body);
     int from = url.count("from", body.count("from", 0, MAX_WINDOW), MAX_WINDOW);
-    int size = url.count("size", body.count("size", DEFAULT_SIZE, MAX_WINDOW), MAX_WINDOW);
+    int size = sizeOf(url, body);
     if (from + size > MAX_WINDOW) {
       throw ApiException.badRequest(
           "from + size may be at most " + MAX_WINDOW + ": use [search_after] to page further");
@@ -160,6 +161,22 @@ record SearchParser(
     }
     Query filter = parser.parseUnscored("post_filter", node);
     return filter instanceof Query.MatchAll ? null : filter;
+  }
+
+  private static int sizeOf(Parameters url, Options body) {
+    return url.count("size", body.count("size", DEFAULT_SIZE, MAX_WINDOW), MAX_WINDOW);
+  }
+
+  /** The most time that {@link #search} can give it, whatever the mapping. */
+  static Duration longestTimeout(Parameters url, Options body, SearchPolicy given) {
+    return longestTimeout(
+        url, body, given, url.text(ScrollId.PARAMETER) != null || body.node("pit") != null);
+  }
+
+  static Duration longestTimeout(Parameters url, Options body, SearchPolicy given, boolean isWalk) {
+    boolean mayExport = isWalk || url.text("sort") != null || body.node("sort") != null;
+    int size = Math.max(sizeOf(url, body), mayExport ? EXPORTED_HITS : 0);
+    return given.timedBy(body).timedBy(url).forPageOf(size).timeout();
   }
 
   /** The hits that a partial page lacks would be on no later one. */

@@ -1,0 +1,100 @@
+package quillstone.api.search;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import quillstone.api.index.Index;
+import quillstone.http.ApiException;
+import quillstone.http.Margin;
+import quillstone.http.Request;
+import quillstone.model.schema.Analyzers;
+
+/**
+ * Decides where one request's searches are parsed. A socket's thread takes only what is quick,
+ * which a body's size does not show. The rest goes to the lane's workers, a search at a time, so
+ * that requests take turns. Only the socket's thread defers.
+ */
+final class ParsingTurns {
+  /** A search is parsed once for each index. */
+  static final int MAX_INDICES_ON_SOCKET = 2;
+
+  private static final long SOCKET_NANOS = MILLISECONDS.toNanos(5);
+
+  /** However short its timeout, a search gets this long to be parsed. */
+  private static final long LEAST_NANOS = MILLISECONDS.toNanos(20);
+
+  private final Request request;
+  private final long beganNanos;
+  private CompletableFuture<?> lastTurn = CompletableFuture.completedFuture(null);
+
+  ParsingTurns(Request request) {
+    this.request = request;
+    beganNanos = request.clock().nanos();
+  }
+
+  Request request() {
+    return request;
+  }
+
+  /** Whether this is a socket's thread, and the request has had its share of it. */
+  boolean isSocketTimeSpent() {
+    return request.isOnLoop() && request.clock().nanos() - beganNanos > SOCKET_NANOS;
+  }
+
+  /** Whether this is a socket's thread, and a search of these indices may hold it up. */
+  boolean isTooSlowHere(List<Index> chosen) {
+    boolean slow = chosen.size() > MAX_INDICES_ON_SOCKET;
+    for (int i = 0; i < chosen.size() && !slow; i++) {
+      slow = !Analyzers.slowToBuild(chosen.get(i).spec().mapping()).isEmpty();
+    }
+    return slow && request.isOnLoop();
+  }
+
+  /** Throws a 429 if a search with this timeout has no more time to be parsed. */
+  void requireTime(Duration timeout) {
+    if (leftNanos(timeout) < 0) {
+      throw tooLate();
+    }
+  }
+
+  /** Has a worker start the search. It gets a 429 as soon as that is too late. */
+  <T> CompletableFuture<T> defer(Duration timeout, Supplier<CompletableFuture<T>> start) {
+    var started = new CompletableFuture<CompletableFuture<T>>();
+    Future<?> timer =
+        request
+            .loop()
+            .schedule(
+                () -> started.completeExceptionally(tooLate()), leftNanos(timeout), NANOSECONDS);
+    lastTurn =
+        lastTurn
+            .thenRunAsync(
+                () -> {
+                  if (!started.isDone()) {
+                    started.complete(start.get());
+                  }
+                },
+                request.workers())
+            .handle(
+                (_, failure) -> {
+                  timer.cancel(false);
+                  return failure != null && started.completeExceptionally(failure);
+                });
+    return started.thenCompose(search -> search);
+  }
+
+  private long leftNanos(Duration timeout) {
+    long nanos = timeout.toNanos();
+    long spentNanos = request.clock().nanos() - request.arrivalNanos();
+    return Math.max(nanos - Margin.nanos(nanos), LEAST_NANOS) - spentNanos;
+  }
+
+  private static ApiException tooLate() {
+    return ApiException.overloaded(
+        "the timeout passed before the search could be prepared for all its indices");
+  }
+}

@@ -1,0 +1,80 @@
+package quillstone.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.FieldRules;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.analysis.AnalyzerSpec;
+import quillstone.model.store.SoleCollection;
+
+/** A socket's thread prepares only the searches that are quick to prepare. */
+class SlowParsingTest {
+  private final Set<Long> startingThreads = ConcurrentHashMap.newKeySet();
+
+  @Test
+  void searchesOfManyIndicesGoToTheWorkers() throws IOException {
+    try (Served served = serve(Served.COLLECTION.mapping())) {
+      String lines = "{}\n{'timeout':'9s'}\n{}\n{'timeout':'9s','no':1}\n{}\n{'timeout':'9s'}\n";
+      var reply = served.client.call("POST /month-*/_msearch", lines);
+
+      assertThat(reply.at("/responses").findValuesAsText("status"))
+          .containsExactly("200", "400", "200");
+      assertThat(startingThreads).isNotEmpty().doesNotContain(served.loopThreadId());
+    }
+  }
+
+  @Test
+  void soDoesASearchUntilItsLongAnalyzerIsBuilt() throws IOException {
+    String definition = "{\"type\":\"standard\",\"stopwords\":[\"" + "w".repeat(5_000) + "\"]}";
+    var field =
+        Mapping.Field.of("body", Mapping.Type.TEXT).withAnalyzer(new AnalyzerSpec("a", definition));
+    var mapping =
+        new Mapping(
+            List.of(field),
+            Mapping.DEFAULT.k1(),
+            Mapping.DEFAULT.b(),
+            List.of(),
+            false,
+            List.of(),
+            "{}",
+            List.of(),
+            FieldRules.NONE);
+    try (Served served = serve(mapping)) {
+      String search = "GET /month-0/_search?q=body:writ&timeout=9s";
+
+      assertThat(served.client.call(search).status()).isEqualTo(200);
+      assertThat(startingThreads).isNotEmpty().doesNotContain(served.loopThreadId());
+      assertThat(served.client.call(search).status()).isEqualTo(200);
+      assertThat(startingThreads).contains(served.loopThreadId());
+    }
+  }
+
+  private Served serve(Mapping mapping) throws IOException {
+    var entries =
+        IntStream.range(0, 5)
+            .mapToObj(i -> new CollectionSpec("month-" + i, 8, mapping, 8 * i))
+            .map(spec -> CollectionCatalog.of(spec).entries().getFirst())
+            .toList();
+    var catalog =
+        new CollectionCatalog(entries, List.of(), Map.of(), Map.of(), ShardSet.EMPTY, 40, 0);
+    return Served.through(
+        sole ->
+            new SoleCollection(
+                catalog,
+                sole.documentsOf(entries.getFirst()),
+                (search, fresh, deadlineNanos) -> {
+                  startingThreads.add(Thread.currentThread().threadId());
+                  return sole.searchesOf(entries.getFirst()).search(search, fresh, deadlineNanos);
+                }));
+  }
+}
