@@ -14,6 +14,7 @@ import quillstone.control.Controllers;
 import quillstone.control.log.Position;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardLedger;
+import quillstone.control.shards.ShardLifecycle;
 import quillstone.control.state.ClusterState;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
@@ -69,6 +70,12 @@ final class FakeControllers implements Controllers {
 
   long count(Class<? extends ShardCommand> kind) {
     return commands.stream().filter(kind::isInstance).count();
+  }
+
+  /** As a change of any collection on the same nodes does. */
+  void renew(ShardSet shards) {
+    ledger = ShardLifecycle.renew(ledger, shards);
+    watchers.forEach(Runnable::run);
   }
 
   Receipt apply(ShardCommand command) {

@@ -73,6 +73,26 @@ class SeveralSendersTest {
   }
 
   @Test
+  void theCopyEndsThoughTheViewIsRenewedAfterEveryPiece() {
+    for (int i = 0;
+        i < 300 && trio.measured("quillstone.replica.imported.shards") < ALL.size();
+        i++) {
+      trio.controllers.renew(ALL);
+      trio.world.runFor(SECONDS / 10);
+      trio.mustWrite(takedown("d" + i), put("new" + i, "x"));
+      for (List<Runnable> pieces : unmade.values()) {
+        List<Runnable> due = List.copyOf(pieces);
+        pieces.clear();
+        due.forEach(Runnable::run);
+      }
+      trio.world.runFor(SECONDS / 10);
+    }
+
+    assertThat(trio.measured("quillstone.replica.imported.shards")).isEqualTo(ALL.size());
+    assertCopied();
+  }
+
+  @Test
   void aSenderWhoseShareNeedsSeveralStreamsMakesTwoAtOnce() {
     trio.world.runFor(SECONDS);
 

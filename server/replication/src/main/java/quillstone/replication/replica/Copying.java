@@ -32,6 +32,7 @@ final class Copying {
   private Loop.@Nullable Timer timer;
   private List<NodeId> others = List.of();
   private @Nullable Exchange callToOthers;
+  private @Nullable Runnable onEndAfterView;
 
   Copying(ReplicaContext local, Scope scope, Purpose purpose, long firstPatienceNanos) {
     this.local = local;
@@ -55,10 +56,24 @@ final class Copying {
    * Also ends, with no shard, if it has long lacked room and one of the other sources answers. What
    * does not fit may be a put that was never acknowledged, and that only this peer has.
    */
-  void from(NodeId peer, List<NodeId> otherSources, Consumer<ShardSet> onEnd) {
+  void from(NodeId peer, List<NodeId> otherSources, Consumer<ShardSet> onEndInView) {
+    Consumer<ShardSet> onEnd =
+        copied -> {
+          if (onEndAfterView == null) {
+            onEndInView.accept(copied);
+          } else {
+            local.loop.execute(onEndAfterView);
+          }
+        };
     others = otherSources;
     pull(peer, new PullShardChooser(scope.shards()), ShardSet.EMPTY, onEnd);
     watch(patiences.computeIfAbsent(peer, _ -> new SourcePatience(firstPatienceNanos)), onEnd);
+  }
+
+  /** Whether a copy is under way. Its end then runs this, and names no shards. */
+  boolean outlastView(Runnable onEnd) {
+    onEndAfterView = onEnd;
+    return pull != null;
   }
 
   void stop() {
@@ -107,7 +122,7 @@ final class Copying {
     if (pull != null && pull.conversation().unansweredNanos() >= patience.nanos()) {
       patience.ranOut();
       if (purpose == Purpose.MOVE) {
-        local.sourceProbes.suspect(pull.conversation().peer, scope);
+        local.sourceProbes.suspect(pull.conversation().peer, local.carried.present(scope));
       }
       abandoned.add(
           pull.conversation().abandon(took -> patience.answeredLate(took, local.loop.nanos())));
@@ -115,6 +130,10 @@ final class Copying {
         abandoned.removeFirst().close();
       }
       leaveSource();
+      onEnd.accept(ShardSet.EMPTY);
+    } else if (onEndAfterView != null && pull != null && pull.room().searchesInVain() > 0) {
+      // The next duty can look for another source.
+      stop();
       onEnd.accept(ShardSet.EMPTY);
     } else {
       timer = local.loop.schedule(firstPatienceNanos / 4, () -> watch(patience, onEnd));

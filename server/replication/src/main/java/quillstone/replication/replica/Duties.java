@@ -35,6 +35,7 @@ final class Duties {
   private final ShardReconciler reconciler;
   private final HandOverReporter handOver;
   private final Map<Post, Duty> running = new LinkedHashMap<>();
+  private final Map<Post, Group> lastGroups = new LinkedHashMap<>();
   private final AtomicLong shardsBehind = new AtomicLong();
   private final AtomicLong lagNanos = new AtomicLong();
 
@@ -73,6 +74,7 @@ final class Duties {
     local.earlierOverrides.review(this::reconcile);
     local.intake.promises().noteSeats(local.self, local.seating().groups(), local.serving());
     local.intake.decided().keepOnly(local.serving());
+    carryCopies();
     var wanted = new LinkedHashMap<Post, Group>();
     for (Group group : local.seating().groups()) {
       Post post = postIn(group);
@@ -81,10 +83,12 @@ final class Duties {
       }
     }
     for (Post post : List.copyOf(running.keySet())) {
-      if (!wanted.containsKey(post)) {
+      if (!wanted.containsKey(post) && !local.carried.has(post.scope)) {
+        lastGroups.remove(post);
         requireNonNull(running.remove(post)).close();
       }
     }
+    lastGroups.putAll(wanted);
     local.exchanges.endOldViews();
     wanted.forEach(
         (post, group) -> running.computeIfAbsent(post, p -> begin(p, group)).update(group));
@@ -93,8 +97,28 @@ final class Duties {
     publishStatus();
   }
 
+  private void carryCopies() {
+    local.carried.clear();
+    running.forEach(
+        (post, duty) -> {
+          if (post.role == Role.SERVING) {
+            return;
+          }
+          ShardSet shards = post.scope.shards();
+          for (Group group : local.seating().groups()) {
+            if (CarriedCopies.isOnlyRenewed(shards, requireNonNull(lastGroups.get(post)), group)
+                && local.holdings.held().containsAll(shards)
+                && duty.finishCopy(this::reconcile)) {
+              local.carried.carry(post.scope, group.view());
+            }
+          }
+        });
+  }
+
   private boolean mayBegin(ShardSet shards) {
-    return !shards.isEmpty() && !local.imports.replacing().intersects(shards);
+    return !shards.isEmpty()
+        && !local.imports.replacing().intersects(shards)
+        && !local.carried.concern(shards);
   }
 
   private @Nullable Post postIn(Group group) {

@@ -8,6 +8,14 @@ sealed interface Duty permits Following, Recovery, MovingIn {
   /** Gives the group's latest state. The first call starts the work. */
   void update(Group group);
 
+  /**
+   * Its view has ended. If it is copying from a peer, it goes on with that alone, runs {@code
+   * onEnd} afterwards, and returns true. It must still be closed. See {@link CarriedCopies}.
+   */
+  default boolean finishCopy(Runnable onEnd) {
+    return false;
+  }
+
   /** Ends the work. Nothing that it began has any effect afterwards. */
   void close();
 

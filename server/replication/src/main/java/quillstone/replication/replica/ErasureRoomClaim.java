@@ -51,7 +51,7 @@ final class ErasureRoomClaim {
   void review(PullSteps talk, Runnable then) {
     release();
     // The seat of a node that has died still says that it serves.
-    servingPeers().forEach(peer -> local.sourceProbes.suspect(peer, scope));
+    servingPeers().forEach(peer -> local.sourceProbes.suspect(peer, local.carried.present(scope)));
     long began = local.loop.nanos();
     Allowance wanted = isNeeded(began) ? Allowance.ALL : Allowance.LITTLE;
     long roomBytes = local.watermark.roomBytes(wanted);

@@ -41,6 +41,12 @@ final class MovingIn implements Duty {
   }
 
   @Override
+  public boolean finishCopy(Runnable onEnd) {
+    closed = true;
+    return copying.outlastView(onEnd);
+  }
+
+  @Override
   public void close() {
     closed = true;
     copying.stop();

@@ -64,6 +64,11 @@ final class PullSteps {
   void ask(ShardSet shards, Request request, Consumer<Reply> then) {
     askedNanos = local.loop.nanos();
     onReply = then;
+    send(shards, request);
+  }
+
+  private void send(ShardSet shards, Request request) {
+    Scope asked = local.carried.present(scope(shards));
     var listener =
         new Exchanges.Listener() {
           @Override
@@ -78,8 +83,15 @@ final class PullSteps {
               ifOpen(PullSteps.this::withdrawAndFail);
             }
           }
+
+          @Override
+          public void onViewEnded() {
+            if (local.carried.present(scope(shards)).view() > asked.view()) {
+              ifOpen(() -> send(shards, request));
+            }
+          }
         };
-    exchange = local.exchanges.open(List.of(peer), scope(shards), () -> request, listener);
+    exchange = local.exchanges.open(List.of(peer), asked, () -> request, listener);
   }
 
   /** Ends any turn that it has, and goes on in its next. */

@@ -67,6 +67,12 @@ final class Recovery implements Duty {
   }
 
   @Override
+  public boolean finishCopy(Runnable onEnd) {
+    closed = true;
+    return copying.outlastView(onEnd);
+  }
+
+  @Override
   public void close() {
     closed = true;
     hello.close();

@@ -66,6 +66,7 @@ final class ReplicaContext {
   final SupersededCopies supersededCopies;
   final PeerPlaces peerPlaces;
   final TransferTurns turns = new TransferTurns();
+  final CarriedCopies carried = new CarriedCopies();
   final EarlierOverrides earlierOverrides;
 
   /** The one recovery that may take room for erasure. Two would each count on the same room. */
