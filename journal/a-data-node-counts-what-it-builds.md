@@ -36,7 +36,7 @@ Nine limits: indices, shards, fields, filled fields, values, copies, grams, size
 | Its four usual cases on `5c2822c0` | Each ran out of heap within 5 s. |
 | `ClusterLimitsTest`, 512 MB: `FIELDS+GRAMS`, `GRAMS+SIZE`, `VALUES+COPIES`, `INDICES+SHARDS`, `INDICES+TAKEDOWNS` | Passed |
 | `INDICES+FIELDS` | The 156th index was refused, and the rest passed. |
-| `SHARDS+FILLED_FIELDS` | The test's own mapping was wrong at first. It then found [a bug](bugs/a-young-table-of-many-fields-exhausts-the-heap.md). |
+| `SHARDS+FILLED_FIELDS` | The test's own mapping was wrong at first. It then found [a bug](bugs/a-young-table-of-many-fields-exhausts-the-heap.md), and passes with its fix. |
 
 The other 38 were not run on a cluster, where each takes two to eight minutes.
 
