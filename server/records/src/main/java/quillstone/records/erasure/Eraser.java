@@ -43,7 +43,6 @@ public final class Eraser {
   private static final int KEYS_PER_REPORT = 10_000;
 
   private final Loop loop;
-  private final NodeId self;
   private final Network.Port<Report> port;
   private final Copies copies;
   private final Duration within;
@@ -76,7 +75,6 @@ public final class Eraser {
 
   private Eraser(Loop loop, Network network, Copies copies, Duration within, MeterRegistry meters) {
     this.loop = loop;
-    this.self = network.self();
     this.port = network.port(Messages.REPORT);
     this.copies = copies;
     this.within = within;
