@@ -56,7 +56,9 @@ final class CopyRules {
         return "[%s] is being restored: reindex it once that has ended"
             .formatted(entry(source).name());
       }
-      if (homes.isInService(target.id()) && mayLagBehind(source, target.id())) {
+      if (homes.isInService(target.id())
+          && mayLagBehind(source, target.id())
+          && !isOnlyFed(target.id(), source)) {
         return "[%s] is in service, and [%s] may have older versions of its documents, so this would undo what has been written since: reindex into a new index"
             .formatted(target.name(), entry(source).name());
       }
@@ -225,7 +227,8 @@ final class CopyRules {
                       .anyMatch(id -> id != source && copies.areKin(id, source))) {
                 edge.scope = Scope.MIXED;
               } else if (begin.content() != BeginCopy.Content.NOTHING
-                  && homes.succeeds(source, target)) {
+                  && (homes.succeeds(source, target)
+                      || ledger.restorationOf(target).restore() != null)) {
                 edge.scope = Scope.ALL;
               }
               if (kin ? inService || !homes.isInService(source) : homes.succeeds(target, source)) {
@@ -241,6 +244,25 @@ final class CopyRules {
         && edge.stage() != Stage.COPYING
         && edge.scope() == Scope.RECENT
         && !edge.unsure();
+  }
+
+  /**
+   * Whether the target ends a pipeline, or takes the source over part by part. It has then had each
+   * of its names' later deletes itself, so comparing single documents is enough.
+   */
+  private boolean isOnlyFed(int target, int source) {
+    Copy edge = copies.edge(source, target);
+    boolean endsPipeline =
+        copies.swappedAt(target) == 0
+            && copies.swappedAt(source) == 0
+            && copies.from(target).isEmpty();
+    boolean byParts =
+        edge != null
+            && !edge.whole()
+            && edge.scope() == Scope.RECENT
+            && copies.relative(target).retired() == 0
+            && copies.relative(target).promoted() == edge.swapped();
+    return endsPipeline || byParts;
   }
 
   /** Whether the source may have got its documents from where the target has got later ones. */

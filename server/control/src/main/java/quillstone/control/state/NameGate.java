@@ -236,7 +236,8 @@ public final class NameGate {
           .formatted(to, nameOf(pass.from));
     }
     return edge.stage() == Stage.COPYING
-        ? "the reindex into [%s] has not ended well: wait for it, or run it again".formatted(to)
+        ? "the reindex into [%s] has not ended well: wait for it, or run it again, into a new index if it met newer documents"
+            .formatted(to)
         : null;
   }
 

@@ -88,7 +88,12 @@ record Comparison(Copy edge, Change original, Change held) {
   private Need forRecent(boolean inService) {
     long external = original.version().external();
     boolean outranks = isOwn() && external != 0 && held.version().external() > external;
-    if ((inService || outranks) && !isSources() && isNew()) {
+    // A noop stores an early write again under a new ballot, just as an update stores a new one.
+    boolean mayBeNoop =
+        isOwn()
+            && original.version().plainStamp().view() < edge.since()
+            && original.version().hasBallot();
+    if ((inService || outranks || mayBeNoop) && !isSources() && isNew()) {
       return unlessSame(Need.DECISION);
     }
     if (isSame()) {

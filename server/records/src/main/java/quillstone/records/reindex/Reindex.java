@@ -1,5 +1,6 @@
 package quillstone.records.reindex;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -27,7 +28,11 @@ import quillstone.records.listing.Page;
 
 /** One reindex that is on the controllers' record. It blocks. */
 record Reindex(
-    CollectionService collections, Listings listings, ReindexRequest asked, BeginCopy begun) {
+    CollectionService collections,
+    Listings listings,
+    ReindexRequest asked,
+    BeginCopy begun,
+    AtomicBoolean leftAnyOut) {
   private static final CollectionAdmin.Terms TERMS =
       new CollectionAdmin.Terms(Retries.PATIENCE_NANOS, Requester.INSIDE);
 
@@ -55,7 +60,7 @@ record Reindex(
             collections.joinCheck().requireHarmless(catalog, begin.seen().keySet()).join();
           }
           var _ = collections.give(begin, requester).join();
-          return new Reindex(collections, listings, asked, begin);
+          return new Reindex(collections, listings, asked, begin, new AtomicBoolean());
         });
   }
 
@@ -91,8 +96,11 @@ record Reindex(
           "a shard of [%s] or its source has no majority in reach"
               .formatted(asked.target().name()));
     }
-    asked.sources().forEach(source -> copy(source, job));
-    for (int source : job.hasStopped() ? List.<Integer>of() : begun.sources()) {
+    // Of sources that share an id the last wins, so a rollover's go in the order of their service.
+    asked.sources().stream()
+        .sorted(Comparator.comparing(Reindex::isWriteIndex).thenComparing(Reindex::idOf))
+        .forEach(source -> copy(source, job));
+    for (int source : job.hasStopped() || leftAnyOut.get() ? List.<Integer>of() : begun.sources()) {
       var finish =
           new AdvanceCopy(source, begun.target(), AdvanceCopy.Step.FINISH, begun.run().token());
       var _ = collections.give(finish, Requester.INSIDE).join();
@@ -134,7 +142,11 @@ record Reindex(
           }
         };
     return new DocumentCopier(
-        reader, asked.dest(), () -> asked.rule().along(edgeFrom(source)), listener, job.retries());
+        reader,
+        asked.dest(),
+        () -> asked.rule().along(edgeFrom(source), () -> leftAnyOut.set(true)),
+        listener,
+        job.retries());
   }
 
   private Copy edgeFrom(Matches source) {
@@ -144,6 +156,11 @@ record Reindex(
           asked.target().name(), "an alias change has overtaken this reindex");
     }
     return edge;
+  }
+
+  private static boolean isWriteIndex(Matches source) {
+    return source.index().entry().aliases().values().stream()
+        .anyMatch(alias -> Boolean.TRUE.equals(alias.writeIndex()));
   }
 
   private static int idOf(Matches source) {

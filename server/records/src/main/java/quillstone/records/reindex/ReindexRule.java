@@ -29,10 +29,11 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
     return kept != null;
   }
 
-  DocumentCopier.Rule along(Copy edge) {
+  /** It calls {@code undecided} for a conflict that the request has not asked for. */
+  DocumentCopier.Rule along(Copy edge, Runnable undecided) {
     return (original, held) ->
         switch (original.action()) {
-          case PUT -> forPut(edge, trimmed(original), held);
+          case PUT -> forPut(edge, trimmed(original), held, undecided);
           // A reindex deletes nothing, but a record that has a version keeps older puts out.
           case DELETE ->
               original.version().external() != 0 && held.version().equals(Version.NONE)
@@ -42,13 +43,17 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
         };
   }
 
-  private @Nullable Write forPut(Copy edge, Change original, Change held) {
+  private @Nullable Write forPut(Copy edge, Change original, Change held, Runnable undecided) {
     Write asked = asked(original);
     Outcome conflict = asked.conflictWith(held.head());
     if (conflict != null && !held.version().takenDown()) {
       throw WriteResult.errorOf(conflict);
     }
-    return switch (new Comparison(edge, original, held).toReindex()) {
+    Comparison.Need need = new Comparison(edge, original, held).toReindex();
+    if (need == Comparison.Need.DECISION) {
+      undecided.run();
+    }
+    return switch (need) {
       case NOTHING -> null;
       case COPY, REWRITE ->
           Comparison.replacing(

@@ -17,6 +17,7 @@ import quillstone.model.schema.Copy;
 import quillstone.model.schema.CopyOrigin;
 import quillstone.model.schema.CopyRecord.Handover;
 import quillstone.records.reindex.ReindexRule.Mode;
+import quillstone.testkit.KnownBug;
 
 class CopyHistoryTest {
   private static final Map<String, String> EDITED = Map.of("edited", "redacted");
@@ -264,6 +265,68 @@ class CopyHistoryTest {
     assertRefused(() -> old.change(remove(source), add(partial)), "no direct copy");
     old.change(remove(source), add(copy));
     assertThat(old.texts(copy)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void aNoopUndoesNoEditOfTheCopy() {
+    cluster.reindex(a, b);
+    edit(cluster, b);
+    cluster.storeAgain(a, "edited");
+    assertRefused(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW), "in both");
+  }
+
+  @Test
+  void aPipelineRunsAgain() {
+    for (String day : List.of("first", "second")) {
+      cluster.write(c, day, "text");
+      cluster.reindex(c, b);
+      cluster.reindex(b, a);
+    }
+    assertThat(cluster.texts(a)).containsKeys("first", "second");
+  }
+
+  @Test
+  void aFurtherPartIsCopiedAroundWhatHasBeenWrittenSinceTheFirstsSwap() {
+    part(a, b);
+    swap(a, b);
+    edit(cluster, b);
+    cluster.write(a, "tenant", "text");
+    cluster.finish(cluster.begin(List.of(a), b, 2), Mode.CREATE, true);
+    assertThat(cluster.texts(b)).isEqualTo(Map.of("edited", "redacted", "tenant", "text"));
+  }
+
+  @Test
+  @KnownBug("six-swaps-get-200-though-the-receiver-lacks-a-write")
+  void aNameReachesNoStaleCopyByWayOfARollover() {
+    cluster.reindex(a, b);
+    edit(cluster, a);
+    swap(a, c);
+    assertRefused(
+        () -> {
+          cluster.reindex(c, b);
+          swap(c, b);
+        },
+        "");
+  }
+
+  @Test
+  @KnownBug("six-swaps-get-200-though-the-receiver-lacks-a-write")
+  void indexingARetiredDocumentAgainMakesItNoNewer() {
+    cluster.reindex(a, b);
+    edit(cluster, b);
+    swap(a, b);
+    fill(cluster, a);
+    swap(b, a);
+    assertThat(cluster.texts(a)).isEqualTo(EDITED);
+  }
+
+  @Test
+  @KnownBug("six-swaps-get-200-though-the-receiver-lacks-a-write")
+  void anIndexThatIsCreatedAgainIsNotFilledFromAStaleCopy() {
+    cluster.reindex(a, b);
+    edit(cluster, a);
+    cluster.delete(a);
+    assertRefused(() -> cluster.reindex(b, cluster.create("a", "live")), "");
   }
 
   private void part(int source, int target) {

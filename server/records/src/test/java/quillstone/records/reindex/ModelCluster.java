@@ -113,6 +113,13 @@ final class ModelCluster {
     onShards(new ShardCommand.Pooled(new NodeId("n1"), viewOf(index), ShardSet.of(index)));
   }
 
+  /** As a noop does. */
+  void storeAgain(int index, String id) {
+    Change kept = read(index, id);
+    Version again = kept.version().underBallot(new Stamp(viewOf(index), 2, 0));
+    documents(index).put(id, new Change(kept.key(), again, kept.body()));
+  }
+
   Map<String, String> texts(int index) {
     var texts = new TreeMap<String, String>();
     documents(index).values().stream()
@@ -143,7 +150,8 @@ final class ModelCluster {
   /** Whatever it is said to select, it copies everything, as a query may. */
   void finish(BeginCopy begun, ReindexRule.Mode mode, boolean pastConflicts) {
     for (int source : begun.sources()) {
-      DocumentCopier.Rule rule = new ReindexRule(mode, null).along(edge(source, begun.target()));
+      DocumentCopier.Rule rule =
+          new ReindexRule(mode, null).along(edge(source, begun.target()), () -> {});
       for (Change original : documents(source).values()) {
         try {
           store(begun.target(), rule.choose(original, read(begun.target(), original.key().id())));
