@@ -38,9 +38,12 @@ Coordinators guessed from names whether a move was a swap, and accepted what the
 - *Only clients' writes need guarding.* A carried write is a client's too.
 - *Two homes can both be carried into one index.* The second undid the first.
 
+For a while no replica ever levelled, since `Replica` did not forward the call. Every test of safety passed, on the slow path. Two testers saw that partial copies could no longer be swapped in.
+
 ## Costs and limits
 
-- With a replica away, a reindex and a swap each wait 2 s, and the swap reads every document of both indices. After an override every swap does.
+- With a replica away, a reindex and a swap each wait 2 s (a partial reindex 10 s), and the swap reads every document of both indices. After an override every swap does.
+- After a rollover, a reindex from a copy of the earlier index counts as unrelated, and can bring back an id that was deleted since. Beyond its 4,000 seeds, `RandomOperatorTest` meets that.
 - Moves between editions of one source need `catch_up=false`.
 - A copy that raises an external version checks its condition in its first round only, as any versioned write does.
 - A write is still missed if its coordinator stalls from before the reindex until after the walk, stores it, and dies before telling anyone. It was never acknowledged, but a read can show it.

@@ -127,6 +127,18 @@ class SwapsTest {
   }
 
   @Test
+  void aPartialCopyOfAnUnchangedSourceIsSwappedIn() {
+    create("s");
+    load("s", "a", 2);
+    cluster.awaitGreen("n2");
+    two.ok("POST /_reindex", "{'max_docs':1,'source':{'index':'s'},'dest':{'index':'s-2'}}");
+
+    swap("s");
+
+    assertThat(two.ids("s", "{}")).hasSize(1);
+  }
+
+  @Test
   void anIndexIsNotCreatedWithoutItsAliases() {
     String definition = "{'aliases':{'news':{},'latest':{'is_write_index':true}}}";
     two.ok("PUT /news-1", definition);

@@ -31,7 +31,7 @@ import quillstone.records.listing.Messages.Ask;
 public final class Lister implements Listings {
   private static final long ATTEMPT_NANOS = SECONDS.toNanos(1);
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(50);
-  private static final long LEVEL_NANOS = SECONDS.toNanos(2);
+  static final long LEVEL_NANOS = SECONDS.toNanos(2);
   private static final long GIVE_UP_NANOS = SECONDS.toNanos(10);
 
   /** A page takes in further shards until it is this long, or this old. */

@@ -81,7 +81,7 @@ public final class PageReader {
 
     void start() {
       if (ask.level()) {
-        prover.proveLevel(ShardSet.of(shard), ask.evidence(), PROOF_NANOS, this);
+        prover.proveLevel(ShardSet.of(shard), ask.evidence(), Lister.LEVEL_NANOS, this);
       } else {
         prover.prove(ShardSet.of(shard), ask.evidence(), PROOF_NANOS, this);
       }

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.BeginCopy;
 import quillstone.http.ApiException;
@@ -35,6 +36,9 @@ record Reindex(
     AtomicBoolean leftAnyOut) {
   private static final CollectionAdmin.Terms TERMS =
       new CollectionAdmin.Terms(Retries.PATIENCE_NANOS, Requester.INSIDE);
+
+  /** A doubt only slows a whole copy's swap, but bars a partial one's. */
+  private static final int TRIES_TO_LEVEL_FOR_A_PART = 5;
 
   /** Throws if the controllers refuse it. */
   static Reindex begin(
@@ -108,7 +112,8 @@ record Reindex(
   }
 
   private void copy(Matches source, JobProgress job) {
-    if (!CatchUp.level(listings, source.index().spec())) {
+    int tries = edgeFrom(source).whole() ? 1 : TRIES_TO_LEVEL_FOR_A_PART;
+    if (IntStream.range(0, tries).noneMatch(_ -> CatchUp.level(listings, source.index().spec()))) {
       var _ =
           collections
               .give(AdvanceCopy.of(edgeFrom(source), AdvanceCopy.Step.DOUBT), Requester.INSIDE)

@@ -70,6 +70,11 @@ final class Duties {
     proofs.prove(shards, evidence, patienceNanos, verdict);
   }
 
+  void proveLevel(ShardSet shards, Evidence evidence, long patienceNanos, Prover.Verdict verdict) {
+    local.intake.noteSearch();
+    proofs.proveLevel(shards, evidence, patienceNanos, verdict);
+  }
+
   void reconcile() {
     local.earlierOverrides.review(this::reconcile);
     local.intake.promises().noteSeats(local.self, local.seating().groups(), local.serving());

@@ -136,6 +136,15 @@ public final class Replica implements Prover {
     }
   }
 
+  @Override
+  public void proveLevel(ShardSet shards, Evidence evidence, long patienceNanos, Verdict verdict) {
+    if (duties == null) {
+      verdict.unproven(shards);
+    } else {
+      duties.proveLevel(shards, evidence, patienceNanos, verdict);
+    }
+  }
+
   /**
    * Completes once no file of the log has anything taken before the call. Nor will the log take a
    * put of an id that the store showed as taken down. Call it on the loop.
