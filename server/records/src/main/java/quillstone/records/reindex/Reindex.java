@@ -102,7 +102,7 @@ record Reindex(
     }
     // Of sources that share an id the last wins, so a rollover's go in the order of their service.
     asked.sources().stream()
-        .sorted(Comparator.comparing(Reindex::isWriteIndex).thenComparing(Reindex::idOf))
+        .sorted(Comparator.comparing(Reindex::isWriteIndex).thenComparingInt(Reindex::idOf))
         .forEach(source -> copy(source, job));
     for (int source : job.hasStopped() || leftAnyOut.get() ? List.<Integer>of() : begun.sources()) {
       var finish =
