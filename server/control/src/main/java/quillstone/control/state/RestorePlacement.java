@@ -63,10 +63,7 @@ public final class RestorePlacement {
       lineages.add(own);
     }
     // A copy that is kept apart must not draw the next restore of its backup into both lineages.
-    gained =
-        separate && !atHome && (resumed || !relatives.isEmpty())
-            ? LineageIdentity.NONE
-            : backup.identity();
+    gained = separate && !atHome ? LineageIdentity.NONE : backup.identity();
   }
 
   /** Those that become one, with that of the target's name. */
@@ -95,12 +92,22 @@ public final class RestorePlacement {
             "the name [%s] belongs to another lineage than the backup's, and the takedowns of each would remove the other's documents: choose another name. If an id means the same in both, add --copy-of %s"
                 .formatted(target, target));
       }
+      if (backup.separate() && (!target.equals(backup.collection()) || hasOther(own, target))) {
+        throw new IllegalArgumentException(
+            "the name [%s] shares its takedowns with another index, so a copy under it cannot be separate: choose another name, or leave out --lineage separate"
+                .formatted(target));
+      }
     } else if (lineages.isEmpty() && !backup.separate() && !candidates.isEmpty()) {
       String name = nameOf(candidates);
       throw new IllegalArgumentException(
           "neither this cluster nor the backup of [%s] has a record of whether it holds the documents of [%s]. If it does, add --copy-of %s, so that they share their takedowns. If it is of no index here, add --lineage separate"
               .formatted(backup.collection(), name, name));
     }
+  }
+
+  private boolean hasOther(int lineage, String target) {
+    return catalog.membersOf(lineage).stream()
+        .anyMatch(each -> each.isListed() && !each.name().equals(target));
   }
 
   /** Asked only if no lineage is known to be the backup's. */

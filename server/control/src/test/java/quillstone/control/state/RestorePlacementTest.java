@@ -108,6 +108,49 @@ class RestorePlacementTest {
   }
 
   @Test
+  void aSeparateCopyThatComesFirstStaysApartFromTheNextRestore() {
+    create("dockets", false);
+    LineageIdentity deleted = identityOf("dockets");
+    delete("dockets", false);
+    Ledger before = ledger;
+
+    for (LineageIdentity backedUp : List.of(deleted, THEIR_DOCKETS, OF_FIRST_RELEASE)) {
+      ledger = before;
+      assertThat(restore("drill", new BackupDescent(backedUp, "dockets", "", true))).isEmpty();
+      assertThat(restore("dockets", descent(backedUp, "dockets"))).isEmpty();
+
+      assertThat(named("dockets").lineage()).isNotEqualTo(named("drill").lineage());
+    }
+  }
+
+  @Test
+  void aSeparateCopyIsRefusedANameThatWouldJoinItToAnother() {
+    var apart = new BackupDescent(identityOf("archive"), "archive", "", true);
+    restore("drill", descent(apart.identity(), "archive"));
+    Ledger joined = ledger;
+
+    delete("drill", true);
+    assertThat(restore("drill", apart)).contains("cannot be separate");
+
+    ledger = joined;
+    delete("archive", true);
+    Ledger withoutOriginal = ledger;
+    assertThat(restore("archive", apart)).contains("cannot be separate");
+
+    ledger = withoutOriginal;
+    delete("drill", true);
+    assertThat(restore("drill", apart)).contains("cannot be separate");
+  }
+
+  @Test
+  void aSeparateCopyMayTakeItsOwnNameIfNoOtherIndexSharesIt() {
+    var apart = new BackupDescent(identityOf("archive"), "archive", "", true);
+    delete("archive", true);
+
+    assertThat(restore("archive", apart)).isEmpty();
+  }
+
+  @Test
   void aJoinOfWhatItsCoordinatorDidNotCheckIsRejected() {
     create("copy", true);
 
