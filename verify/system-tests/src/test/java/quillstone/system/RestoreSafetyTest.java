@@ -181,6 +181,34 @@ class RestoreSafetyTest {
     assertThat(one.ids("writs-3", "")).containsExactlyInAnyOrder("1", "2");
   }
 
+  @Test
+  void aSeparateCopyTakesTheListAndNothingFromTheNextRestore() {
+    Path backup = backUp("deeds", 3);
+    Path list = folder.resolve("deeds.ndjson");
+    run("receipts", "deeds", "--out", list).expectSuccess();
+    one.ok("DELETE /deeds", "");
+    run("restore", "drill", backup, "--takedowns", list, "--lineage", "separate").expectSuccess();
+    one.ok("POST /drill/_takedown/0", "");
+
+    run("restore", "deeds", backup, "--takedowns", list).expectSuccess();
+    one.ok("POST /drill/_takedown/1", "");
+
+    assertThat(one.ids("deeds", "")).containsExactlyInAnyOrder("0", "1", "2");
+  }
+
+  @Test
+  void anExportThatNamesNoIndexSaysThatItLeftOutAClosedOne() {
+    one.ok("PUT /shelved", "");
+    one.ok("POST /shelved/_close", "");
+
+    assertThat(quillstone("backup", "--dir", cluster.folder(), folder.resolve("all")).output())
+        .contains("The cluster also has", "shelved");
+    assertThat(
+            quillstone("receipts", "--dir", cluster.folder(), "--out", folder.resolve("all.ndjson"))
+                .output())
+        .contains("The cluster also has", "shelved");
+  }
+
   private Path backUp(String index, int documents) {
     one.ok("PUT /" + index, "{'settings':{'number_of_shards':2}}");
     for (int id = 0; id < documents; id++) {

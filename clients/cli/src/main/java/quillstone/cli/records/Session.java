@@ -88,7 +88,7 @@ final class Session implements AutoCloseable {
     List<String> others =
         named
             ? List.of()
-            : insist(Request.read("/_mapping"))
+            : insist(Request.read("/_mapping?expand_wildcards=all"))
                 .json()
                 .propertyStream()
                 .map(Map.Entry::getKey)
