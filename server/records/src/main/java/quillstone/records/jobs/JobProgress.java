@@ -111,9 +111,14 @@ public final class JobProgress {
     return means;
   }
 
-  /** For one batch. Its writes are made only while the job is still wanted. */
+  /**
+   * For one batch. Its writes are made only while the job is still wanted. It begins with the time
+   * that this thread has lost in waiting for the batch's place.
+   */
   public Retries retries() {
-    return new Retries(Retries.PATIENCE_NANOS, /* patient= */ true, means.mandate);
+    var retries = new Retries(Retries.PATIENCE_NANOS, /* patient= */ true, means.mandate);
+    retries.charge(means.ids.lostNanos() + means.sources.lostNanos());
+    return retries;
   }
 
   public synchronized void expect(long documents) {

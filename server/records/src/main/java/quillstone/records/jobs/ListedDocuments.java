@@ -56,7 +56,7 @@ public record ListedDocuments(Listings listings, IndexBinding source, JobProgres
       if (job.isOver()) {
         return null;
       }
-      Page page = read(listings, Listings.Changes.ALL, after, new Retries());
+      Page page = read(listings, Listings.Changes.ALL, after, job.retries());
       List<Change> changes = page.changes();
       lease.hold(changes.stream().mapToLong(MatchReader::bytesOf).sum());
       // A listing is bound to no revision, but it has brought this node's catalog up to date.
@@ -71,6 +71,7 @@ public record ListedDocuments(Listings listings, IndexBinding source, JobProgres
         job.admit(documents, batchSize);
         action.accept(changes.subList(start, end));
       } while (end < changes.size() && job.takeTurnIfDue(batchSize));
+      lease.progressed();
       return end == changes.size() ? page.next() : changes.get(end - 1).key();
     }
   }

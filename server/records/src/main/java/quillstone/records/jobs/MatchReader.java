@@ -38,10 +38,14 @@ public final class MatchReader implements DocumentSource {
     return (ids, retries, obstacles, use) -> {
       try (PageRoom.Lease lease = retries.excusing(job.means().sources()::enter)) {
         if (!job.isOver()) {
+          retries.charge(lease.lostNanos());
           Map<String, Change> read =
               Retries.found(ids, index.documents().get(ids, retries.leftNanos()), obstacles);
           lease.hold(read.values().stream().mapToLong(MatchReader::bytesOf).sum());
           use.accept(read);
+          if (!obstacles.keySet().containsAll(ids)) {
+            lease.progressed();
+          }
         }
       }
     };

@@ -86,13 +86,14 @@ public final class Matches {
   public long count() {
     return search(
             query ->
-                new Search(query, 0, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING))
+                new Search(query, 0, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING),
+            new Retries())
         .total();
   }
 
   /** In order of id. */
   public List<String> first(int count) {
-    return page(UnaryOperator.identity(), count, null, null);
+    return page(UnaryOperator.identity(), count, null, null, new Retries());
   }
 
   static long bytesOf(int matches) {
@@ -104,7 +105,7 @@ public final class Matches {
     UnaryOperator<Query> both =
         query ->
             new Query.Bool(List.of(), List.of(), List.of(new Query.Ids(ids), query), List.of(), 0);
-    return ids.isEmpty() ? ids : page(both, ids.size(), null, null);
+    return ids.isEmpty() ? ids : page(both, ids.size(), null, null, new Retries());
   }
 
   /**
@@ -134,11 +135,12 @@ public final class Matches {
           return;
         }
         // One more shows whether there is another turn to wait for.
-        List<String> found = page(UnaryOperator.identity(), size + 1, after, slice);
+        List<String> found = page(UnaryOperator.identity(), size + 1, after, slice, job.retries());
         List<String> ids = found.subList(0, Math.min(size, found.size()));
         lease.hold(bytesOf(ids.size()) + 2 * ids.stream().mapToLong(String::length).sum());
         job.admit(ids.size(), batchSize);
         action.accept(ids);
+        lease.progressed();
         if (found.size() <= size) {
           return;
         }
@@ -148,12 +150,17 @@ public final class Matches {
   }
 
   private List<String> page(
-      UnaryOperator<Query> narrow, int size, @Nullable String after, @Nullable Slice slice) {
+      UnaryOperator<Query> narrow,
+      int size,
+      @Nullable String after,
+      @Nullable Slice slice,
+      Retries retries) {
     List<Value> cursor = after == null ? null : List.of(new Value.Text(after));
     return search(
             query ->
                 new Search(narrow.apply(query), size, BY_ID, cursor, 0, List.of(), Fetch.NOTHING)
-                    .within(slice))
+                    .within(slice),
+            retries)
         .hits()
         .stream()
         .map(Hit::id)
@@ -161,8 +168,7 @@ public final class Matches {
   }
 
   /** A search brings this node's catalog up to date, so the binding is checked after it too. */
-  private Finding.Ranked search(Function<Query, Search> search) {
-    var retries = new Retries();
+  private Finding.Ranked search(Function<Query, Search> search, Retries retries) {
     while (true) {
       Index index = binding.current();
       Answer answer =

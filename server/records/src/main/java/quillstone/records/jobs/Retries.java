@@ -72,6 +72,18 @@ public final class Retries {
     return result;
   }
 
+  /** Counts time that was lost in a {@link PageRoom}, and throws if that uses up the rest. */
+  void charge(long lostNanos) {
+    boolean hadTime = leftNanos() > 0;
+    startNanos -= lostNanos;
+    if (hadTime && leftNanos() == 0) {
+      throw new ApiException(
+          503,
+          "unavailable_shards_exception",
+          "the job has waited too long behind batches whose shards did not answer: send the request again if it is still wanted");
+    }
+  }
+
   /** Waits before the next try, or throws the obstacle if the time is up. */
   public void pause(ApiException obstacle) {
     LockSupport.parkNanos(
