@@ -269,6 +269,33 @@ class HangUpTest {
     }
   }
 
+  /** The noop comes before the put's early read, or after it. */
+  @ParameterizedTest
+  @CsvSource({"50, false", "11000, false", "50, true", "11000, true"})
+  void aSlowPutUndoesNoNoop(int millisAfterHead, boolean conditional) throws IOException {
+    try (var served = Served.ready();
+        var other = served.connect()) {
+      served.client.call("PUT /archive/_doc/1", "{'title':'redacted'}");
+      var read = served.collection.stored("1").version();
+      String condition =
+          "?if_seq_no=%d&if_primary_term=%d".formatted(read.seqNo(), read.primaryTerm());
+      served.clock.advance(Duration.ofSeconds(30));
+      served.client.sendHead("PUT /archive/_doc/1" + (conditional ? condition : ""), 2);
+      served.clock.advance(Duration.ofMillis(millisAfterHead));
+      assertThat(
+              other
+                  .call("POST /archive/_update/1", "{'doc':{'title':'redacted'}}")
+                  .at("/result")
+                  .asText())
+          .isEqualTo("noop");
+      served.clock.advance(Duration.ofSeconds(3));
+      served.client.write("{}");
+
+      assertThat(served.client.read().status()).isEqualTo(429);
+      assertThat(served.collection.stored("1").version().writeId()).isEqualTo(read.writeId());
+    }
+  }
+
   @Test
   void aSlowPutWhoseFirstReadFailedUndoesNothingEither() throws IOException {
     try (var served = Served.ready();

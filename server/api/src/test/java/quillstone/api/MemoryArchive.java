@@ -228,6 +228,7 @@ final class MemoryArchive implements Documents, Searches {
       var kept =
           new Change(old.key(), old.version().underBallot(new Stamp(1, ++clock, 0)), old.body());
       changes.put(write.id(), kept);
+      storedNanos.put(kept.head(), nanos.getAsLong());
       return new Outcome.Written(kept.head(), true, new byte[0]);
     }
     long external = Math.max(write.externalVersion(), old.version().external());

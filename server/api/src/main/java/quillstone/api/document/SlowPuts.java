@@ -163,7 +163,8 @@ final class SlowPuts implements Route.Handler {
     Long begunNanos = begunByNanos.getIfPresent(read.sighting);
     boolean harmless =
         needsNoAge(head)
-            || write.condition() instanceof Condition.Unchanged
+            // A noop keeps the numbers that the client has read, and leaves a ballot.
+            || (write.condition() instanceof Condition.Unchanged && !head.version().hasBallot())
             || (begunNanos != null && begunNanos - startNanos < 0)
             || (head.live() && read.lead.compareTo(HEAD_HELD_UP) > 0);
     WriteTerms terms =
@@ -172,8 +173,7 @@ final class SlowPuts implements Route.Handler {
             : Timeouts.termsOfOne(request, /* takedown= */ false);
     CompletableFuture<Outcome> stored =
         harmless || read.lead.isPositive()
-            ? store(
-                index, write.onCondition(new Condition.Follows(head.version().writeId())), terms)
+            ? store(index, write.onCondition(new Condition.Follows(head.version())), terms)
             : completedFuture(OVERTAKEN);
     // Late enough to be of no use to tries that overlap this one, as abandoned ones may.
     long seenNanos =

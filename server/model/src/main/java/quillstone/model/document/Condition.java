@@ -20,20 +20,24 @@ public sealed interface Condition {
   @Tag(3)
   record NotNewer() implements Condition {}
 
-  /** Nothing has been written since this write, which may be a deletion or {@link Version#NONE}. */
+  /**
+   * Nothing has been stored since this version, not even a noop. It may be a deletion or {@link
+   * Version#NONE}.
+   */
   @Tag(4)
-  record Follows(long writeId) implements Condition {}
+  record Follows(Version version) implements Condition {}
 
   /**
-   * As {@link Follows}, for a copy from the collection with this id, which its {@linkplain WriteIds
-   * write id} will show. With an external version it outranks a write that overlaps it.
+   * No other write has followed this one. It is for a copy from the collection with this id, which
+   * its {@linkplain WriteIds write id} will show. With an external version it outranks a write that
+   * overlaps it.
    */
   @Tag(5)
   record Copies(long follows, int source) implements Condition {}
 
   /**
-   * As {@link Follows}, for a request that changes nothing, and yet must pass all that a write
-   * must. See {@link Write#keeping} and {@link Write#checking}.
+   * No other write has followed this one. It is for a request that changes nothing, and yet must
+   * pass all that a write must. See {@link Write#keeping} and {@link Write#checking}.
    */
   @Tag(6)
   record Stands(long writeId) implements Condition {}

@@ -114,8 +114,8 @@ public record Write(
               ? null
               : "current version [%d] is higher than the one provided [%d]"
                   .formatted(read.external(), externalVersion);
-      case Condition.Follows(long writeId) ->
-          read.writeId() == writeId ? null : "it has been written since it was read";
+      case Condition.Follows(Version version) ->
+          read.equals(version) ? null : "it has been written since it was read";
       case Condition.Stands(long writeId) ->
           read.writeId() == writeId ? null : "it has been written since it was read";
       case Condition.Copies copies ->

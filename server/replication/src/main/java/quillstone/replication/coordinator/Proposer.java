@@ -212,9 +212,9 @@ final class Proposer {
   }
 
   private boolean hasHadNoEffect(Head read) {
-    return requireNonNull(write).isConditional()
-        ? read.version().writeId() == base.version().writeId()
-        : operation.refusal(read) == null;
+    return operation.refusal(read) == null
+        && (!requireNonNull(write).isConditional()
+            || read.version().writeId() == base.version().writeId());
   }
 
   /** Nothing that an override has left out can replace a takedown. */
