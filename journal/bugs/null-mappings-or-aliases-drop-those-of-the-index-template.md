@@ -1,9 +1,11 @@
-# Null `mappings` or `aliases` drop those of the index template
+# Null mappings or aliases dropped those of the index template
 
-**Open. Found by** the clients' tester, a model. Its case is `null-mappings-or-aliases-drop-those-of-the-index-template`. No fix has been tried.
+Found by the clients' tester, a model, on 5c2822c0. Its case is `null-mappings-or-aliases-drop-those-of-the-index-template`.
 
-**How it shows.** An index that is created with `{"mappings": null, "aliases": null}` has no field and no alias of its template.
+**How it showed.** `PUT /cases-1` with `"mappings": null, "aliases": null` made a dynamic index with no alias.
 
-**Cause, as read.** `IndexTemplate.treeOf` keeps null members, and `merge` lets them replace the template's.
+**Cause.** `IndexTemplate.merge` let a null replace the template's object.
 
-**Test.** None yet.
+**Fix.** A null replaces no object or array.
+
+**Test.** `NamedIndicesTest.aNullDropsNothingOfATemplate`.

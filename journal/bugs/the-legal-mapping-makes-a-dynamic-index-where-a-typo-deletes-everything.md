@@ -1,9 +1,11 @@
-# The legal mapping makes a dynamic index when it is sent by `PUT`
+# The legal mapping made a dynamic index, where a typo deleted everything
 
-**Open. Found by** the clients' tester, a model. Its case is `the-legal-mapping-makes-a-dynamic-index-where-a-typo-deletes-everything`. No fix has been tried.
+Found by the clients' tester, a model, on 5c2822c0. Its case is `the-legal-mapping-makes-a-dynamic-index-where-a-typo-deletes-everything`.
 
-**How it shows.** A misspelled field in a `must_not` then excludes nothing, so a delete by query takes what it was to spare. Given as `--mapping`, the same file makes that request a 400.
+**How it showed.** Sent by `PUT`, `docs/legal-mapping.json` let a misspelled `must_not` exclude nothing. As the first index it gave a 400.
 
-**Cause, as read.** docs/legal-mapping.json does not set `dynamic`, and the two ways have different defaults.
+**Cause.** The file left `dynamic` to the default, which differs between the two ways.
 
-**Test.** None yet.
+**Fix.** It says `"dynamic": false`.
+
+**Test.** `NamedIndicesTest.theLegalMappingRefusesAMistypedField`.

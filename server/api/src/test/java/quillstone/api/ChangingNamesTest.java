@@ -32,6 +32,10 @@ import quillstone.testkit.KnownBug;
 class ChangingNamesTest {
   private volatile CollectionCatalog known = withAliasAt("archive");
   private volatile boolean controllersAnswer = true;
+
+  /** If set, what the node learns from the marks that the next search reads. */
+  private volatile CollectionCatalog unheard;
+
   private Served served;
   private RawClient client;
 
@@ -102,6 +106,23 @@ class ChangingNamesTest {
     var reply = client.call("GET /*/_search");
 
     assertThat(reply.status() != 200 || reply.at("/coverage/partial").asBoolean()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/live/_search, 2", "/archive/_search?q=kind:sealed, 1"})
+  void aSearchIsPlannedAgainIfItsCoordinatorHadMissedAField(String target, String hit)
+      throws IOException {
+    client.call("PUT /archive/_doc/1", "{'kind':'sealed'}");
+    unheard = withAliasAt("archive", "{\"bool\":{\"must_not\":{\"term\":{\"kind\":\"sealed\"}}}}");
+    var fieldless = new Mapping(List.of(), 1.2f, 0.75f).allowingUnmapped();
+    var earlier = unheard.entries().stream().map(entry -> entry.with(fieldless)).toList();
+    known =
+        new CollectionCatalog(
+            earlier, List.of(), Map.of(), Map.of(), ShardSet.EMPTY, unheard.nextShard(), 0);
+
+    var reply = client.call("GET " + target);
+
+    assertThat(reply.at("/hits/hits").findValuesAsText("_id")).containsExactly(hit);
   }
 
   /** What is deleted through the alias from then on stays in the old index. */
@@ -178,7 +199,12 @@ class ChangingNamesTest {
 
     @Override
     public Searches searchesOf(CollectionEntry collection) {
-      return sole.searchesOf(collection);
+      return (search, fresh, deadline) -> {
+        if (unheard != null) {
+          known = unheard;
+        }
+        return sole.searchesOf(collection).search(search, fresh, deadline);
+      };
     }
 
     @Override

@@ -104,6 +104,12 @@ class CollectionsTest {
     }
     ok(one.post("/current/_takedown/old" + WAIT, ""));
     ok(one.post("/v2/_takedown/new" + WAIT, ""));
+    String move =
+        "{'actions':[{'remove':{'index':'v1','alias':'current'}},{'add':{'index':'v2','alias':'current'}}]}";
+    assertThat(one.post("/_aliases" + WAIT, move.replace('\'', '"')).text())
+        .contains("would join two lineages");
+    ok(one.get("/v2/_doc/old" + WAIT));
+    acknowledged(one, "POST", "/v1,v2/_lineage", "");
     var swapped = new AtomicBoolean();
     var writer =
         CompletableFuture.supplyAsync(
@@ -117,11 +123,7 @@ class CollectionsTest {
               return landed;
             });
 
-    acknowledged(
-        one,
-        "POST",
-        "/_aliases",
-        "{'actions':[{'remove':{'index':'v1','alias':'current'}},{'add':{'index':'v2','alias':'current'}}]}");
+    acknowledged(one, "POST", "/_aliases", move);
     assertThat(ok(put(two, "current", "after", "text", "tax")).get("_index").asText())
         .isEqualTo("v2");
     swapped.set(true);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -138,6 +139,60 @@ class NamedIndicesTest {
         .contains("no field [onw]");
     assertThat(calls.send("POST /mixed-*/_search", without.replace("%s", "note")).text())
         .contains("[note] is not indexed");
+  }
+
+  @Test
+  void anExcludedFilterSparesItsDocumentsUnderOtherFilters() {
+    fill(
+        "ledger",
+        "{'aliases': {'part-all': {'filter': {'match_all': {}}}, 'part-held': {'filter': {'ids': {'values': ['held']}}}}}");
+    calls.ok("PUT /ledger/_doc/held", "{}");
+
+    calls.ok("POST /part-*,-part-held/_delete_by_query", EVERYTHING);
+
+    assertThat(ids("ledger")).containsExactly("held");
+  }
+
+  @Test
+  void aPatternNeedFitNothingUnlessTheRequestSaysSo() {
+    fill("plain-1", "");
+    calls.ok("PUT /copy-of-plain", "");
+
+    calls.ok(
+        "POST /_reindex",
+        "{'source': {'index': 'plain-*,none-*,-plain-x*'}, 'dest': {'index': 'copy-of-plain'}}");
+
+    assertThat(ids("copy-of-plain")).containsExactly("plain-1");
+  }
+
+  @Test
+  void aNullDropsNothingOfATemplate() {
+    assertThat(
+            calls
+                .http()
+                .send(
+                    "PUT",
+                    "/_index_template/cases",
+                    JsonCalls.json(
+                        "{'index_patterns': ['cases-*'], 'template': {'aliases': {'cases': {}}, 'mappings': {'dynamic': 'strict'}}}"))
+                .status())
+        .isEqualTo(200);
+
+    fill("cases-1", "{'mappings': null, 'aliases': null}");
+
+    assertThat(ids("cases")).containsExactly("cases-1");
+    assertThat(calls.send("PUT /cases-1/_doc/2", "{'unknown': 1}").status()).isEqualTo(400);
+  }
+
+  @Test
+  void theLegalMappingRefusesAMistypedField() throws IOException {
+    fill(
+        "law",
+        Files.readString(
+            Path.of(System.getProperty("quillstone.home"), "docs/legal-mapping.json")));
+
+    assertThat(calls.send("POST /law/_search", "{'query': {'term': {'kidn': 'opinion'}}}").text())
+        .contains("no field [kidn]");
   }
 
   /** Creates an index with one document, whose id is its name. */

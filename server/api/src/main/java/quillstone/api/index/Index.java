@@ -48,12 +48,13 @@ public record Index(
     return new Index(entry, other, documents, searches, puts);
   }
 
-  /** What some filtered aliases show together. */
-  Index limitedToAny(Collection<String> filters) {
+  /** What any of some filters shows, and none of some others. */
+  Index limitedToAny(Collection<String> filters, Collection<String> excluded) {
     List<String> distinct = filters.stream().distinct().toList();
     return limitedTo(
-        distinct.size() == 1
+        distinct.size() == 1 && excluded.isEmpty()
             ? distinct.getFirst()
-            : "{\"bool\":{\"should\":[" + String.join(",", distinct) + "]}}");
+            : "{\"bool\":{\"should\":[%s],\"minimum_should_match\":1,\"must_not\":[%s]}}"
+                .formatted(String.join(",", distinct), String.join(",", excluded)));
   }
 }

@@ -209,7 +209,10 @@ public final class IndexNames {
     var chosen = new ArrayList<Index>();
     for (var each : new IndexResolver(entriesByName, selection, purpose, caller).resolve()) {
       Index index = latestOf(each.entry());
-      chosen.add(each.whole() ? index : index.limitedToAny(each.parts().values()));
+      chosen.add(
+          each.whole()
+              ? index
+              : index.limitedToAny(each.parts().values(), each.excluded().values()));
     }
     if (chosen.isEmpty()) {
       requireConfirmed();

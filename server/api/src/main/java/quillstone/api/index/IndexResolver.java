@@ -52,8 +52,17 @@ final class IndexResolver {
    *
    * @param whole whether a name with no filter leads to it
    * @param parts the filter of each other alias that does
+   * @param excluded the filter of each alias that was taken away from those
    */
-  record Chosen(CollectionEntry entry, boolean whole, Map<String, String> parts) {}
+  record Chosen(
+      CollectionEntry entry,
+      boolean whole,
+      Map<String, String> parts,
+      Map<String, String> excluded) {
+    private Chosen withWhole(boolean now) {
+      return new Chosen(entry, now, parts, excluded);
+    }
+  }
 
   private final Map<String, List<CollectionEntry>> byName;
   private final IndexSelection selection;
@@ -114,7 +123,9 @@ final class IndexResolver {
             .filter(name -> IndexNames.permits(caller, name))
             .filter(name -> purpose != Purpose.MANAGE || !isAlias(name))
             .toList();
-    if (names.isEmpty() && !selection.allowNone()) {
+    boolean needed =
+        purpose == Purpose.MANAGE ? !selection.allowNone() : selection.eachPatternMustFit();
+    if (names.isEmpty() && needed) {
       throw IndexNames.notFound(pattern.text());
     }
     for (String name : names) {
@@ -125,15 +136,19 @@ final class IndexResolver {
   }
 
   private void exclude(Part part) {
-    // A key must not learn of other aliases. Its hits name their indices anyway.
+    // A reader must not learn of aliases that its key lacks. Its hits name their indices anyway.
     List<String> names =
         fitting(part).stream()
-            .filter(name -> IndexNames.permits(caller, name) || chosen.containsKey(name))
+            .filter(
+                name ->
+                    purpose.changes()
+                        || IndexNames.permits(caller, name)
+                        || chosen.containsKey(name))
             .toList();
     // A mistyped exclusion would expose the very index that was to be spared.
     boolean needed =
         part.isPattern()
-            ? !selection.allowNone()
+            ? selection.eachPatternMustFit()
             : purpose.changes() && !selection.ignoreUnavailable();
     if (names.isEmpty() && needed) {
       throw IndexNames.notFound(part.text());
@@ -143,12 +158,14 @@ final class IndexResolver {
 
   private void add(CollectionEntry entry, String name) {
     Chosen index =
-        chosen.computeIfAbsent(entry.name(), _ -> new Chosen(entry, false, new TreeMap<>()));
+        chosen.computeIfAbsent(
+            entry.name(), _ -> new Chosen(entry, false, new TreeMap<>(), new TreeMap<>()));
     String filter = filterOf(entry, name);
     if (filter.isEmpty()) {
-      chosen.put(entry.name(), new Chosen(entry, true, index.parts()));
+      chosen.put(entry.name(), index.withWhole(true));
     } else {
       index.parts().put(name, filter);
+      index.excluded().remove(name);
     }
   }
 
@@ -159,8 +176,9 @@ final class IndexResolver {
     Chosen index = chosen.remove(entry.name());
     if (index != null && !filterOf(entry, name).isEmpty()) {
       index.parts().remove(name);
+      index.excluded().put(name, filterOf(entry, name));
       if (!index.parts().isEmpty()) {
-        chosen.put(entry.name(), new Chosen(entry, false, index.parts()));
+        chosen.put(entry.name(), index.withWhole(false));
       }
     }
   }

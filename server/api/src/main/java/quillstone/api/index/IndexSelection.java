@@ -23,6 +23,7 @@ public record IndexSelection(
     @Nullable String expression,
     boolean ignoreUnavailable,
     boolean allowNone,
+    boolean eachPatternMustFit,
     @Nullable Set<State> wildcards) {
   private static final String WILDCARDS = "expand_wildcards";
   public static final String PARAMETERS = "ignore_unavailable allow_no_indices " + WILDCARDS;
@@ -41,7 +42,7 @@ public record IndexSelection(
   }
 
   public IndexSelection(@Nullable String expression, boolean ignoreUnavailable, boolean allowNone) {
-    this(expression, ignoreUnavailable, allowNone, null);
+    this(expression, ignoreUnavailable, allowNone, /* eachPatternMustFit= */ false, null);
   }
 
   public static IndexSelection of(Parameters url) {
@@ -58,6 +59,7 @@ public record IndexSelection(
         indices == null ? expression : indices,
         options.flag("ignore_unavailable", ignoreUnavailable),
         options.flag("allow_no_indices", allowNone),
+        !options.flag("allow_no_indices", !eachPatternMustFit),
         states == null ? wildcards : statesIn(states, options));
   }
 

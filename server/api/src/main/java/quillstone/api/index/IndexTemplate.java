@@ -82,7 +82,7 @@ record IndexTemplate(String name, List<String> patterns, long priority, ObjectNo
     return tree;
   }
 
-  /** A field or an alias is replaced whole. */
+  /** A field or an alias is replaced whole. A null in place of an object says nothing. */
   private static ObjectNode merge(ObjectNode base, ObjectNode over, String path) {
     for (var member : over.properties()) {
       if (base.get(member.getKey()) instanceof ObjectNode lower
@@ -91,7 +91,7 @@ record IndexTemplate(String name, List<String> patterns, long priority, ObjectNo
           && !isField(lower)
           && !isField(upper)) {
         var _ = merge(lower, upper, path + "/" + member.getKey());
-      } else {
+      } else if (!member.getValue().isNull() || !base.path(member.getKey()).isContainerNode()) {
         base.set(member.getKey(), member.getValue());
       }
     }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -15,12 +16,13 @@ import quillstone.http.ApiException;
 import quillstone.http.Caller;
 import quillstone.http.Request;
 import quillstone.model.runtime.Allowance;
+import quillstone.model.schema.Mapping;
 import quillstone.model.schema.analysis.Rescans;
 import quillstone.model.search.Answer;
 
 /**
  * Runs a search on the indices that some names stand for. The read of the marks brings this node's
- * catalog up to date, so only the answer shows that the names were looked up rightly.
+ * catalog up to date, so only the answer shows that the names and mappings were current.
  *
  * @param room for the large queries that wait or run
  */
@@ -50,6 +52,12 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
     if (turns.isSocketTimeSpent()) {
       return onWorker.get();
     }
+    var caughtUp = new AtomicBoolean();
+    BiFunction<SearchPlan, Answer.Found, Result> noting =
+        (plan, found) -> {
+          caughtUp.compareAndSet(false, !found.coverage().partial());
+          return present.apply(plan, found);
+        };
     BiFunction<IndexNames, List<Index>, CompletableFuture<Result>> search =
         (names, chosen) -> {
           if (turns.isTooSlowHere(chosen)) {
@@ -63,20 +71,25 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
                 }
                 return parsed;
               };
+          // After one complete answer, this node knows each field that is older than the request.
+          // To insist on later ones would starve searches while a load adds fields.
+          boolean mayLackFields = !caughtUp.get();
           var lookups = new LikenessLookups(named -> names.toSearch(named, request.caller()));
           Supplier<SearchPlan> parse =
               () ->
                   InnerHitSearches.addTo(
                       SearchPlan.of(chosen, indices.gate(), lookups::sourceFor, read),
                       request.clock()::nanos);
-          return parseAndRun(request, parse, lookups, others, present)
+          return parseAndRun(request, parse, lookups, others, noting)
               .thenApply(
                   result -> {
                     if (!indices.known().equals(names)) {
-                      requireSame(selection, request.caller(), chosen);
+                      requireSame(selection, request.caller(), chosen, mayLackFields);
                       lookups
                           .named()
-                          .forEach((named, its) -> requireSame(named, request.caller(), its));
+                          .forEach(
+                              (named, its) ->
+                                  requireSame(named, request.caller(), its, mayLackFields));
                     }
                     return result;
                   });
@@ -120,8 +133,9 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
         .run(request, plan.request(), others, present);
   }
 
-  private void requireSame(IndexSelection selection, Caller caller, List<Index> chosen) {
-    if (!stillSelects(selection, caller, chosen)) {
+  private void requireSame(
+      IndexSelection selection, Caller caller, List<Index> chosen, boolean mayLackFields) {
+    if (!stillSelects(selection, caller, chosen, mayLackFields)) {
       throw Indices.changed();
     }
   }
@@ -132,12 +146,19 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
     return Math.min(timeoutNanos / 5 * 3, LONGEST_READ_NANOS);
   }
 
-  private boolean stillSelects(IndexSelection selection, Caller caller, List<Index> chosen) {
+  private boolean stillSelects(
+      IndexSelection selection, Caller caller, List<Index> chosen, boolean mayLackFields) {
     try {
-      return identities(indices.known().toSearch(selection, caller)).equals(identities(chosen));
+      List<Index> now = indices.known().toSearch(selection, caller);
+      return identities(now).equals(identities(chosen))
+          && (!mayLackFields || mappings(now).equals(mappings(chosen)));
     } catch (ApiException _) {
       return false;
     }
+  }
+
+  private static List<Mapping> mappings(List<Index> chosen) {
+    return chosen.stream().map(index -> index.spec().mapping()).toList();
   }
 
   private static List<List<?>> identities(List<Index> chosen) {

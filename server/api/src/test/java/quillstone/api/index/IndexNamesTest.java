@@ -81,6 +81,15 @@ class IndexNamesTest {
         .hasMessageContaining("more than one index");
   }
 
+  @Test
+  void aChangeHonoursAnExclusionOfAliasesThatItsKeyLacks() {
+    var clerk = new Caller("clerk", EnumSet.of(Access.WRITE), List.of("opinions", "dockets"));
+
+    assertThat(names.toChange(new IndexSelection("*,-pub*", false, true), clerk))
+        .extracting(Index::name)
+        .containsExactly("dockets");
+  }
+
   private List<String> select(String expression, Caller caller) {
     return names.toSearch(new IndexSelection(expression, false, true), caller).stream()
         .map(index -> index.name() + index.filter())

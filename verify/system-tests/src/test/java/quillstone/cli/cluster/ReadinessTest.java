@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +20,7 @@ class ReadinessTest {
   void itSearchesEveryIndexAndNeverMoreAtOnceThanASearchMayName() throws Exception {
     List<String> names = IntStream.range(0, 450).mapToObj(i -> "café+" + i).toList();
     var searched = new CopyOnWriteArrayList<List<String>>();
-    var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
