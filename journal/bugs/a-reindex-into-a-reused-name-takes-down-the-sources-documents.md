@@ -6,6 +6,6 @@
 
 **Cause.** An empty target was taken for one with no takedowns. Alias moves joined unchecked too.
 
-**Fix.** `JoinCheck` refuses [any implied join](../lineage-identity.md#implied-joins) that would take down a live document.
+**Fix.** `JoinCheck` refuses [any implied join](../lineage-identity.md#implied-joins) that would take down a live document. The first version missed an index that is created with former aliases, which the test found.
 
 **Test.** `ImpliedJoinsTest`, and `LineageSequencesTest`.

@@ -144,6 +144,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     var call = new Call(terms);
     return call.requireNoneLeftBehind(spec.name())
         .thenCompose(_ -> requireHarmless(spec.name(), purpose))
+        .thenCompose(_ -> joinCheck().requireHarmlessCreation(catalog(), spec.name(), purpose))
         .thenCompose(_ -> call.orders.create(spec, purpose, means.clock.millis()))
         .thenCompose(
             created -> call.await(List.of(created.id()), entry -> entry.phase() == Phase.OPENING));

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.Restoration;
 import quillstone.http.ApiException;
@@ -15,8 +16,10 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
+import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.store.CollectionAdmin;
 import quillstone.records.listing.Selection;
 
 /**
@@ -58,6 +61,20 @@ public record JoinCheck(CollectionService.Means means) {
       }
     }
     return steps;
+  }
+
+  /** A new collection joins the lineages that its name, its aliases and its predecessor had. */
+  CompletableFuture<@Nullable Void> requireHarmlessCreation(
+      CollectionCatalog catalog, String name, CollectionAdmin.Purpose purpose) {
+    Stream<Integer> former =
+        Stream.concat(
+                Stream.of(name, purpose.predecessor()),
+                purpose.aliases().stream().map(Alias.Add::alias))
+            .flatMap(each -> Stream.ofNullable(catalog.formerNames().get(each)));
+    Stream<Integer> present =
+        catalog.byName().getOrDefault(purpose.predecessor(), List.of()).stream()
+            .map(CollectionEntry::lineage);
+    return requireHarmless(catalog, Stream.concat(former, present).toList());
   }
 
   private CompletableFuture<@Nullable Void> walk(

@@ -1,0 +1,53 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.JsonCalls;
+import quillstone.system.harness.RunningCluster;
+
+class ImpliedJoinsTest {
+  @TempDir Path folder;
+
+  @Test
+  void onlyAnExplicitJoinTakesDownALiveDocument() throws IOException {
+    try (var cluster = new RunningCluster(folder, 3, 1)) {
+      var calls = new JsonCalls(cluster.http("n1"));
+      calls.ok("PUT /live", "{'aliases':{'moving':{},'former':{}}}");
+      calls.ok("DELETE /live/_alias/former", "");
+      calls.ok("PUT /live/_doc/1", "{}");
+      calls.ok("PUT /scratch", "{'aliases':{'other':{}}}");
+      calls.ok("POST /scratch/_takedown/1", "");
+      calls.ok("DELETE /scratch", "");
+
+      refused(calls.send("PUT /live/_alias/scratch", ""));
+      refused(calls.send("PUT /scratch", "{'aliases':{'former':{}}}"));
+      refused(calls.send("PUT /bridge", "{'aliases':{'former':{},'other':{}}}"));
+      calls.ok("PUT /empty", "");
+      refused(
+          calls.send(
+              "POST /_aliases",
+              "{'actions':[{'add':{'index':'empty','alias':'former'}},{'add':{'index':'empty','alias':'other'}}]}"));
+      calls.ok("PUT /other", "");
+      refused(calls.send("POST /_reindex", "{'source':{'index':'live'},'dest':{'index':'other'}}"));
+      refused(calls.send("POST /_reindex", "{'source':{'index':'other'},'dest':{'index':'live'}}"));
+      refused(
+          calls.send(
+              "POST /_aliases",
+              "{'actions':[{'remove':{'index':'live','alias':'moving'}},{'add':{'index':'other','alias':'moving'}}]}"));
+      assertThat(calls.ids("live", "")).containsExactly("1");
+
+      calls.ok("POST /live,other/_lineage", "");
+      assertThat(calls.ids("live", "")).isEmpty();
+    }
+  }
+
+  private static void refused(Http.Reply reply) {
+    assertThat(reply.status()).as(reply.text()).isEqualTo(400);
+    assertThat(reply.text()).contains("_lineage", "lineage=separate");
+  }
+}
