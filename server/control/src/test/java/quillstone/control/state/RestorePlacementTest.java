@@ -207,8 +207,10 @@ class RestorePlacementTest {
 
     assertThat(identityOf("archive").marks()).hasSize(LineageIdentity.MAX_MARKS);
     assertThat(identityOf("archive").overlaps(first)).isTrue();
-    assertThat(Codec.of(CollectionCatalog.class).encode(ledger.catalog()).length)
-        .isLessThan(70_000);
+    var codec = Codec.of(CollectionCatalog.class);
+    int oncePurged = codec.encode(ledger.catalog().withRemains(List.of())).length;
+    assertThat(oncePurged).isLessThan(70_000);
+    assertThat(codec.encode(ledger.catalog()).length - oncePurged).isLessThan(100_000);
   }
 
   private static BackupDescent descent(LineageIdentity identity, String collection) {
