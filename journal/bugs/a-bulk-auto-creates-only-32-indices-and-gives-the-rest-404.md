@@ -6,4 +6,4 @@
 
 **Cause, as read.** `Indices.afterCreating` stops at `MAX_CREATED_BY_A_REQUEST`, and does not say so.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aBulkCallsNoIndexAbsentThatItMayCreate`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** `UnknownFields.members` asks `FieldGuesser.ofObject` only at a brace, and not at a dot.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aDottedKeyGetsItsObjectsTemplate`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** In `FieldGuesser.fromTemplate`, a template for any type fits every kind of value but an object.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aTemplateForAnyTypeFitsAnObject`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as guessed.** The first element alone seems to decide the type.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aFirstArrayKeepsItsFractions`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as inferred.** `LinearPattern` gives the pattern to RE2, where `&&` and an inner `[` are plain characters. A refusal would do.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aCharacterClassThatOnlyJavaReadsIsRefused`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** Each page expands `*` by the present mapping, so the hash of terms and fields that `ScoreCursor.read` checks has changed.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aScrollOverAllFieldsOutlastsANewField`, which is expected to fail.

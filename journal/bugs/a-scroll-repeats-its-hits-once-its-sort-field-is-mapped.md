@@ -6,4 +6,4 @@
 
 **Cause, as read.** `Sorting` marks a missing value by the extreme of its type. Under the new type that is an ordinary value, which sorts before the missing ones.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aScrollRepeatsNothingOnceItsSortFieldIsMapped`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** `PartSettings.texts` does not split a string.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aWordListIsSplitAtCommas`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** The filter is parsed anew by each mapping, and nothing checks it when a field is added. In text `now` is a word, and digits sort before it.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.anEmbargoOutlastsAnEmptyFirstDate`, which is expected to fail.

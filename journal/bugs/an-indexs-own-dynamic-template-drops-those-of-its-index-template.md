@@ -6,4 +6,4 @@
 
 **Cause, as read.** `IndexTemplate.merge` replaces arrays, where `dynamic_templates` should be merged by name.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.dynamicTemplatesAreMergedByName`, which is expected to fail.

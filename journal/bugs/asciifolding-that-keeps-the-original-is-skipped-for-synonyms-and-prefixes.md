@@ -6,4 +6,4 @@
 
 **Cause, as read.** `TokenFilters.of` calls the filter `STACKING`, so `ChainAnalyzer.upTo` leaves it out instead of using its plain form.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.foldingThatKeepsTheOriginalFoldsAPrefix`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** `DateHistogram` and `RangeAggregation` pass a number to `DateMath.parse` as text. In these two places a number should always be milliseconds.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.numericBoundsOfBucketsAreMilliseconds`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** `Synonyms.read` catches a failure for each rule, and not for each member.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aLenientRuleKeepsItsSoundMembers`, which is expected to fail.

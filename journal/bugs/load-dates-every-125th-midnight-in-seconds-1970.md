@@ -6,4 +6,4 @@
 
 **Cause, as read.** `MappingFit.checkDate` passes any whole half hour of milliseconds, so that real times of early 1970 load.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.loadTakesNoRoundCountOfSecondsForMilliseconds`, which is expected to fail.

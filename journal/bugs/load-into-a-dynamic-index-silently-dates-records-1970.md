@@ -6,4 +6,4 @@
 
 **Cause, as read.** `LoadCommand.call` reads the mapping once, so `MappingFit` checks no field that the load itself adds.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.loadChecksADateFieldThatItAdds`, which is expected to fail.

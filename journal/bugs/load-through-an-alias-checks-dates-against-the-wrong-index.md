@@ -6,4 +6,4 @@
 
 **Cause, as read.** `LoadCommand.mappingOf` takes the alias's first index, and not the one that is written.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.loadChecksDatesAgainstTheWriteIndex`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** `TextQueries.prefix` makes a prefix of the last token that is left, even if the text goes on after it.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aFinishedWordIsNoPrefix`, which is expected to fail.

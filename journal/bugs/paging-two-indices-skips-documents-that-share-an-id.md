@@ -6,4 +6,4 @@
 
 **Cause, as read.** A hit's `sort` does not name its index, and `SearchPlan.of` gives every index the same exclusive bound. A page that ends between two twins loses the second.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.pagingShowsBothDocumentsOfAnId`, which is expected to fail.

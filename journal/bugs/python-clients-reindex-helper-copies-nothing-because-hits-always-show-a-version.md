@@ -6,4 +6,4 @@
 
 **Cause, as read.** `HitWriter` always writes `_version`, even for `"version": false`.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aHitShowsNoVersionUnlessAsked`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** `ValueClauses.regexp` uses the pattern as it came, where `wildcard` goes through `Analyzers.exactPattern`.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aRegexpGoesThroughTheNormalizer`, which is expected to fail.

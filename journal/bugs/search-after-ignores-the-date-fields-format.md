@@ -6,4 +6,4 @@
 
 **Cause, as read.** `Sorting.valueOf` takes five or more digits for milliseconds, and is not given the field's format.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.searchAfterReadsTheFieldsFormat`, which is expected to fail.

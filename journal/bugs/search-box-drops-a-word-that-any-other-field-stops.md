@@ -6,4 +6,4 @@
 
 **Cause, as read.** `QueryString.getFieldQuery` drops the word once `Fields.mayOmit` finds a field that omits it. That suits a required word, but no alternative or exclusion.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aSearchBoxExcludesAWordThatAnotherFieldStops`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** `QueryString` splits at whitespace in every `WordMode` but `STANDARD`, so the analyzer never sees two words together.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aSearchBoxUsesSynonymsOfSeveralWords`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** `SearchPlan.of` parses the text by each index's mapping, and `SearchBox.textWithColon` makes a phrase where the field is unknown.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aFieldFilterIsAFilterInEveryIndex`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** `ChainAnalyzer.createComponents` ends each chain with `RemoveDuplicatesTokenFilter`. It ignores position lengths, and so cuts a branch of the graph.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.synonymsMayBeginWithTheSameWord`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** `IndexTemplate.ties` tests one pattern against the other as if it were a name, and `parse` checks no characters.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.templatesThatCanTieAreRefused`, which is expected to fail.

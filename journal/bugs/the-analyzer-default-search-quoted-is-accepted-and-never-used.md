@@ -6,4 +6,4 @@
 
 **Cause, as read.** `FieldJson.read` has no default for `search_quote_analyzer`.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aPhraseUsesTheDefaultForQuotedText`, which is expected to fail.

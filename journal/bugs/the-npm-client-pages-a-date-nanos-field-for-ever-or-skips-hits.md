@@ -6,4 +6,4 @@
 
 **Cause, as read.** `Sorting.writeNumber` writes nanoseconds as a number over 2^53, which JavaScript rounds before it sends it back.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.pagingByNanosecondsSurvivesJavaScriptsRounding`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause, as read.** `Analyzers.exactForm` folds for the built-in analyzer alone, never for a chain.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.theTwoFoldedPartsFoldATerm`, which is expected to fail.

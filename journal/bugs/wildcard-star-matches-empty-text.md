@@ -6,4 +6,4 @@
 
 **Cause, as read.** `ValueQueries.wildcard` turns `*` into `Query.Exists`, which needs no term.
 
-**Test.** None yet.
+**Test.** `OpenBugsTest.aStarNeedsAWord`, which is expected to fail.
