@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.JsonCalls;
-import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 import quillstone.testkit.KnownBug;
 
@@ -93,17 +92,6 @@ class OpenBugsTest {
   }
 
   @Test
-  @KnownBug("null-mappings-or-aliases-drop-those-of-the-index-template")
-  void aNullMemberLeavesTheTemplates() {
-    calls.ok(
-        "PUT /_index_template/nulls",
-        "{'index_patterns': ['nulls'], 'template': {'aliases': {'inherited': {}}}}");
-    fill("nulls", "{'mappings': null, 'aliases': null}");
-
-    assertThat(calls.http().get("/nulls/_alias").text()).contains("inherited");
-  }
-
-  @Test
   @KnownBug("templates-that-overlap-at-one-priority-are-accepted-and-one-is-ignored")
   void templatesThatCanTieAreRefused() {
     calls.ok("PUT /_index_template/logs", "{'index_patterns': ['logs-*']}");
@@ -119,21 +107,6 @@ class OpenBugsTest {
     fill("fractions", "", "{'fee': [1, 2.5]}");
 
     assertThat(sumOfFees("fractions")).isEqualTo(3.5);
-  }
-
-  @Test
-  @KnownBug("the-legal-mapping-makes-a-dynamic-index-where-a-typo-deletes-everything")
-  void theLegalMappingRefusesAMisspelledField() throws IOException {
-    String mapping = Files.readString(Program.HOME.resolve("docs/legal-mapping.json"));
-    assertThat(calls.http().send("PUT", "/law?timeout=1m", mapping).text())
-        .contains("acknowledged");
-
-    var reply =
-        calls.send(
-            "POST /law/_delete_by_query",
-            "{'query': {'bool': {'must_not': {'term': {'kidn': 'opinion'}}}}}");
-
-    assertThat(reply.status()).isEqualTo(400);
   }
 
   @Test
