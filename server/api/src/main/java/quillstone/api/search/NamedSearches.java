@@ -49,9 +49,6 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
     Request request = turns.request();
     Supplier<CompletableFuture<Result>> onWorker =
         () -> turns.defer(timeout, () -> run(turns, timeout, selection, reader, others, present));
-    if (turns.isSocketTimeSpent()) {
-      return onWorker.get();
-    }
     var caughtUp = new AtomicBoolean();
     BiFunction<SearchPlan, Answer.Found, Result> noting =
         (plan, found) -> {

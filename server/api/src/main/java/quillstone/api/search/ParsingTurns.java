@@ -23,27 +23,18 @@ final class ParsingTurns {
   /** A search is parsed once for each index. */
   static final int MAX_INDICES_ON_SOCKET = 2;
 
-  private static final long SOCKET_NANOS = MILLISECONDS.toNanos(5);
-
   /** However short its timeout, a search gets this long to be parsed. */
   private static final long LEAST_NANOS = MILLISECONDS.toNanos(20);
 
   private final Request request;
-  private final long beganNanos;
   private CompletableFuture<?> lastTurn = CompletableFuture.completedFuture(null);
 
   ParsingTurns(Request request) {
     this.request = request;
-    beganNanos = request.clock().nanos();
   }
 
   Request request() {
     return request;
-  }
-
-  /** Whether this is a socket's thread, and the request has had its share of it. */
-  boolean isSocketTimeSpent() {
-    return request.isOnLoop() && request.clock().nanos() - beganNanos > SOCKET_NANOS;
   }
 
   /** Whether this is a socket's thread, and a search of these indices may hold it up. */

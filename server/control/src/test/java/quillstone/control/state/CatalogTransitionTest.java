@@ -115,8 +115,9 @@ class CatalogTransitionTest {
     assertThat(create("last", 1).id()).isEqualTo(1_000_004);
     apply(CollectionCommand.Rename.deleting(List.of(1_000_004)));
     settle(1_000_004, false);
-    // The record of ended lineages has a bound of its own.
-    CollectionCatalog rest = ledger.catalog().with(ledger.catalog().identities(), List.of());
+    // The records of ended lineages and of unpurged shards have bounds of their own.
+    CollectionCatalog rest =
+        ledger.catalog().with(ledger.catalog().identities(), List.of()).withRemains(List.of());
     assertThat(Codec.of(CollectionCatalog.class).encode(rest)).hasSizeLessThan(bytes + 10);
   }
 
