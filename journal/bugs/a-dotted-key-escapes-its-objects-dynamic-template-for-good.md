@@ -1,9 +1,11 @@
-# A dotted key escapes its object's dynamic template
+# A dotted key escaped its object's dynamic template
 
-**Open. Found by** an outside tester, a model. Its case is `a-dotted-key-escapes-its-objects-dynamic-template-for-good`. No fix has been tried.
+**Found by** an outside tester, a model. Its case is `a-dotted-key-escapes-its-objects-dynamic-template-for-good`.
 
-**How it shows.** A template disables objects named `sealed*`. A put of `"sealed.name"` creates the object without it, so this and all later text there is searchable.
+**How it showed.** A template disabled objects named `sealed*`. A put of `"sealed.name"` created the object without it, so this and all later text there was searchable.
 
-**Cause, as read.** `UnknownFields.members` asks `FieldGuesser.ofObject` only at a brace, and not at a dot.
+**Cause.** `UnknownFields` asked for an object's template only at a brace.
 
-**Test.** `OpenBugsTest.aDottedKeyGetsItsObjectsTemplate`, which is expected to fail.
+**Fix.** It enters each part of a dotted key as it enters a brace. Fields that were added wrongly stay until a reindex.
+
+**Test.** `PutValidatorTest`.

@@ -1,9 +1,11 @@
-# A dynamic template for objects is ignored
+# A dynamic template for objects was ignored
 
-**Open. Found by** an outside tester, a model. Its case is `a-dynamic-template-for-objects-is-ignored-so-their-text-is-searchable`. No fix has been tried.
+**Found by** an outside tester, a model. Its case is `a-dynamic-template-for-objects-is-ignored-so-their-text-is-searchable`.
 
-**How it shows.** A template that matches `sealed*` by name and sets `"enabled": false` is never applied, so the text in such an object is searchable.
+**How it showed.** A template with no `match_mapping_type` disabled objects named `sealed*`, and their text was searchable.
 
-**Cause, as read.** In `FieldGuesser.fromTemplate`, a template for any type fits every kind of value but an object.
+**Cause.** `FieldGuesser` let such a template fit every kind but an object.
 
-**Test.** `OpenBugsTest.aTemplateForAnyTypeFitsAnObject`, which is expected to fail.
+**Fix.** It fits objects too. If it defines a value, the document is then refused, as in OpenSearch. One exception keeps `{"match": "*", "mapping": {"type": "keyword"}}` working on nested documents: a template for values that also fits whatever is in the object is left for those.
+
+**Test.** `PutValidatorTest`.

@@ -1,9 +1,11 @@
-# A first value of `[1, 2.5]` loses its fraction
+# A first value of `[1, 2.5]` lost its fraction
 
-**Open. Found by** the clients' tester, a model. Its case is `a-first-array-of-whole-and-other-numbers-loses-its-fractions`. No fix has been tried.
+**Found by** the clients' tester, a model. Its case is `a-first-array-of-whole-and-other-numbers-loses-its-fractions`.
 
-**How it shows.** The new field becomes a `long`, and its sum is 3.
+**How it showed.** The new field became a `long`, and its sum was 3.
 
-**Cause, as guessed.** The first element alone seems to decide the type.
+**Cause.** The first element alone decided the type.
 
-**Test.** `OpenBugsTest.aFirstArrayKeepsItsFractions`, which is expected to fail.
+**Fix.** If the document that adds a field has a whole number in it and then another, quoted or not, the field is chosen as for a `double`. That holds across the objects of an array too. Refusing the document would have broken programs in JavaScript, which writes 1.0 as 1.
+
+**Test.** `PutValidatorTest.addsTheFieldsThatADocumentCallsFor`.

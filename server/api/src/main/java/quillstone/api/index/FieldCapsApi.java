@@ -28,6 +28,9 @@ public record FieldCapsApi(Indices indices) {
   private static final Capability OBJECT = new Capability("object", false, false);
   private static final Capability UNMAPPED = new Capability("unmapped", false, false);
 
+  /** OpenSearch has no deeper objects. Their names grow with the square of a field's. */
+  private static final int MAX_LISTED_DEPTH = 20;
+
   public List<Route> routes() {
     return List.of(
         Route.of("GET POST", "/_field_caps /{index}/_field_caps", Access.READ, this::answer)
@@ -103,6 +106,7 @@ public record FieldCapsApi(Indices indices) {
   private static List<String> parentsOf(String field) {
     return IntStream.range(0, field.length())
         .filter(end -> field.charAt(end) == '.')
+        .limit(MAX_LISTED_DEPTH)
         .mapToObj(end -> field.substring(0, end))
         .toList();
   }

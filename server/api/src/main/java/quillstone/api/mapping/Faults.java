@@ -12,9 +12,14 @@ final class Faults {
   private static final int MAX_NAMED = 100;
 
   private final Set<String> found = new LinkedHashSet<>();
+  private int more;
 
   void add(String fault) {
-    found.add(fault);
+    if (found.size() < MAX_NAMED) {
+      found.add(fault);
+    } else if (!found.contains(fault)) {
+      more++;
+    }
   }
 
   /** What the step gives or, if it refuses its input, something to go on with. */
@@ -56,8 +61,7 @@ final class Faults {
 
   void throwIfAny() {
     if (!found.isEmpty()) {
-      String named = String.join("; ", found.stream().limit(MAX_NAMED).toList());
-      int more = found.size() - MAX_NAMED;
+      String named = String.join("; ", found);
       throw new IllegalArgumentException(more > 0 ? named + "; and " + more + " more" : named);
     }
   }

@@ -1,6 +1,7 @@
 package quillstone.api.mapping;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -29,6 +30,7 @@ final class FieldGuesser {
           "strict_date_optional_time||epoch_millis",
           "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis");
   private static final Pattern WHOLE = Pattern.compile("[-+]?\\d{1,18}");
+  private static final Pattern DIGITS = Pattern.compile("[-+]?\\d+");
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?");
 
@@ -37,6 +39,7 @@ final class FieldGuesser {
 
   private static final int KEYWORD_CHARS = 256;
   private static final String OBJECT = "object";
+  private static final List<String> OBJECT_OPTIONS = List.of("properties", "enabled", "dynamic");
 
   /**
    * One of {@code dynamic_templates}.
@@ -48,7 +51,7 @@ final class FieldGuesser {
       Options named = Options.of("dynamic_templates", node);
       Options own = named.object(named.onlyOtherKey("name"));
       var _ = own.choice("match_pattern", "simple");
-      Predicate<String> names = fits(own, "match", "unmatch");
+      Predicate<String> names = patterns(own, "match", "unmatch");
       JsonNode mapping = own.requiredNode("mapping");
       var _ = Options.of("mapping", mapping);
       var template =
@@ -56,16 +59,39 @@ final class FieldGuesser {
               own.name(),
               own.choice(
                   "match_mapping_type", "*", "string", "long", "double", "boolean", "date", OBJECT),
-              fits(own, "path_match", "path_unmatch").and(path -> names.test(lastPartOf(path))),
+              patterns(own, "path_match", "path_unmatch").and(path -> names.test(lastPartOf(path))),
               mapping);
       own.finish();
       return template;
     }
 
-    private static Predicate<String> fits(Options options, String wantedKey, String unwantedKey) {
-      String wanted = options.text(wantedKey, "*");
-      String unwanted = options.text(unwantedKey, "");
-      return text -> Glob.matches(wanted, text) && !Glob.matches(unwanted, text);
+    private static Predicate<String> patterns(
+        Options options, String wantedKey, String unwantedKey) {
+      var wanted = new Glob(options.text(wantedKey, "*"));
+      var unwanted = new Glob(options.text(unwantedKey, ""));
+      return text -> wanted.matches(text) && !unwanted.matches(text);
+    }
+
+    /**
+     * One for any kind fits objects too. But one that defines a value, and fits whatever is in the
+     * object as well, is left for those values.
+     */
+    boolean fits(String path, String found) {
+      if (!kind.equals("*")) {
+        return kind.equals(found) && paths.test(path);
+      }
+      return paths.test(path)
+          && (!found.equals(OBJECT) || definesObject() || !paths.test(path + ".*"));
+    }
+
+    boolean definesObject() {
+      return mapping.path("type").asText().equals(OBJECT)
+          || OBJECT_OPTIONS.stream().anyMatch(mapping::has);
+    }
+
+    ObjectNode sample() {
+      return definitionOf(
+          "standard", !kind.equals("*") ? kind : definesObject() ? OBJECT : "string");
     }
 
     ObjectNode definitionOf(String path, String found) {
@@ -100,11 +126,7 @@ final class FieldGuesser {
   /** By each template's name, a definition that it can give. */
   Map<String, ObjectNode> samples() {
     var samples = new LinkedHashMap<String, ObjectNode>();
-    templates.forEach(
-        each ->
-            samples.put(
-                each.name,
-                each.definitionOf("standard", each.kind.equals("*") ? "string" : each.kind)));
+    templates.forEach(each -> samples.put(each.name, each.sample()));
     return samples;
   }
 
@@ -132,6 +154,30 @@ final class FieldGuesser {
         kind = WHOLE.matcher(text).matches() ? "long" : "double";
       }
     }
+    return definitionOf(path, kind, format);
+  }
+
+  /** For a field that has both whole numbers and others. */
+  ObjectNode ofFraction(String path) {
+    return definitionOf(path, "double", null);
+  }
+
+  /** Whether the value that the parser is at is taken for a whole number. */
+  boolean isWhole(JsonParser json) throws IOException {
+    return json.hasToken(JsonToken.VALUE_NUMBER_INT) || (detectsNumbers && spells(WHOLE, json));
+  }
+
+  /** Whether it is another number, quoted or not. */
+  static boolean isFraction(JsonParser json) throws IOException {
+    return json.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
+        || (spells(NUMBER, json) && !spells(DIGITS, json));
+  }
+
+  private static boolean spells(Pattern pattern, JsonParser json) throws IOException {
+    return json.getTextLength() <= MAX_DETECTED_CHARS && pattern.matcher(json.getText()).matches();
+  }
+
+  private ObjectNode definitionOf(String path, String kind, @Nullable String format) {
     ObjectNode definition = fromTemplate(path, kind);
     if (definition == null) {
       definition = JsonNodeFactory.instance.objectNode().put("type", typeOf(kind));
@@ -150,8 +196,7 @@ final class FieldGuesser {
 
   private @Nullable ObjectNode fromTemplate(String path, String kind) {
     return templates.stream()
-        .filter(each -> each.kind.equals(kind) || (each.kind.equals("*") && !kind.equals(OBJECT)))
-        .filter(each -> each.paths.test(path))
+        .filter(each -> each.fits(path, kind))
         .findFirst()
         .map(each -> each.definitionOf(path, kind))
         .orElse(null);

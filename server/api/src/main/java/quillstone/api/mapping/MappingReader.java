@@ -1,5 +1,6 @@
 package quillstone.api.mapping;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -14,11 +15,13 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.FieldRules.Dynamic;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.schema.PathSet;
 
 /**
  * Reads one mapping with its settings, or one addition to a mapping, and finds all of its faults.
@@ -31,6 +34,9 @@ final class MappingReader {
 
   /** Of {@code _meta} and the other options of the root, which every node holds. */
   private static final int MAX_OPTION_CHARS = 100_000;
+
+  /** A field's name repeats those of its objects, so a small request can spell very long ones. */
+  private static final int MAX_NAME_CHARS = 4_000_000;
 
   static final String TOO_MANY = "Limit of total fields [" + MAX_FIELDS + "] has been exceeded";
   private static final String SIMILARITY = "similarity.default.";
@@ -72,6 +78,7 @@ final class MappingReader {
   private final Options settings;
   private final AnalysisSettings analysis;
   private final boolean ignoresMalformed;
+  private long nameChars;
 
   MappingReader(Options root) {
     this.root = root;
@@ -96,6 +103,11 @@ final class MappingReader {
     objects.putAll(base.rules().objects());
     options.setAll(FieldJson.objectOf(base.rules().options()));
     base.declared().forEach(field -> earlier.put(field.name(), field));
+    nameChars =
+        Stream.of(earlier.keySet(), disabled, objects.keySet())
+            .flatMap(Set::stream)
+            .mapToLong(String::length)
+            .sum();
   }
 
   /** See {@link MappingJson#extend}. */
@@ -213,9 +225,26 @@ final class MappingReader {
     }
     for (String key : properties.otherKeys()) {
       String path = object.isEmpty() ? key : object + "." + key;
+      if (!hasRoomFor(path, properties.node(key))) {
+        return;
+      }
       unreadable.add(path);
       faults.check(() -> addProperty(Options.of(path, properties.requiredNode(key))));
     }
+  }
+
+  /** An object that only leads to its properties is not kept, and so takes no room. */
+  private boolean hasRoomFor(String name, @Nullable JsonNode definition) {
+    boolean onlyLeads =
+        definition != null
+            && definition.size() == 1
+            && definition.path("properties") instanceof ObjectNode inner
+            && !inner.isEmpty();
+    nameChars += onlyLeads ? 0 : name.length();
+    if (nameChars > MAX_NAME_CHARS) {
+      faults.add("the fields' full names may have at most " + MAX_NAME_CHARS + " characters");
+    }
+    return nameChars <= MAX_NAME_CHARS;
   }
 
   private void addProperty(Options property) {
@@ -229,9 +258,13 @@ final class MappingReader {
       addField(property, path);
       Options subFields = faults.object(property, "fields");
       for (String key : subFields.otherKeys()) {
+        String name = path + "." + key;
+        if (!hasRoomFor(name, null)) {
+          return;
+        }
         faults.check(
             () -> {
-              Options subField = Options.of(path + "." + key, subFields.requiredNode(key));
+              Options subField = Options.of(name, subFields.requiredNode(key));
               addField(subField, path);
               faults.finish(subField);
             });
@@ -294,6 +327,7 @@ final class MappingReader {
         .filter(paths::contains)
         .forEach(path -> faults.add("[" + path + "] cannot be both a field and an object"));
     var names = new HashSet<String>();
+    var nested = new PathSet(paths);
     for (Field field : all) {
       if (!Mapping.isFieldName(field.name())) {
         faults.add(
@@ -303,10 +337,9 @@ final class MappingReader {
         faults.add("field [" + field.name() + "] clashes with another of that name");
       }
       String path = field.path();
-      for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
-        if (paths.contains(path.substring(0, dot))) {
-          faults.add("field [" + path + "] clashes with [" + path.substring(0, dot) + "]");
-        }
+      String inner = nested.anyIn(path);
+      if (inner != null) {
+        faults.add("field [" + inner + "] clashes with [" + path + "]");
       }
       for (String target : field.copyTo()) {
         if (!paths.contains(target) && !unreadable.contains(target)) {

@@ -7,108 +7,184 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.lucene.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
 import quillstone.http.ApiException;
 import quillstone.model.schema.FieldRules.Dynamic;
 import quillstone.model.schema.Json;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.PathSet;
 
 /** Finds the fields of a source that a mapping lacks, and is to add or to refuse. Thread-safe. */
 final class UnknownFields {
   /** As in OpenSearch. A mapping's JSON is twice as deep, and must be readable again. */
   private static final int MAX_DEPTH = 20;
 
-  private final Mapping mapping;
+  private final Map<String, Dynamic> rules;
   private final FieldGuesser guesser;
+  private final Set<String> disabled;
   private final Set<String> leaves = new HashSet<>();
-  private final Set<String> objects = new HashSet<>();
+  private final PathSet known;
 
   UnknownFields(Mapping mapping) {
-    this.mapping = mapping;
+    rules = mapping.rules().objects();
     guesser = new FieldGuesser(FieldJson.objectOf(mapping.rules().options()));
+    disabled = new HashSet<>(mapping.disabled());
     mapping.declared().forEach(field -> leaves.add(field.path()));
-    leaves.addAll(mapping.disabled());
-    leaves.forEach(this::addObjectsAround);
-    mapping.rules().objects().keySet().forEach(path -> addObjectsAround(path + "."));
-  }
-
-  private void addObjectsAround(String path) {
-    for (int dot = path.indexOf('.'); dot > 0; dot = path.indexOf('.', dot + 1)) {
-      objects.add(path.substring(0, dot));
-    }
+    leaves.addAll(disabled);
+    known =
+        new PathSet(
+            Stream.concat(
+                    leaves.stream(),
+                    rules.keySet().stream().filter(path -> !path.isEmpty()).map(path -> path + "."))
+                .toList());
   }
 
   /** The definitions that a valid source calls for, by path. Throws if one is not allowed. */
   ObjectNode of(byte[] source) {
-    ObjectNode found = JsonNodeFactory.instance.objectNode();
     try (JsonParser json = Json.VALIDATED.createParser(source)) {
+      var walk = new Walk(json);
       json.nextToken();
-      members(json, "", found);
+      walk.members(new Parent("", 0, rules.getOrDefault("", Dynamic.FALSE)));
+      return walk.found;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return found;
   }
 
-  private void members(JsonParser json, String prefix, ObjectNode found) throws IOException {
-    while (json.nextToken() == JsonToken.FIELD_NAME) {
-      String path = prefix.isEmpty() ? json.currentName() : prefix + json.currentName();
-      json.nextToken();
-      if (!leaves.contains(path) && (objects.contains(path) || isToBeAdded(path))) {
-        value(json, path, found);
-      } else {
+  /**
+   * The root, or an object of a source.
+   *
+   * @param rule for its unknown members
+   */
+  private record Parent(String path, int depth, Dynamic rule) {
+    String pathOf(String member) {
+      return depth == 0 ? member : path + "." + member;
+    }
+  }
+
+  private final class Walk {
+    private final JsonParser json;
+    private final ObjectNode found = JsonNodeFactory.instance.objectNode();
+
+    /** Those of the found fields that were chosen for a whole number. */
+    private final Set<String> whole = new HashSet<>();
+
+    Walk(JsonParser json) {
+      this.json = json;
+    }
+
+    void members(Parent parent) throws IOException {
+      while (json.nextToken() == JsonToken.FIELD_NAME) {
+        String key = json.currentName();
+        json.nextToken();
+        if (!leaves.contains(parent.pathOf(key))) {
+          member(parent, key);
+        }
         json.skipChildren();
+      }
+    }
+
+    /** A dotted key is read as the objects that it stands for. */
+    private void member(Parent outermost, String key) throws IOException {
+      String rest = key;
+      Parent parent = outermost;
+      while (parent != null) {
+        int dot = rest.indexOf('.');
+        String name = dot < 0 ? rest : rest.substring(0, dot);
+        String path = parent.pathOf(name);
+        if (disabled.contains(path) || (!isKnown(path) && !isToBeAdded(parent, name, rest))) {
+          return;
+        }
+        if (dot < 0) {
+          value(parent, path);
+          return;
+        }
+        parent = enter(parent, path);
+        rest = rest.substring(dot + 1);
+      }
+    }
+
+    private void value(Parent parent, String path) throws IOException {
+      JsonToken token = json.currentToken();
+      if (token == JsonToken.START_ARRAY) {
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+          value(parent, path);
+          json.skipChildren();
+        }
+      } else if (token == JsonToken.START_OBJECT) {
+        if (enter(parent, path) instanceof Parent inner) {
+          members(inner);
+        }
+      } else if (token != JsonToken.VALUE_NULL) {
+        scalar(parent, path);
+      }
+    }
+
+    /** The first value decides, unless it is a whole number and a later one has a fraction. */
+    private void scalar(Parent parent, String path) throws IOException {
+      if (!found.has(path)) {
+        requireDepth(parent, path);
+        add(path, guesser.ofValue(path, json));
+        if (guesser.isWhole(json)) {
+          whole.add(path);
+        }
+      } else if (whole.contains(path) && FieldGuesser.isFraction(json)) {
+        whole.remove(path);
+        add(path, guesser.ofFraction(path));
+      }
+    }
+
+    /** Null if a template defines the object. Its members wait until the mapping has that. */
+    private @Nullable Parent enter(Parent parent, String path) {
+      if (found.has(path)) {
+        return null;
+      }
+      if (!isKnown(path)) {
+        requireDepth(parent, path);
+        ObjectNode definition = guesser.ofObject(path);
+        if (definition != null) {
+          add(path, definition);
+          return null;
+        }
+      }
+      Dynamic own = rules.getOrDefault(path, Dynamic.INHERITED);
+      return new Parent(path, parent.depth + 1, own == Dynamic.INHERITED ? parent.rule : own);
+    }
+
+    private void add(String path, ObjectNode definition) {
+      if (found.set(path, definition).size() > MappingReader.MAX_FIELDS) {
+        throw ApiException.badRequest(MappingReader.TOO_MANY);
       }
     }
   }
 
-  private boolean isToBeAdded(String path) {
-    Dynamic rule = mapping.disables(path) ? Dynamic.FALSE : mapping.rules().at(path);
-    if (rule == Dynamic.STRICT) {
-      int dot = path.lastIndexOf('.');
+  private boolean isKnown(String path) {
+    return known.anyIn(path) != null || leaves.contains(path);
+  }
+
+  /** For an unknown name, which is the key or its first part. */
+  private static boolean isToBeAdded(Parent parent, String name, String key) {
+    if (parent.rule == Dynamic.STRICT) {
       throw new ApiException(
           400,
           UnmappedFields.IN_PUT,
           "mapping set to strict, dynamic introduction of [%s] within [%s] is not allowed"
-              .formatted(path.substring(dot + 1), dot < 0 ? "_doc" : path.substring(0, dot)));
+              .formatted(name, parent.depth == 0 ? "_doc" : parent.path));
     }
-    return rule == Dynamic.TRUE && Mapping.isFieldName(path) && UnicodeUtil.validUTF16String(path);
+    // A short name stands for the parent's, which has been checked.
+    return parent.rule == Dynamic.TRUE
+        && Mapping.isFieldName(parent.depth == 0 ? key : "parent." + key)
+        && UnicodeUtil.validUTF16String(key);
   }
 
-  private void value(JsonParser json, String path, ObjectNode found) throws IOException {
-    JsonToken token = json.currentToken();
-    if (token == JsonToken.START_ARRAY) {
-      while (json.nextToken() != JsonToken.END_ARRAY) {
-        value(json, path, found);
-      }
-    } else if (token == JsonToken.VALUE_NULL || found.has(path)) {
-      json.skipChildren();
-    } else if (token != JsonToken.START_OBJECT) {
-      add(path, guesser.ofValue(path, json), found);
-    } else {
-      object(json, path, found);
-    }
-  }
-
-  private void object(JsonParser json, String path, ObjectNode found) throws IOException {
-    ObjectNode definition = objects.contains(path) ? null : guesser.ofObject(path);
-    if (definition != null) {
-      // Its members are looked at once the mapping has its rules.
-      add(path, definition, found);
-      json.skipChildren();
-    } else {
-      members(json, path + ".", found);
-    }
-  }
-
-  private static void add(String path, ObjectNode definition, ObjectNode found) {
-    if (path.chars().filter(c -> c == '.').count() >= MAX_DEPTH) {
+  private static void requireDepth(Parent parent, String path) {
+    if (parent.depth >= MAX_DEPTH) {
       throw ApiException.badRequest(
           "Limit of mapping depth [%d] has been exceeded by [%s]".formatted(MAX_DEPTH, path));
-    }
-    if (found.set(path, definition).size() > MappingReader.MAX_FIELDS) {
-      throw ApiException.badRequest(MappingReader.TOO_MANY);
     }
   }
 }

@@ -47,11 +47,7 @@ final class HitFields {
     this.shown = shown;
     filter = new SourceFilter(shown.includes(), shown.excludes());
     parser = new SourceParser(mapping, formats::containsKey);
-    valuePaths =
-        mapping.fieldsByPath().entrySet().stream()
-            .filter(path -> path.getValue().stream().anyMatch(formats::containsKey))
-            .map(Map.Entry::getKey)
-            .toList();
+    valuePaths = List.copyOf(mapping.fieldsByPath(formats::containsKey).keySet());
   }
 
   /** Null if the search asks for none. */

@@ -32,6 +32,13 @@ class PutValidatorTest {
           {'dynamic_templates':[{'t':{'match':'*_id','mapping':{'type':'keyword'}}}]} | {'a':{'b_id':1,'c':1}} | a.b_id:KEYWORD a.c:LONG
           {'dynamic_templates':[{'t':{'match_mapping_type':'object','mapping':{'enabled':false}}}]} | {'a':{'b':1},'c':1} | c:LONG
           {'dynamic_templates':[{'t':{'match_mapping_type':'object','mapping':{}}}]} | {'a':{'b':{'c':1}}} | a.b.c:LONG
+          {'dynamic_templates':[{'t':{'match':'s*','mapping':{'type':'object','enabled':false}}}]} | {'s1':{'b':1},'s2':[{'b':1}],'s3':1,'c':1} | c:LONG
+          {'dynamic_templates':[{'t':{'match':'s*','mapping':{'enabled':false}}}]} | {'s1.b':1,'a.s2.b.c':1,'a':{'s3.b':[1],'d.s4':{'b':1}},'c':1} | c:LONG
+          {'dynamic_templates':[{'t':{'match':'a','mapping':{'properties':{'v':{'type':'double'}}}}}]} | {'a.v':1,'a.w':1} | a.v:DOUBLE a.w:LONG
+          {'dynamic_templates':[{'t':{'match_mapping_type':'object','mapping':{'dynamic':false}}}]} | {'a.b':1,'c':1} | c:LONG
+          {'dynamic_templates':[{'t':{'path_match':'a.*','mapping':{'type':'keyword'}}}]} | {'a':{'b':{'c':1},'d.e':1}} | a.b.c:KEYWORD a.d.e:KEYWORD
+          {} | {'a':[1,2.5,3],'b':[{'c':1},{'c':[2.5]}],'d':{'e':1},'d.e':'2.5','f':[1,'2',1234567890123456789]} | a:DOUBLE b.c:DOUBLE d.e:DOUBLE f:LONG
+          {'numeric_detection':true} | {'a':['7','7.5']} | a:DOUBLE
           """)
   void addsTheFieldsThatADocumentCallsFor(String json, String source, String fields) {
     Mapping before = mapping(json);
@@ -59,6 +66,10 @@ class PutValidatorTest {
           {'properties':{'a':{'type':'text'}}} | {'a.b':1} | clashes
           {'dynamic_templates':[{'t':{'mapping':{'type':'object'}}}]} | {'a':1} | cannot be mapped
           {} | {'a.b.c.d.e.f.g.h.i.j.k.l.m.n.o.p.q.r.s.t.u':1} | depth [20]
+          {'dynamic_templates':[{'t':{'match':'a','mapping':{'dynamic':'strict'}}}]} | {'a.b':1} | of [b] within [a]
+          {'dynamic_templates':[{'t':{'match':'a','mapping':{'type':'text','index':false}}}]} | {'a':{'b':'x'}} | takes a value
+          {'dynamic_templates':[{'t':{'match':'a','mapping':{'type':'text','index':false}}}]} | {'a.b':'x'} | clashes
+          {} | {'a':1,'a.b':1} | clashes
           """)
   void refusesADocumentWithTheCause(String json, String source, String cause) {
     Mapping mapping = mapping(json);

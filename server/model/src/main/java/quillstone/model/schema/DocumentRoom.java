@@ -30,6 +30,9 @@ public final class DocumentRoom {
   /** 32 MiB of prose has under six million. */
   static final int MAX_WORDS = 12_000_000;
 
+  /** Nulls and values that are not indexed count too. 32 MiB of JSON has half as many values. */
+  private static final int MAX_READINGS = 32 << 20;
+
   // What analysis, the write buffer and its flush hold at most, times 2.5: a node indexes one large
   // document at a time, and that may take two fifths of its heap.
   private static final int HEAP_PER_CHAR = 5;
@@ -65,6 +68,17 @@ public final class DocumentRoom {
   private static final class Chars implements SourceParser.Sink {
     long count;
     boolean anyCustom;
+    private long readings;
+
+    @Override
+    public void offered(int fields) {
+      readings += fields;
+      if (readings > MAX_READINGS) {
+        throw new InvalidValueException(
+            "a document may have at most %d values, counted once for each field that reads them"
+                .formatted(MAX_READINGS));
+      }
+    }
 
     @Override
     public void text(Field field, String value) {

@@ -40,13 +40,14 @@ public record FieldRules(Map<String, Dynamic> objects, String options, boolean i
 
   /** The rule for an unknown field of this path, which is never {@link Dynamic#INHERITED}. */
   public Dynamic at(String path) {
-    for (int dot = path.lastIndexOf('.'); dot > 0; dot = path.lastIndexOf('.', dot - 1)) {
-      Dynamic own = objects.getOrDefault(path.substring(0, dot), Dynamic.INHERITED);
-      if (own != Dynamic.INHERITED) {
-        return own;
+    Dynamic rule = objects.getOrDefault("", Dynamic.FALSE);
+    // They are sorted, so an object comes after those around it.
+    for (var object : objects.entrySet()) {
+      if (object.getValue() != Dynamic.INHERITED && PathSet.isIn(path, object.getKey())) {
+        rule = object.getValue();
       }
     }
-    return objects.getOrDefault("", Dynamic.FALSE);
+    return rule;
   }
 
   /** Whether an unknown field is anywhere more than stored. */

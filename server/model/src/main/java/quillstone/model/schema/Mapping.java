@@ -377,16 +377,29 @@ public record Mapping(
 
   /** For each path of a source, the fields that take its values: its own, and its copies. */
   public Map<String, List<Field>> fieldsByPath() {
-    Map<String, List<Field>> own = declared().stream().collect(groupingBy(Field::path));
-    var all = new HashMap<String, List<Field>>();
-    own.forEach(
-        (path, owners) -> {
-          Stream<Field> copies =
-              owners.stream()
-                  .flatMap(field -> field.copyTo().stream())
-                  .flatMap(target -> own.getOrDefault(target, List.of()).stream());
-          all.put(path, Stream.concat(owners.stream(), copies).toList());
-        });
+    return fieldsByPath(_ -> true);
+  }
+
+  /**
+   * The same for some of the fields, less the paths that feed none of them. The paths that copy to
+   * one target share the list of its fields, so this takes no more heap than the mapping.
+   */
+  public Map<String, List<Field>> fieldsByPath(Predicate<Field> wanted) {
+    List<Field> declared = declared();
+    Map<String, List<Field>> own =
+        declared.stream().filter(wanted).collect(groupingBy(Field::path));
+    var all = new HashMap<>(own);
+    for (Field field : declared) {
+      if (!field.copyTo().isEmpty()) {
+        all.put(
+            field.path(),
+            JoinedList.of(
+                Stream.concat(Stream.of(field.path()), field.copyTo().stream())
+                    .map(path -> own.getOrDefault(path, List.of()))
+                    .toList()));
+      }
+    }
+    all.values().removeIf(List::isEmpty);
     return all;
   }
 
@@ -400,12 +413,12 @@ public record Mapping(
     return rules().at(name) == FieldRules.Dynamic.TRUE
         && isFieldName(name.replace('*', 'x'))
         && Stream.concat(fields.stream(), unindexed.stream())
-            .noneMatch(field -> (name + ".").startsWith(field.path() + "."));
+            .noneMatch(field -> name.equals(field.path()) || PathSet.isIn(name, field.path()));
   }
 
   /** Whether this is, or is inside, an object that is declared and not indexed. */
   public boolean disables(String name) {
-    return disabled.stream().anyMatch(path -> (name + ".").startsWith(path + "."));
+    return disabled.stream().anyMatch(path -> name.equals(path) || PathSet.isIn(name, path));
   }
 
   /** The field's place in the mapping, or -1. */

@@ -12,11 +12,8 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
@@ -48,11 +45,14 @@ public final class SourceParser {
 
     /** One value of any other field, in the form that the mapping indexes. */
     void number(Field field, long value);
+
+    /** So many fields are about to look at one value, whether or not they will index it. */
+    default void offered(int fields) {}
   }
 
   private final Mapping mapping;
-  private final Map<String, List<Field>> fieldsByPath = new HashMap<>();
-  private final Set<String> objectPaths = new HashSet<>();
+  private final Map<String, List<Field>> fieldsByPath;
+  private final PathSet paths;
 
   public SourceParser(Mapping mapping) {
     this(mapping, _ -> true);
@@ -61,18 +61,8 @@ public final class SourceParser {
   /** A parser that looks at only some of the fields. */
   public SourceParser(Mapping mapping, Predicate<Field> wanted) {
     this.mapping = mapping;
-    mapping
-        .fieldsByPath()
-        .forEach((path, fields) -> add(path, fields.stream().filter(wanted).toList()));
-  }
-
-  private void add(String path, List<Field> fields) {
-    if (!fields.isEmpty()) {
-      fieldsByPath.put(path, fields);
-      for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
-        objectPaths.add(path.substring(0, dot));
-      }
-    }
+    fieldsByPath = mapping.fieldsByPath(wanted);
+    paths = new PathSet(fieldsByPath.keySet());
   }
 
   /** Throws {@link InvalidValueException} unless the field can index what stands for its nulls. */
@@ -147,7 +137,7 @@ public final class SourceParser {
         String path = prefix.isEmpty() ? json.currentName() : prefix + json.currentName();
         json.nextToken();
         List<Field> fields = fieldsByPath.getOrDefault(path, List.of());
-        if (fields.isEmpty() && !objectPaths.contains(path)) {
+        if (fields.isEmpty() && paths.anyIn(path) == null) {
           json.skipChildren();
         } else {
           value(path, fields);
@@ -162,7 +152,10 @@ public final class SourceParser {
         while (json.nextToken() != JsonToken.END_ARRAY) {
           value(path, fields);
         }
-      } else if (token == JsonToken.START_OBJECT) {
+        return;
+      }
+      sink.offered(fields.size());
+      if (token == JsonToken.START_OBJECT) {
         if (fields.isEmpty()) {
           object(path + ".");
         } else if (lenient || fields.stream().allMatch(Field::ignoreMalformed)) {
