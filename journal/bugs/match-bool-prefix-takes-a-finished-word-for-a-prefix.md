@@ -1,9 +1,9 @@
 # `match_bool_prefix` takes a finished word for a prefix
 
-**Open. Found by** an outside tester, a model. Its case is `match-bool-prefix-takes-a-finished-word-for-a-prefix`. No fix has been tried.
+**Found by** an outside tester, a model (case `match-bool-prefix-takes-a-finished-word-for-a-prefix`). `war in` found "Warrant".
 
-**How it shows.** In an `english` field, `war in` finds "Warrant issued". So does `war` with a space after it.
+**Cause.** The last term that the analyzer left became a prefix, whatever followed it.
 
-**Cause, as read.** `TextQueries.prefix` makes a prefix of the last token that is left, even if the text goes on after it.
+**Fix.** `TextQueries.wordsSoFar` makes a prefix only of a term that ends where the text does.
 
-**Test.** `OpenBugsTest.aFinishedWordIsNoPrefix`, which is expected to fail.
+**Test.** `QueryTermsTest.aFinishedWordIsNoPrefix`.

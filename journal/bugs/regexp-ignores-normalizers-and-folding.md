@@ -1,9 +1,9 @@
 # A `regexp` ignores normalizers and folding
 
-**Open. Found by** an outside tester, a model. Its case is `regexp-ignores-normalizers-and-folding`. No fix has been tried.
+**Found by** an outside tester, a model (case `regexp-ignores-normalizers-and-folding`). `Juvenile.*` missed a keyword with the normalizer `lowercase`.
 
-**How it shows.** On a keyword with the `lowercase` normalizer, `Juvenile.*` misses "Juvenile Court", and so excludes nothing under `must_not`. `folded` text fails alike.
+**Cause.** The pattern went to the shards as it came. Only in a query string on a text was it normalized, and there as a whole, which turned `\D` into `\d`.
 
-**Cause, as read.** `ValueClauses.regexp` uses the pattern as it came, where `wildcard` goes through `Analyzers.exactPattern`.
+**Fix.** `RegexpSpelling` puts the literal runs through the field's `TermSpelling`, and gives each class the forms of its members. `trim` and `reverse` are left out, since a run may be the middle of a value.
 
-**Test.** `OpenBugsTest.aRegexpGoesThroughTheNormalizer`, which is expected to fail.
+**Test.** `QueryTermsTest.aRegexpGoesThroughTheNormalizer` and `everyWayOfFoldingFoldsEveryQuery`.

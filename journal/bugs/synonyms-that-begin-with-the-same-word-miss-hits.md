@@ -1,9 +1,9 @@
 # Synonyms that begin with the same word miss hits
 
-**Open. Found by** an outside tester, a model. Its case is `synonyms-that-begin-with-the-same-word-miss-hits`. No fix has been tried.
+**Found by** an outside tester, a model (case `synonyms-that-begin-with-the-same-word-miss-hits`). With the rule `scotus, supreme court, supreme bench`, "supreme court" missed its own text.
 
-**How it shows.** With `scotus, supreme court, supreme bench` in the search analyzer, "supreme court" misses "the supreme court ruled".
+**Cause.** Every chain ended in Lucene's filter of duplicates, which ignores where a term ends, and so cut a branch of the graph.
 
-**Cause, as read.** `ChainAnalyzer.createComponents` ends each chain with `RemoveDuplicatesTokenFilter`. It ignores position lengths, and so cuts a branch of the graph.
+**Fix.** Queries end their chain in `DistinctEdges`, which compares the end too. Indexing keeps the old filter: an index stores no ends, and its terms must not change.
 
-**Test.** `OpenBugsTest.synonymsMayBeginWithTheSameWord`, which is expected to fail.
+**Test.** `QueryTermsTest.synonymsMayBeginWithTheSameWord`.

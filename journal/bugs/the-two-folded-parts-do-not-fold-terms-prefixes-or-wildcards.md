@@ -1,9 +1,9 @@
 # The two `folded` parts do not fold terms, prefixes or wildcards
 
-**Open. Found by** an outside tester, a model. Its case is `the-two-folded-parts-do-not-fold-terms-prefixes-or-wildcards`. No fix has been tried.
+**Found by** an outside tester, a model (case `the-two-folded-parts-do-not-fold-terms-prefixes-or-wildcards`). Under the legal mapping, `term` `Miranda` found nothing.
 
-**How it shows.** With an analyzer built of both parts, as in the manual, the `term` `Miranda` finds nothing. The analyzer `folded` finds it.
+**Cause.** Queries were folded only if the field named the built-in analyzer. An analyzer defined with `"type": "folded"` had the same fault.
 
-**Cause, as read.** `Analyzers.exactForm` folds for the built-in analyzer alone, never for a chain.
+**Fix.** `TermSpelling` spells every term, prefix, pattern, fuzzy word and bound, and goes by the analyzer that is built. Of a chain it takes the two folded parts and the filters of case. Taking all filters of letters was rejected: a `mapping` or `german_normalization` may change a term that is already in its indexed form. It also escapes what comes out, since a normalizer could turn a letter into a wildcard, and skipped an escaped star.
 
-**Test.** `OpenBugsTest.theTwoFoldedPartsFoldATerm`, which is expected to fail.
+**Test.** `QueryTermsTest.everyWayOfFoldingFoldsEveryQuery`.

@@ -1,9 +1,9 @@
 # The wildcard `*` matches text that has no word
 
-**Open. Found by** an outside tester, a model. Its case is `wildcard-star-matches-empty-text`. No fix has been tried.
+**Found by** an outside tester, a model (case `wildcard-star-matches-empty-text`). `wildcard: *` and an empty `prefix` matched a text with no word.
 
-**How it shows.** `exists` without `wildcard: *`, the usual search for empty text, finds nothing. An empty `prefix` acts alike.
+**Cause.** The pattern was turned into `exists`.
 
-**Cause, as read.** `ValueQueries.wildcard` turns `*` into `Query.Exists`, which needs no term.
+**Fix.** Only a keyword's is. On a text it now reads the field's terms, as `?*` does, and costs as much. `field:*` in a query string still means `exists`.
 
-**Test.** `OpenBugsTest.aStarNeedsAWord`, which is expected to fail.
+**Test.** `QueryTermsTest.aStarNeedsAWord`.

@@ -124,7 +124,7 @@ record ConnectorRules(Context context, Fields searched, Field field) {
   private Query pattern(String word) {
     Matcher matcher = PATTERN.matcher(word);
     return matcher.matches() && matcher.group(1) != null
-        ? ValueQueries.wildcard(field, TextQueries.normalize(field, word))
+        ? TextQueries.wildcard(field, word)
         : context.text().typedPrefix(field, word.substring(0, word.length() - 1));
   }
 

@@ -54,11 +54,9 @@ record IntervalRules(Context context, Field field) {
     // A pattern stands for every term that fits.
     var _ = body.node("max_expansions");
     return switch (kind) {
-      case "prefix" ->
-          ValueQueries.prefix(field, TextQueries.normalize(field, body.required("prefix")));
-      case "wildcard" ->
-          ValueQueries.wildcard(field, TextQueries.normalize(field, body.required("pattern")));
-      case "regexp" -> RegularExpressions.query(context, field, body.required("pattern"), body);
+      case "prefix" -> TextQueries.startingWith(field, body.required("prefix"));
+      case "wildcard" -> TextQueries.wildcard(field, body.required("pattern"));
+      case "regexp" -> RegularExpressions.typed(context, field, body.required("pattern"), body);
       case "fuzzy" ->
           TextQueries.fuzzy(
               field,

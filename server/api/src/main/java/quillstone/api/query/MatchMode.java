@@ -78,12 +78,7 @@ record MatchMode(
         switch (type) {
           case BEST_FIELDS, MOST_FIELDS, CROSS_FIELDS ->
               loosened(field, texts.words(field, text, all, dates));
-          case BOOL_PREFIX ->
-              loosened(
-                  field,
-                  field.type().isTextual()
-                      ? texts.prefix(field, text, true, all)
-                      : texts.words(field, text, all, dates));
+          case BOOL_PREFIX -> loosened(field, texts.wordsSoFar(field, text, all, dates));
           case PHRASE -> texts.phrase(field, text, slop, dates);
           case PHRASE_PREFIX -> openPhrase(field, text);
         };

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
@@ -131,10 +132,10 @@ final class MoreLikeThis {
 
   private TellingTerms inDocuments(Field field) {
     var terms = new TellingTerms(rules, List.of(field.name()));
-    Set<String> skipped = dislikedIn(field);
+    Predicate<String> counts = countsIn(field);
     for (LikedDocument document : liked.documents) {
       for (var word : document.frequencies(field.name(), context.expansion()).entrySet()) {
-        if (!skipped.contains(word.getKey())) {
+        if (counts.test(word.getKey())) {
           terms.add(word.getKey(), word.getValue());
         }
       }
@@ -144,13 +145,18 @@ final class MoreLikeThis {
 
   private TellingTerms inTexts() {
     var terms = new TellingTerms(rules, fields.stream().map(Field::name).toList());
-    Set<String> skipped = dislikedIn(fields.getFirst());
+    Predicate<String> counts = countsIn(fields.getFirst());
     for (String text : liked.texts) {
-      wordsOf(text).stream()
-          .filter(word -> !skipped.contains(word))
-          .forEach(word -> terms.add(word, 1));
+      wordsOf(text).stream().filter(counts).forEach(word -> terms.add(word, 1));
     }
     return terms;
+  }
+
+  /** Whether a term is neither disliked nor a stop word. */
+  private Predicate<String> countsIn(Field field) {
+    Set<String> unwanted = dislikedIn(field);
+    Set<String> stopped = rules.stopWords().in(field, context.expansion());
+    return word -> !unwanted.contains(word) && !stopped.contains(word);
   }
 
   private Set<String> dislikedIn(Field field) {

@@ -63,7 +63,7 @@ final class ProximityRules {
       case Query.Bool any -> anyOf(each(field, any.should()));
       case Query.DisMax any -> anyOf(each(field, any.clauses()));
       case Query.ConstantScore(Query inner) -> of(field, inner);
-      case Query.Exists _ ->
+      case Query.Wildcard any when any.pattern().equals("*") ->
           throw ApiException.badRequest("a proximity query cannot look for any word at all");
       case Query.MatchNone _ -> nothing(field);
       default -> new Word(words);

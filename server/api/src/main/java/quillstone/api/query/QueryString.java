@@ -270,7 +270,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
           pattern.length(),
           each ->
               !typed || each.type() != Mapping.Type.TEXT
-                  ? ValueQueries.wildcard(each, TextQueries.normalize(each, pattern))
+                  ? TextQueries.wildcard(each, pattern)
                   : isPrefix
                       ? context
                           .text()
@@ -306,9 +306,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     return best(
         fieldsOf(name),
         text.length(),
-        each ->
-            RegularExpressions.query(
-                context, each, TextQueries.normalize(each, text), Options.empty("query_string")));
+        each -> RegularExpressions.typed(context, each, text, Options.empty("query_string")));
   }
 
   @Override

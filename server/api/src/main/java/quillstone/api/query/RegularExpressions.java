@@ -14,6 +14,7 @@ import quillstone.http.ApiException;
 import quillstone.http.Values;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.schema.TermSpelling;
 import quillstone.model.search.LuceneLeaves;
 import quillstone.model.search.Query;
 
@@ -40,21 +41,44 @@ public final class RegularExpressions {
 
   private final Map<Spelling, Automaton> known = new HashMap<>();
   private final Set<Spelling> inQueries = new HashSet<>();
+  private final Map<Map.Entry<TermSpelling, String>, String> respelled = new HashMap<>();
   private double work;
 
   static Query query(Context context, Field field, String pattern, Values options) {
+    return query(context, field, TermSpelling.exact(field), pattern, options);
+  }
+
+  /** The same in a query string or in intervals, where it takes a text's letter case. */
+  static Query typed(Context context, Field field, String pattern, Values options) {
+    return query(context, field, TermSpelling.typed(field), pattern, options);
+  }
+
+  private static Query query(
+      Context context, Field field, TermSpelling terms, String given, Values options) {
     if (!field.type().isTextual() || field.equals(Fields.ID)) {
       throw new InvalidValueException("regular expressions need a text or keyword field");
     }
     int syntax = options.count("flags_value", syntaxOf(options), Integer.MAX_VALUE) & RegExp.ALL;
     int match = options.flag("case_insensitive", false) ? RegExp.CASE_INSENSITIVE : 0;
 
-    context.expansion().countRegexp(syntax + " " + match + " " + pattern);
-    context
-        .regexps()
-        .checkForShards(
-            "the pattern for field [" + field.name() + "]", new Spelling(pattern, syntax, match));
+    String place = "the pattern for field [" + field.name() + "]";
+    String pattern = context.regexps().respelled(place, terms.inside(), given);
+    context.expansion().countRegexp(syntax + " " + match + " " + given);
+    context.regexps().checkForShards(place, new Spelling(pattern, syntax, match));
     return new Query.Regexp(field.name(), pattern, syntax, match);
+  }
+
+  private synchronized String respelled(String place, TermSpelling terms, String pattern) {
+    if (terms.equals(TermSpelling.UNCHANGED) || pattern.length() > MAX_PATTERN_CHARS) {
+      return pattern;
+    }
+    var spelling =
+        new RegexpSpelling(
+            piece -> {
+              spend(place, 1);
+              return terms.term(piece);
+            });
+    return respelled.computeIfAbsent(Map.entry(terms, pattern), _ -> spelling.of(pattern));
   }
 
   private synchronized void checkForShards(String place, Spelling pattern) {

@@ -72,8 +72,8 @@ final class SearchBox {
   private static final Pattern SPACE = pattern("\\s");
   private static final Pattern SIGNS_ONLY = pattern("[^\\p{L}\\p{N}]*+");
   private static final Pattern SIGN = pattern("(?:\\\\(?=[^\\p{L}\\p{N}]))?([^\\p{L}\\p{N}])");
-  private static final Pattern FUZZY = pattern("\\p{L}++~\\d?");
-  private static final Pattern FUZZY_VALUE = pattern("[^~]*+(?<=[\\p{L}\\p{N}])~[0-9.]*+");
+  private static final Pattern FUZZY = pattern("\\p{L}[\\p{L}\\p{M}]*+~\\d?");
+  private static final Pattern FUZZY_VALUE = pattern("[^~]*+(?<=[\\p{L}\\p{M}\\p{N}])~[0-9.]*+");
 
   /**
    * A word with a wildcard between its letters, and then the signs of a sentence. No URL is one.

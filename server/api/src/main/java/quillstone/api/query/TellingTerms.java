@@ -2,15 +2,17 @@ package quillstone.api.query;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.similarities.ClassicSimilarity;
 import org.apache.lucene.util.PriorityQueue;
 import quillstone.api.input.Options;
+import quillstone.model.schema.Mapping.Field;
+import quillstone.model.schema.TermSpelling;
 import quillstone.model.search.Query;
 
 /** Chooses the words that say most about some texts: those frequent there and rare elsewhere. */
@@ -25,7 +27,7 @@ final class TellingTerms {
       long maxHolders,
       int minLength,
       int maxLength,
-      Set<String> stopWords,
+      StopWords stopWords,
       float boost) {
     static Rules of(Options options) {
       int maxLength = options.count("max_word_length", 0, Integer.MAX_VALUE);
@@ -36,12 +38,31 @@ final class TellingTerms {
           options.number("max_doc_freq", Long.MAX_VALUE, 0, Long.MAX_VALUE),
           options.count("min_word_length", 0, Integer.MAX_VALUE),
           maxLength == 0 ? Integer.MAX_VALUE : maxLength,
-          new HashSet<>(options.texts("stop_words")),
+          new StopWords(options.texts("stop_words")),
           options.real("boost_terms", 0, Queries.MAX_BOOST));
     }
 
     boolean admits(String word) {
-      return word.length() >= minLength && word.length() <= maxLength && !stopWords.contains(word);
+      return word.length() >= minLength && word.length() <= maxLength;
+    }
+  }
+
+  /** Terms that are never chosen. Each field spells them as it does those of {@code terms}. */
+  static final class StopWords {
+    private final List<String> given;
+    private final Map<TermSpelling, Set<String>> spelled = new HashMap<>();
+
+    private StopWords(List<String> given) {
+      this.given = given;
+    }
+
+    Set<String> in(Field field, FieldExpansion expansion) {
+      return spelled.computeIfAbsent(
+          TermSpelling.exact(field),
+          spelling -> {
+            expansion.count(1, given.stream().mapToInt(String::length).sum());
+            return given.stream().map(spelling::term).collect(Collectors.toSet());
+          });
     }
   }
 

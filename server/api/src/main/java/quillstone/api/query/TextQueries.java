@@ -16,6 +16,7 @@ import quillstone.model.schema.Analyzers.Token;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.schema.TermSpelling;
 import quillstone.model.search.ProximityRule;
 import quillstone.model.search.Query;
 
@@ -66,7 +67,7 @@ final class TextQueries {
    */
   @Nullable Query prefix(Field field, String text, boolean analyze, boolean all) {
     if (!analyze || field.type() != Mapping.Type.TEXT) {
-      return ValueQueries.prefix(field, normalize(field, text));
+      return startingWith(field, text);
     }
     List<List<Token>> parts = TermGraph.parts(tokens(field, Analyzers.ofQueries(field), text));
     if (parts.isEmpty()) {
@@ -85,6 +86,21 @@ final class TextQueries {
     return Queries.joined(clauses, all);
   }
 
+  /** The words of a text that is being typed, of which the last may be unfinished. */
+  @Nullable Query wordsSoFar(Field field, String text, boolean all, DateMath dates) {
+    if (field.type() != Mapping.Type.TEXT) {
+      return field.type().isTextual() ? startingWith(field, text) : words(field, text, all, dates);
+    }
+    // This stops at too many terms, before all of a long text is read.
+    int before = termsLeft;
+    Query finished = words(field, text, all, dates);
+    if (finished == null || !Analyzers.endsInOpenWord(field, text)) {
+      return finished;
+    }
+    termsLeft = before;
+    return prefix(field, text, true, all);
+  }
+
   /**
    * What a person means by a prefix: the words before its last, and one that starts as that does.
    * The last may also be whole, and then be indexed without its ending or the signs after it.
@@ -94,7 +110,7 @@ final class TextQueries {
       return ValueQueries.prefix(field, text);
     }
     int start = Analyzers.lastWordStart(field, text);
-    String last = normalize(field, text.substring(start));
+    String last = TermSpelling.typed(field).term(text.substring(start));
     List<Query> clauses = terms(field, text.substring(0, start));
     List<Query> endings = terms(field, text.substring(start));
     endings.remove(new Query.Term(field.name(), last));
@@ -109,12 +125,13 @@ final class TextQueries {
    * @param pattern has a backslash before each sign that is text
    */
   @Nullable Query typedPattern(Field field, String pattern) {
-    String plain = ESCAPED_WILDCARD.matcher(pattern).replaceAll(" ").replace("\\", "");
+    String folded = TermSpelling.exact(field).pattern(pattern);
+    String plain = ESCAPED_WILDCARD.matcher(folded).replaceAll(" ");
     var clauses = new ArrayList<Query>();
-    for (Matcher words = PATTERN_WORD.matcher(Analyzers.exactForm(field, plain)); words.find(); ) {
+    for (Matcher words = PATTERN_WORD.matcher(plain); words.find(); ) {
       String word = words.group();
       if (word.contains("*") || word.contains("?")) {
-        clauses.add(ValueQueries.wildcard(field, normalize(field, word)));
+        clauses.add(wildcard(field, word));
       } else {
         clauses.addAll(terms(field, word));
       }
@@ -140,12 +157,17 @@ final class TextQueries {
   /** The terms near a word of a query string, which is neither cut nor stemmed. */
   static Query fuzzy(Field field, String word, Fuzziness fuzziness) {
     Fuzziness.requireTerms(field);
-    return fuzziness.near(field, Analyzers.exactForm(field, normalize(field, word)));
+    return fuzziness.near(field, TermSpelling.typed(field).term(word));
   }
 
-  /** The text in the field's letter case, neither cut nor stemmed. */
-  static String normalize(Field field, String text) {
-    return field.type() == Mapping.Type.TEXT ? Analyzers.normalize(field, text) : text;
+  /** The terms that start with such a word. */
+  static Query startingWith(Field field, String word) {
+    return ValueQueries.fitting(field, TermSpelling.typed(field).prefix(word));
+  }
+
+  /** The terms that fit such a word, which has wildcards. */
+  static Query wildcard(Field field, String pattern) {
+    return ValueQueries.fitting(field, TermSpelling.typed(field).pattern(pattern));
   }
 
   /**

@@ -9,17 +9,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.apache.lucene.index.IndexWriter;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Names;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
-import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.schema.Numbers;
+import quillstone.model.schema.TermSpelling;
 import quillstone.model.search.Query;
 
 /** Queries for values as they are indexed, with no analysis but folding. */
@@ -34,13 +33,11 @@ final class ValueQueries {
   /** A pattern's automaton can double in size with each wildcard. */
   private static final int MAX_WILDCARDS_IN_PATTERN = 8;
 
-  private static final Pattern SPECIAL = Pattern.compile("[*?\\\\]");
-
   /** One end of a range. A null value leaves it open. */
   record Bound(@Nullable String value, boolean included) {
     /** In the field's letter case, as a query string's ranges are. */
     Bound normalized(Field field) {
-      return value == null ? this : new Bound(TextQueries.normalize(field, value), included);
+      return value == null ? this : new Bound(TermSpelling.typed(field).term(value), included);
     }
   }
 
@@ -155,15 +152,20 @@ final class ValueQueries {
   }
 
   static Query prefix(Field field, String prefix) {
-    return wildcard(field, SPECIAL.matcher(prefix).replaceAll("\\\\$0") + "*");
+    return fitting(field, TermSpelling.exact(field).prefix(prefix));
   }
 
-  static Query wildcard(Field field, String given) {
+  static Query wildcard(Field field, String pattern) {
+    return fitting(field, TermSpelling.exact(field).pattern(pattern));
+  }
+
+  /** The terms that fit a pattern which is spelled as they are. */
+  static Query fitting(Field field, String pattern) {
     if (!field.type().isTextual() || field.equals(Fields.ID)) {
       throw new InvalidValueException("prefixes and wildcards need a text or keyword field");
     }
-    String pattern = Analyzers.exactPattern(field, given);
-    if (pattern.equals("*")) {
+    // Every keyword is a term, but a text may have none.
+    if (pattern.equals("*") && field.type() == Mapping.Type.KEYWORD) {
       return new Query.Exists(field.name());
     }
     if (pattern.length() > MAX_PATTERN_CHARS || wildcardsIn(pattern) > MAX_WILDCARDS_IN_PATTERN) {

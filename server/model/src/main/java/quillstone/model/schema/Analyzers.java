@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
@@ -28,7 +26,6 @@ public final class Analyzers {
   private static final Analyzer STANDARD = new StandardAnalyzer();
   private static final Analyzer ENGLISH = new EnglishAnalyzer();
   private static final Analyzer FOLDED = new FoldingAnalyzer();
-  private static final Pattern LITERAL = Pattern.compile("[^*?\\\\]+");
 
   /**
    * A term and its place in the text. Stop words leave gaps.
@@ -74,13 +71,18 @@ public final class Analyzers {
   /** The same for the words of its queries. */
   public static Analyzer ofQueries(Mapping.Field field) {
     AnalyzerSpec own = field.searchAnalyzer();
-    return own == null ? of(field) : own.analyzer();
+    return withEveryReading(own == null ? of(field) : own.analyzer());
   }
 
   /** The same for their phrases. */
   public static Analyzer ofPhrases(Mapping.Field field) {
     AnalyzerSpec own = field.quoteAnalyzer();
-    return own == null ? ofQueries(field) : own.analyzer();
+    return own == null ? ofQueries(field) : withEveryReading(own.analyzer());
+  }
+
+  /** The analyzer as queries use it, where a term may begin several readings. */
+  public static Analyzer withEveryReading(Analyzer analyzer) {
+    return analyzer instanceof ChainAnalyzer chain ? chain.ofQueries() : analyzer;
   }
 
   /** The mapping's long analyzers that have yet to be built. */
@@ -95,46 +97,9 @@ public final class Analyzers {
         .toList();
   }
 
-  /**
-   * What a query that is not analyzed, such as {@code term} or {@code prefix}, must look for. A
-   * folded field holds no "café", so there that would otherwise find nothing. A keyword goes
-   * through its normalizer.
-   */
+  /** A keyword's value as it is indexed, or the term that a query for this exact text means. */
   public static String exactForm(Mapping.Field field, String text) {
-    if (isNormalized(field)) {
-      return oneTerm(of(field), text);
-    }
-    return field.analysis() == Mapping.Analysis.FOLDED
-        ? FOLDED.normalize("", text).utf8ToString()
-        : text;
-  }
-
-  /** The same for a pattern, whose wildcards and escapes stay. */
-  public static String exactPattern(Mapping.Field field, String pattern) {
-    return isNormalized(field) ? respelled(of(field), pattern) : exactForm(field, pattern);
-  }
-
-  /** A prefix or pattern in the letter case of a text field, neither cut nor stemmed. */
-  public static String normalize(Mapping.Field field, String text) {
-    Analyzer analyzer = ofQueries(field);
-    return analyzer instanceof ChainAnalyzer chain
-        ? respelled(chain.ofPieces(), text)
-        : analyzer.normalize("", text).utf8ToString();
-  }
-
-  private static boolean isNormalized(Mapping.Field field) {
-    return field.type() == Mapping.Type.KEYWORD && field.analyzer() != null;
-  }
-
-  private static String respelled(Analyzer analyzer, String pattern) {
-    return LITERAL
-        .matcher(pattern)
-        .replaceAll(piece -> Matcher.quoteReplacement(oneTerm(analyzer, piece.group())));
-  }
-
-  private static String oneTerm(Analyzer analyzer, String text) {
-    List<Token> tokens = tokens(analyzer, text, 1);
-    return tokens.isEmpty() ? "" : tokens.getFirst().term();
+    return TermSpelling.exact(field).term(text);
   }
 
   /** The first {@code limit} terms of one value. */
@@ -160,6 +125,22 @@ public final class Analyzers {
       throw new UncheckedIOException(e);
     }
     return tokens;
+  }
+
+  /** Whether a query's last word may go on, since not even a space or a stop word follows it. */
+  public static boolean endsInOpenWord(Mapping.Field field, String text) {
+    try (TokenStream stream = ofQueries(field).tokenStream("", text)) {
+      var offsets = stream.addAttribute(OffsetAttribute.class);
+      stream.reset();
+      int end = -1;
+      while (stream.incrementToken()) {
+        end = Math.max(end, offsets.endOffset());
+      }
+      stream.end();
+      return end == offsets.endOffset();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Where the text's last word starts, or 0 if it has none. A stop word counts. */

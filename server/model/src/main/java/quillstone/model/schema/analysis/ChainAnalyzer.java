@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.Analyzer;
@@ -35,12 +37,23 @@ public final class ChainAnalyzer extends Analyzer {
   private final List<Part<Reader>> charFilters;
   private final Function<WorkBudget, Tokenizer> tokenizer;
   private final List<Part<TokenStream>> filters;
-  private volatile @Nullable Analyzer ofPieces;
+  private final boolean keepsReadings;
+  private final Map<Kind, Analyzer> ofOneTerm = new ConcurrentHashMap<>();
+  private volatile @Nullable Analyzer ofQueries;
 
   ChainAnalyzer(
       List<Part<Reader>> charFilters,
       Function<WorkBudget, Tokenizer> tokenizer,
       List<Part<TokenStream>> filters) {
+    this(charFilters, tokenizer, filters, false);
+  }
+
+  private ChainAnalyzer(
+      List<Part<Reader>> charFilters,
+      Function<WorkBudget, Tokenizer> tokenizer,
+      List<Part<TokenStream>> filters,
+      boolean keepsReadings) {
+    this.keepsReadings = keepsReadings;
     this.charFilters = List.copyOf(charFilters);
     this.tokenizer = tokenizer;
     this.filters = List.copyOf(filters);
@@ -62,7 +75,7 @@ public final class ChainAnalyzer extends Analyzer {
   }
 
   ChainAnalyzer asNormalizer() {
-    if (upTo(Kind.WHOLE, filters).size() < filters.size()) {
+    if (upTo(Kind.ENDS, filters).size() < filters.size()) {
       throw new InvalidValueException("a normalizer cannot have a filter that drops or adds terms");
     }
     return this;
@@ -72,18 +85,49 @@ public final class ChainAnalyzer extends Analyzer {
     return filters.stream().anyMatch(filter -> filter.kind() == Kind.STACKING);
   }
 
-  /** Respells a piece of a word, such as a prefix, as one term. */
-  public Analyzer ofPieces() {
-    Analyzer known = ofPieces;
+  /** This one, but it repeats a term at a position for each reading that goes on elsewhere. */
+  public Analyzer ofQueries() {
+    Analyzer known = ofQueries;
+    return known == null ? firstOfQueries() : known;
+  }
+
+  /** Queries group their fields by the identity of this. */
+  private synchronized Analyzer firstOfQueries() {
+    Analyzer known = ofQueries;
     if (known == null) {
-      known =
-          new ChainAnalyzer(
-              upTo(Kind.CHARS, charFilters),
-              _ -> new KeywordTokenizer(),
-              upTo(Kind.CHARS, filters));
-      ofPieces = known;
+      known = stacks() ? new ChainAnalyzer(charFilters, tokenizer, filters, true) : this;
+      ofQueries = known;
     }
     return known;
+  }
+
+  /** Respells a piece of a word, such as a prefix, as one term. */
+  public Analyzer ofPieces() {
+    return ofOneTerm(Kind.CHARS);
+  }
+
+  /** A normalizer as it treats the middle of a value. */
+  public Analyzer ofInnerPieces() {
+    return ofOneTerm(Kind.WHOLE);
+  }
+
+  /** Only folds a text, as one term. Null unless this has the filter {@code folded}. */
+  public @Nullable Analyzer folding() {
+    return upTo(Kind.FOLDED, filters).isEmpty() ? null : ofOneTerm(Kind.CASE);
+  }
+
+  private Analyzer ofOneTerm(Kind most) {
+    return ofOneTerm.computeIfAbsent(
+        most,
+        _ ->
+            new ChainAnalyzer(
+                upTo(most, charFilters),
+                _ -> new KeywordTokenizer(),
+                upTo(most, plainest(filters))));
+  }
+
+  private static List<Part<TokenStream>> plainest(List<Part<TokenStream>> filters) {
+    return filters.stream().map(Part::plainest).toList();
   }
 
   private static <T> List<Part<T>> upTo(Kind most, List<Part<T>> parts) {
@@ -98,7 +142,8 @@ public final class ChainAnalyzer extends Analyzer {
     for (Part<TokenStream> filter : filters) {
       terms = new Metered(filter.wrap().apply(terms, budget), budget);
     }
-    terms = new RemoveDuplicatesTokenFilter(new LengthFilter(terms, 1, Integer.MAX_VALUE));
+    terms = new LengthFilter(terms, 1, Integer.MAX_VALUE);
+    terms = keepsReadings ? new DistinctEdges(terms) : new RemoveDuplicatesTokenFilter(terms);
     terms =
         new TokenFilter(terms) {
           @Override

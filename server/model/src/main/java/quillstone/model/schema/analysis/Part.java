@@ -2,18 +2,26 @@ package quillstone.model.schema.analysis;
 
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One filter of an analyzer, of characters or of terms.
  *
  * @param wrap puts a new instance behind its input
+ * @param plain what stands in for it where it may not add terms
  */
-record Part<T>(Kind kind, BiFunction<T, WorkBudget, T> wrap) {
+record Part<T>(Kind kind, BiFunction<T, WorkBudget, T> wrap, @Nullable Part<T> plain) {
   enum Kind {
+    /** One of the two that are named {@code folded}. Every query goes through it. */
+    FOLDED,
+    /** It changes only the case of letters. */
+    CASE,
     /** It respells any piece of a word as it would the whole, so prefixes go through it too. */
     CHARS,
     /** It gives one term for each, and so can be in a normalizer. */
     WHOLE,
+    /** The same, but it goes by where the term begins and ends. */
+    ENDS,
     /** It may drop, split or join terms, but leaves at most one at each position. */
     LINEAR,
     /** The same, by synonyms. From here on, the rules of later synonyms do not go through it. */
@@ -22,8 +30,24 @@ record Part<T>(Kind kind, BiFunction<T, WorkBudget, T> wrap) {
     STACKING
   }
 
+  Part(Kind kind, BiFunction<T, WorkBudget, T> wrap) {
+    this(kind, wrap, null);
+  }
+
   static <T> Part<T> of(Kind kind, UnaryOperator<T> wrap) {
     return new Part<>(kind, (in, _) -> wrap.apply(in));
+  }
+
+  Part<T> as(Kind other) {
+    return new Part<>(other, wrap, plain);
+  }
+
+  Part<T> withPlain(Part<T> other) {
+    return new Part<>(kind, wrap, other);
+  }
+
+  Part<T> plainest() {
+    return plain == null ? this : plain;
   }
 
   boolean isAtMost(Kind most) {

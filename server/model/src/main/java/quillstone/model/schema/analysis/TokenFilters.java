@@ -38,10 +38,10 @@ final class TokenFilters {
     return switch (type) {
       case "lowercase" -> {
         String language = settings.choice("language", "", "greek", "irish", "turkish");
-        yield ofLucene(Kind.CHARS, language + "Lowercase");
+        yield ofLucene(Kind.CASE, language + "Lowercase");
       }
-      case "uppercase",
-          "decimal_digit",
+      case "uppercase" -> ofLucene(Kind.CASE, type);
+      case "decimal_digit",
           "cjk_width",
           "scandinavian_folding",
           "arabic_normalization",
@@ -66,13 +66,15 @@ final class TokenFilters {
       }
       case "icu_folding" -> Rescans.normalizing(ICUFoldingFilter.NORMALIZER, ICUFoldingFilter::new);
       case "folded" ->
-          Rescans.normalizing(ICUFoldingFilter.NORMALIZER, FoldingAnalyzer.FoldedWords::new);
+          Rescans.normalizing(ICUFoldingFilter.NORMALIZER, FoldingAnalyzer.FoldedWords::new)
+              .as(Kind.FOLDED);
       case "asciifolding" -> {
-        boolean both = settings.flag("preserve_original", false);
-        yield Part.of(both ? Kind.STACKING : Kind.CHARS, in -> new ASCIIFoldingFilter(in, both));
+        Part<TokenStream> plain = Part.of(Kind.CHARS, ASCIIFoldingFilter::new);
+        Part<TokenStream> both = Part.of(Kind.STACKING, in -> new ASCIIFoldingFilter(in, true));
+        yield settings.flag("preserve_original", false) ? both.withPlain(plain) : plain;
       }
-      case "trim" -> ofLucene(Kind.WHOLE, type);
-      case "reverse" -> ofLucene(Kind.WHOLE, "reverseString");
+      case "trim" -> ofLucene(Kind.ENDS, type);
+      case "reverse" -> ofLucene(Kind.ENDS, "reverseString");
       case "pattern_replace" -> PatternParts.filter(settings);
       case "elision" -> {
         CharArraySet articles =
