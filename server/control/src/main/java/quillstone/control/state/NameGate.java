@@ -131,7 +131,7 @@ public final class NameGate {
       draft.relate(pass.to, was -> new Relative(was.family(), was.filled(), was.retired(), view));
       Copy edge = edgeFor(pass);
       if (edge != null && hasCaughtUp(edge, rename)) {
-        openWayBack(pass, view, draft);
+        openWayBack(edge, view, draft);
       } else if (edge != null) {
         // An earlier try of this swap may still be copying.
         draft.edit(edge, Copy.Draft::unwatch);
@@ -251,11 +251,16 @@ public final class NameGate {
     edge.revision = view;
   }
 
-  /** The old home lacks whatever the new one did not get from it, even before the swap. */
-  private void openWayBack(Pass pass, long view, CopyRecordDraft draft) {
-    Copy known = copies.edge(pass.to, pass.from);
+  /**
+   * The old home lacks whatever the new one did not get from it, even before the swap. Nothing that
+   * it has handed over can be later than what the new one has.
+   */
+  private void openWayBack(Copy edge, long view, CopyRecordDraft draft) {
+    Copy known = copies.edge(edge.target(), edge.source());
     if (known == null) {
-      draft.put(Copy.of(pass.to, pass.from, view).with(back -> back.scope = Scope.ALL));
+      draft.put(Copy.of(edge.target(), edge.source(), view).with(back -> back.scope = Scope.ALL));
+    } else if (edge.whole()) {
+      draft.edit(known, back -> back.ownSince = view);
     }
   }
 

@@ -80,6 +80,14 @@ public record Version(
     return WriteIds.isCopyFrom(collection, writeId());
   }
 
+  /**
+   * Its write began under this revision of the collection, or an earlier one. Its stamp may be
+   * later, since a write that a new view interrupts, a read and a noop can each store it again.
+   */
+  public long begunBy() {
+    return WriteIds.begunBy(writeId(), latestStamp().view());
+  }
+
   /** Whether it is an {@linkplain Write#isExclusive exclusive} write, or one stored again. */
   public boolean hasBallot() {
     return origin != null;

@@ -1,19 +1,26 @@
 package quillstone.model.document;
 
 /**
- * Makes and reads {@link Version#writeId}s. That of a copy between collections has a prefix of 12
- * bits, the low 18 of its source's id, and 34 random ones. So a copier can tell clients' writes
- * from its own, at no cost in any format.
+ * Makes and reads {@link Version#writeId}s, which tell a copier where a write came from at no cost
+ * in any format. That of a copy between collections has a prefix of 12 bits, the low 18 of its
+ * source's id, and 34 random ones. That of a client's write has a prefix of 6, the low 10 of the
+ * collection's revision as the write began, and 48 random ones.
  */
 public final class WriteIds {
   private static final int RANDOM_BITS = 34;
   private static final int SOURCE_BITS = 18;
   private static final long PREFIX = 0xc0bL;
+  private static final int CLIENT_RANDOM_BITS = 48;
+  private static final int REVISION_BITS = 10;
+  private static final long REVISION_MASK = (1 << REVISION_BITS) - 1;
+  private static final long CLIENT_PREFIX = 0x35L;
 
   private WriteIds() {}
 
-  public static long ofClient(long random) {
-    return Stamp.of(0, 0, isCopy(random) ? ~random : random).unique();
+  public static long ofClient(long revision, long random) {
+    long mark = CLIENT_PREFIX << REVISION_BITS | (revision & REVISION_MASK);
+    long unsigned = random - Long.MIN_VALUE;
+    return mark << CLIENT_RANDOM_BITS | unsigned >>> (Long.SIZE - CLIENT_RANDOM_BITS);
   }
 
   public static long ofCopy(int source, long random) {
@@ -26,6 +33,13 @@ public final class WriteIds {
 
   static boolean isCopyFrom(int source, long writeId) {
     return writeId >>> RANDOM_BITS == markOf(source);
+  }
+
+  /** The latest revision under which a write may have begun that was stored in this view. */
+  static long begunBy(long writeId, long view) {
+    long mark = writeId >>> CLIENT_RANDOM_BITS;
+    long revision = view - ((view - mark) & REVISION_MASK);
+    return mark >>> REVISION_BITS == CLIENT_PREFIX && revision >= 0 ? revision : view;
   }
 
   private static long markOf(int source) {

@@ -119,9 +119,9 @@ record Comparison(Copy edge, Change original, Change held) {
     return leftOut ? Need.NOTHING : unlessSame(Need.COPY);
   }
 
-  /** Whether the target's has been written since the copy began. */
+  /** Whether the target's has been written since the copy began, and not reached the source. */
   private boolean isNew() {
-    return viewOf(held) >= Math.max(edge.since(), edge.ownSince());
+    return viewOf(held) >= edge.since() && held.version().begunBy() >= edge.ownSince();
   }
 
   private Need unlessSame(Need need) {

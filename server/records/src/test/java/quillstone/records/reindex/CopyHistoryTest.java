@@ -276,6 +276,23 @@ class CopyHistoryTest {
   }
 
   @Test
+  void updatesThroughTheAliasNeverConflictWithWhatHasBeenCarriedOver() {
+    cluster.reindex(a, b);
+    for (int turn = 0; turn < 5; turn++) {
+      int from = turn % 2 == 0 ? a : b;
+      int to = turn % 2 == 0 ? b : a;
+      cluster.update(from, "edited", "turn " + turn);
+      swap(from, to);
+      cluster.storeAgain(from, "edited"); // It was under way as the alias moved.
+      assertThat(cluster.texts(to)).containsEntry("edited", "turn " + turn);
+    }
+
+    cluster.update(a, "edited", "redacted");
+    cluster.update(b, "edited", "another");
+    assertRefused(() -> cluster.catchUp(cluster.edge(b, a), Step.FOLLOW), "in both");
+  }
+
+  @Test
   void aPipelineRunsAgain() {
     for (String day : List.of("first", "second")) {
       cluster.write(c, day, "text");

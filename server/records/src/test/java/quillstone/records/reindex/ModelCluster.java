@@ -113,6 +113,13 @@ final class ModelCluster {
     onShards(new ShardCommand.Pooled(new NodeId("n1"), viewOf(index), ShardSet.of(index)));
   }
 
+  /** As a write with a condition or a version does, which need not build on a plain one. */
+  void update(int index, String id, String text) {
+    var first = new Stamp(0, 0, WriteIds.ofClient(viewOf(index), random.nextLong()));
+    Version version = new Version(false, 0, first).underBallot(new Stamp(viewOf(index), 1, 0));
+    documents(index).put(id, new Change(new Key(index, id), version, text.getBytes(UTF_8)));
+  }
+
   /** As a noop does. */
   void storeAgain(int index, String id) {
     Change kept = read(index, id);
@@ -270,7 +277,7 @@ final class ModelCluster {
       long writeId =
           write.condition() instanceof Condition.Copies copies
               ? WriteIds.ofCopy(copies.source(), random.nextLong())
-              : WriteIds.ofClient(random.nextLong());
+              : WriteIds.ofClient(viewOf(index), random.nextLong());
       var version = new Version(false, 0, new Stamp(viewOf(index), 1, writeId));
       documents(index)
           .put(write.id(), new Change(new Key(index, write.id()), version, write.body()));

@@ -83,7 +83,7 @@ final class Proposer {
       this.writeId =
           write != null && write.condition() instanceof Condition.Copies copies
               ? WriteIds.ofCopy(copies.source(), random)
-              : WriteIds.ofClient(random);
+              : WriteIds.ofClient(operation.documentCall().collection().revision(), random);
       this.external = write == null ? 0 : write.externalVersion();
       this.base = Head.absent(operation.key());
     } else {

@@ -305,8 +305,9 @@ final class VersionRound {
       operation.finish(refusal);
       return;
     }
-    var stamp =
-        Stamp.of(batch.scope().view(), clock, WriteIds.ofClient(quorums.loop.random().nextLong()));
+    long revision = operation.documentCall().collection().revision();
+    long writeId = WriteIds.ofClient(revision, quorums.loop.random().nextLong());
+    var stamp = Stamp.of(batch.scope().view(), clock, writeId);
     Change change = operation.change(read.version(), stamp, batch.group());
     if (change.version().isAbove(read.version())) {
       operation.noteStamped(change, read);
