@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
@@ -106,6 +107,28 @@ class JsonRecordsTest {
     assertThatIOException()
         .isThrownBy(() -> read(Arrays.copyOf(file.toByteArray(), file.size() - 3)))
         .withMessageContaining("cannot read past");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "bzip2"})
+  void noFlippedBitGivesAGarbledRecord(String compression) throws IOException {
+    List<String> sound = IntStream.range(0, 300).mapToObj("{\"id\":%d}"::formatted).toList();
+    // It is longer than any buffer, so that the first record comes before the checksum.
+    String text = String.join("\n", sound) + "\n".repeat(200_000);
+    byte[] packed = compressed(compression, text.getBytes(UTF_8));
+    for (int at = 10; at < packed.length; at += 3) {
+      byte[] damaged = packed.clone();
+      damaged[at] ^= 4;
+      var read = new ArrayList<String>();
+      try (var records = JsonRecords.open(Files.write(folder.resolve("file"), damaged))) {
+        for (String record; (record = records.next()) != null; ) {
+          read.add(record);
+        }
+        assertThat(read).isEqualTo(sound);
+      } catch (IOException _) {
+        assertThat(read).as("byte " + at).isEmpty();
+      }
+    }
   }
 
   @ParameterizedTest
