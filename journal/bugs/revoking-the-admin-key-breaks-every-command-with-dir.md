@@ -1,9 +1,11 @@
 # Revoking the key `admin` breaks commands with `--dir`
 
-**Open. Found by** the clients' tester, a model. Its case is `revoking-the-admin-key-breaks-every-command-with-dir`. No fix has been tried.
+**Found by** the clients' tester, a model. Its case is `revoking-the-admin-key-breaks-every-command-with-dir`.
 
 **How it shows.** They fail for want of `admin.key`, even with `--api-key-file`.
 
-**Cause, as read.** `ClusterFile.clientOptions` reads that file before `Connection.open` applies the option.
+**Cause.** `ClusterFile.clientOptions` reads that file before `Connection.open` applies the option.
 
-**Test.** None yet.
+**Fix.** The option comes first, and without it the message names it. `cluster up` only reads, so it takes any admin key in the folder, or the same option. Other commands never borrow a person's key, since a receipt would bear that name.
+
+**Test.** `RevokedAdminKeyTest`.

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.cert.X509CertificateHolder;
@@ -33,6 +34,15 @@ public final class Keyring {
 
   public Path keyFile(String name) {
     return folder.resolve("keys").resolve(name + ".key");
+  }
+
+  /** The file of the oldest admin key that is valid and still in this folder. */
+  public Optional<Path> anyAdminKeyFile() throws IOException {
+    return apiKeys().keys().stream()
+        .filter(key -> key.scope() == Scope.ADMIN)
+        .map(key -> keyFile(key.name()))
+        .filter(Files::exists)
+        .findFirst();
   }
 
   public Path nodeFolder(String node) {

@@ -53,7 +53,7 @@ public final class Connection {
     }
     ClientOptions options =
         dir != null
-            ? ClusterFile.clientOptions(dir)
+            ? ClusterFile.clientOptions(dir, apiKeyFile)
             : ClientOptions.of(urls == null ? DEFAULT_URLS : urls);
     return new Client(
         (collection == null ? options : options.withCollection(collection))

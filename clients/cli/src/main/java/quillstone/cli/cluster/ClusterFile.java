@@ -47,15 +47,27 @@ public record ClusterFile(
    * administrator's key if it takes keys.
    */
   public static ClientOptions clientOptions(Path folder) throws IOException {
+    return clientOptions(folder, null);
+  }
+
+  /** The same, with the key in this file if there is one. */
+  public static ClientOptions clientOptions(Path folder, @Nullable Path keyFile)
+      throws IOException {
     ClusterFile cluster = read(folder);
     var options =
         ClientOptions.of(cluster.coordinators())
             .withCollection(cluster.collection)
             .withCluster(cluster.uuid(folder));
     Keyring keyring = keyring(folder);
-    return keyring.exists()
-        ? options.withCredentials(keyring.authorityCertificate(), keyring.keyFile("admin"))
-        : options;
+    if (!keyring.exists()) {
+      return options.withCredentials(null, keyFile);
+    }
+    Path shared = keyring.keyFile("admin");
+    if (keyFile == null && Files.notExists(shared)) {
+      throw new IOException(shared + " was revoked or moved: name your key with --api-key-file");
+    }
+    return options.withCredentials(
+        keyring.authorityCertificate(), keyFile == null ? shared : keyFile);
   }
 
   /** While none of the folder's nodes runs, whatever answers on their ports is not its cluster. */

@@ -65,6 +65,12 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--secure", description = "Use TLS and API keys, made in D/credentials.")
   boolean secure;
 
+  @Option(
+      names = "--api-key-file",
+      paramLabel = "FILE",
+      description = "Holds an admin key, if D/credentials no longer has one.")
+  @Nullable Path apiKeyFile;
+
   @Option(names = "--faults", description = "Serve /_faults, which injects faults.")
   boolean faults;
 
@@ -113,11 +119,12 @@ final class UpCommand implements Callable<Integer> {
     } else {
       create();
     }
+    var options = ClusterFile.clientOptions(dir.path, keyToWatchWith());
     var started = new LinkedHashMap<NodeProcess, Process>();
     ClusterFile file;
     try {
       file = startStopped(started);
-      new Readiness(started, ClusterFile.clientOptions(dir.path), patience).await(file);
+      new Readiness(started, options, patience).await(file);
     } catch (Readiness.StillStarting e) {
       // Stopping them would have a long migration begin again each time.
       throw e;
@@ -132,6 +139,14 @@ final class UpCommand implements Callable<Integer> {
         file.coordinators().getFirst(),
         ClusterFile.in(dir.path));
     return 0;
+  }
+
+  /** Anyone's will do, since the wait changes nothing in that person's name. */
+  private @Nullable Path keyToWatchWith() throws IOException {
+    var keyring = ClusterFile.keyring(dir.path);
+    return apiKeyFile == null && keyring.exists()
+        ? keyring.anyAdminKeyFile().orElse(null)
+        : apiKeyFile;
   }
 
   private ClusterFile startStopped(Map<NodeProcess, Process> started)
