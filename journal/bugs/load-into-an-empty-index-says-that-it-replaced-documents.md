@@ -1,9 +1,11 @@
 # `load` into an empty index says that it replaced documents
 
-**Open. Found by** the clients' tester, a model. Its case is `load-into-an-empty-index-says-that-it-replaced-documents`. No fix has been tried.
+**Found by** the clients' tester, a model. Its case is `load-into-an-empty-index-says-that-it-replaced-documents`.
 
 **How it shows.** The summary says so after two replicas have paused for 25 s. The data is right.
 
-**Cause, as read.** `BulkSender.attempt` repeats an item after a 500, and takes its own first try for an earlier document.
+**Cause.** `BulkSender.attempt` repeats an item after a 500, and takes its own first try for an earlier document.
 
-**Test.** None yet.
+**Fix.** `updated` after a 500 proves nothing, so the summary counts those records apart, as not known to be new.
+
+**Test.** `LoadTest.itsOwnFirstTryIsNoDocumentThatWasThere`.

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import quillstone.client.Client;
 import quillstone.client.NoAnswerException;
 import quillstone.client.Request;
@@ -25,17 +26,37 @@ public final class BulkSender implements AutoCloseable {
       "it is more than the node, or a proxy before it, takes in one request (status 413)";
 
   private static final int TAKEN_DOWN = 410;
+  private static final int OUTCOME_UNKNOWN = 500;
   private static final List<Integer> GATEWAY_FAILURES = List.of(502, 504);
 
   /** A node that is full of other bulks leaves this one unread, and its timeout has not begun. */
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
 
-  /** Is told of an acknowledged put, on any thread. */
-  public interface Listener {
-    void stored(boolean replacedDocument);
+  /** What an id had before its put. */
+  public enum Earlier {
+    NOTHING,
+    DOCUMENT,
+    /** It had a document, which an earlier try of the same put may have stored. */
+    UNKNOWN
   }
 
-  private record Item(String lines, String place, Listener listener) {}
+  /** Is told of an acknowledged put, on any thread. */
+  public interface Listener {
+    void stored(@Nullable String index, Earlier earlier) throws IOException, InterruptedException;
+  }
+
+  private record Item(String lines, String place, Listener listener, boolean mayBeStored) {
+    Item after(int status) {
+      return new Item(lines, place, listener, mayBeStored || status == OUTCOME_UNKNOWN);
+    }
+
+    Earlier earlier(JsonNode result) {
+      if (!result.path("result").asText().equals("updated")) {
+        return Earlier.NOTHING;
+      }
+      return mayBeStored ? Earlier.UNKNOWN : Earlier.DOCUMENT;
+    }
+  }
 
   private final Client client;
   private final Tally tally;
@@ -63,7 +84,12 @@ public final class BulkSender implements AutoCloseable {
     var action = JsonNodeFactory.instance.objectNode();
     action.putObject("index").put("_id", id);
     String lines = action + "\n" + source + "\n";
-    lanes.add(id, new Item(lines, place, listener), lines.length());
+    lanes.add(id, new Item(lines, place, listener, false), lines.length());
+  }
+
+  /** Sends the puts of this id now, and waits for their answers. */
+  public void await(String id) throws IOException {
+    lanes.deliverNow(id);
   }
 
   /** Sends the rest, and waits for every answer. */
@@ -87,7 +113,7 @@ public final class BulkSender implements AutoCloseable {
   }
 
   /** Returns the items to send again. */
-  private List<Item> attempt(List<Item> items) throws IOException {
+  private List<Item> attempt(List<Item> items) throws IOException, InterruptedException {
     Response response;
     try {
       Request bulk = bulk(client, items.stream().map(Item::lines).collect(joining()));
@@ -105,7 +131,7 @@ public final class BulkSender implements AutoCloseable {
           "a bulk got no answer, so run this again: " + Connection.reason(response));
     }
     if (Patience.isPassing(response.status())) {
-      return items;
+      return items.stream().map(item -> item.after(response.status())).toList();
     }
     if (response.status() == TOO_LARGE && items.size() > 1) {
       var again = new ArrayList<Item>();
@@ -124,13 +150,16 @@ public final class BulkSender implements AutoCloseable {
       JsonNode result = results.path(i).elements().next();
       int status = result.path("status").asInt();
       if (Patience.isPassing(status)) {
-        again.add(items.get(i));
+        again.add(items.get(i).after(status));
       } else if (status == TAKEN_DOWN) {
         tally.skippedTakenDown(1);
       } else if (result.has("error")) {
         tally.failed(items.get(i).place, Connection.reason(status, result));
       } else {
-        items.get(i).listener.stored(result.path("result").asText().equals("updated"));
+        items
+            .get(i)
+            .listener
+            .stored(result.path("_index").textValue(), items.get(i).earlier(result));
       }
     }
     return again;

@@ -47,7 +47,7 @@ public final class Lanes<T> implements AutoCloseable {
 
   /** Queues an item that takes about so many characters in a request. */
   public void add(String id, T item, int chars) throws IOException {
-    Lane lane = lanes.get(Math.floorMod(id.hashCode(), LANES));
+    Lane lane = laneOf(id);
     if (lane.waiting.containsKey(id)
         || lane.waiting.size() == batchItems
         || lane.chars + chars > BATCH_CHARS) {
@@ -55,6 +55,12 @@ public final class Lanes<T> implements AutoCloseable {
     }
     lane.waiting.put(id, item);
     lane.chars += chars;
+  }
+
+  /** Delivers the batch that has this id, and waits for it. */
+  public void deliverNow(String id) throws IOException {
+    flush(laneOf(id));
+    await(laneOf(id));
   }
 
   /** Delivers the rest, and waits for every batch. */
@@ -82,6 +88,10 @@ public final class Lanes<T> implements AutoCloseable {
       // A new exception each time, since close() meets a failure that add() has thrown already.
       throw new IOException(requireNonNullElse(e.getCause(), e).getMessage(), e);
     }
+  }
+
+  private Lane laneOf(String id) {
+    return lanes.get(Math.floorMod(id.hashCode(), LANES));
   }
 
   private void flush(Lane lane) throws IOException {

@@ -1,9 +1,7 @@
 package quillstone.cli.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,14 +11,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import quillstone.api.mapping.MappingJson;
 import quillstone.cli.client.BulkSender;
 import quillstone.cli.client.Connection;
-import quillstone.cli.client.Patience;
 import quillstone.cli.client.Tally;
 import quillstone.cli.text.TextLines.BadLineException;
-import quillstone.client.Client;
-import quillstone.model.schema.Mapping;
 
 /** Loads files of documents. */
 @Command(
@@ -46,12 +40,13 @@ public final class LoadCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     var tally = new Tally("loaded");
     try (var client = connection.open()) {
-      var fit = new MappingFit(mappingOf(client), requireNonNullElse(idField, "id"));
-      var report = new LoadReport(tally, fit.textPaths());
+      var target = new LoadTarget(client, requireNonNullElse(idField, "id"));
+      var report = new LoadReport(tally, target::textPaths);
       try (var sender = new BulkSender(client, tally)) {
+        var loader = new DocumentLoader(target, sender, report, tally);
         for (Path file : files) {
           try (var records = JsonRecords.open(file)) {
-            load(records, fit, sender, report, tally);
+            load(records, loader, tally);
           }
         }
       } finally {
@@ -61,14 +56,8 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private static Mapping mappingOf(Client client) throws IOException, InterruptedException {
-    JsonNode described = Connection.expectOk(Patience.ask(client, client.collectionPath()));
-    return MappingJson.parseDescribed(described.elements().next().toString().getBytes(UTF_8));
-  }
-
-  private void load(
-      JsonRecords records, MappingFit fit, BulkSender sender, LoadReport report, Tally tally)
-      throws IOException {
+  private void load(JsonRecords records, DocumentLoader loader, Tally tally)
+      throws IOException, InterruptedException {
     boolean anyGood = false;
     int bad = 0;
     while (true) {
@@ -79,11 +68,7 @@ public final class LoadCommand implements Callable<Integer> {
         }
         var document = FileDocument.of(record, idField);
         anyGood = true;
-        MappingFit.Words words = fit.check(document.source());
-        String id = document.id();
-        String place = records.place();
-        sender.put(
-            id, document.source(), place, replaced -> report.stored(place, id, words, replaced));
+        loader.put(document, records.place());
       } catch (BadLineException e) {
         tally.failed(records.place(), e.getMessage());
         if (!anyGood && ++bad == MAX_BAD_FIRST_LINES) {

@@ -6,8 +6,10 @@ import com.carrotsearch.hppc.LongByteHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import quillstone.cli.client.BulkSender.Earlier;
 import quillstone.cli.client.Tally;
 import quillstone.cli.text.Terminal;
 
@@ -25,22 +27,23 @@ final class LoadReport {
   private static final byte WORDLESS = 2;
 
   private final Tally tally;
-  private final List<String> textPaths;
+  private final Supplier<List<String>> textPaths;
   private final LongByteHashMap fateByIdHash = new LongByteHashMap();
   private final Set<String> unindexed = new LinkedHashSet<>();
   private long loaded;
   private long wordless;
   private long overwritten;
   private long replacing;
+  private long repeated;
   private int namedWordless;
 
-  LoadReport(Tally tally, List<String> textPaths) {
+  LoadReport(Tally tally, Supplier<List<String>> textPaths) {
     this.tally = tally;
     this.textPaths = textPaths;
   }
 
   /** Notes an acknowledged put, and whether its id had a document. */
-  synchronized void stored(String place, String id, MappingFit.Words words, boolean replaced) {
+  synchronized void stored(String place, String id, MappingFit.Words words, Earlier before) {
     long hash = StringHelper.murmurhash3_x64_128(new BytesRef(id.getBytes(UTF_8)))[0];
     byte earlier = fateByIdHash.get(hash);
     if (earlier != 0) {
@@ -48,8 +51,10 @@ final class LoadReport {
       if (++overwritten <= MAX_NAMED) {
         say(place + ": overwrites an earlier record with the id [" + id + "]");
       }
-    } else if (replaced) {
+    } else if (before == Earlier.DOCUMENT) {
       replacing++;
+    } else if (before == Earlier.UNKNOWN) {
+      repeated++;
     }
     byte fate = words.findable() ? LOADED : WORDLESS;
     count(fate, 1);
@@ -62,7 +67,7 @@ final class LoadReport {
       say(
           place
               + ": no word finds this document, which has none in "
-              + textPaths
+              + textPaths.get()
               + (words.unindexed().isEmpty() ? "" : ". Not indexed: " + words.unindexed()));
     }
   }
@@ -82,7 +87,10 @@ final class LoadReport {
         tally.summary()
             + counted(", %,d stored with no word to find them by", wordless)
             + counted(", %,d overwritten by later records with their ids", overwritten)
-            + counted("; %,d replaced documents that were there", replacing));
+            + counted("; %,d replaced documents that were there", replacing)
+            + counted(
+                "; %,d had to be sent again, so it is not known whether their ids were new",
+                repeated));
   }
 
   private void count(byte fate, int change) {

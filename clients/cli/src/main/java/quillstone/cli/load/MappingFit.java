@@ -1,5 +1,7 @@
 package quillstone.cli.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -13,7 +15,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import quillstone.api.mapping.PutValidator;
 import quillstone.cli.text.TextLines.BadLineException;
+import quillstone.http.ApiException;
+import quillstone.model.document.Action;
+import quillstone.model.document.Write;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Json;
@@ -30,9 +36,6 @@ final class MappingFit {
   /** And 19200105093000 and a count of microseconds are above this. */
   private static final long YEAR_2286_MILLIS = 10_000_000_000_000L;
 
-  /** A day starts at such a time in any zone. */
-  private static final long HALF_HOUR_MILLIS = Duration.ofMinutes(30).toMillis();
-
   /** Such as 201906151230, which as milliseconds is in 1975 or 1976. */
   private static final Pattern COMPACT_MINUTE =
       Pattern.compile(
@@ -47,17 +50,37 @@ final class MappingFit {
    * @param findable whether it has an indexed word. A keyword such as its kind does not do, if its
    *     text is somewhere else.
    * @param unindexed its fields that have words and that the mapping lacks
+   * @param awaited whether it has a value in a field that the mapping may gain
    */
-  record Words(boolean findable, Set<String> unindexed) {}
+  record Words(boolean findable, Set<String> unindexed, boolean awaited) {}
 
   private final Mapping mapping;
   private final String idField;
   private final Map<String, List<Field>> fieldsByPath;
+  private final PutValidator validator;
 
   MappingFit(Mapping mapping, String idField) {
     this.mapping = mapping;
     this.idField = idField;
     fieldsByPath = mapping.fieldsByPath();
+    validator = new PutValidator(mapping);
+  }
+
+  /** That of the mapping which a put of this source leaves: this very one if it adds no field. */
+  MappingFit after(String source) {
+    var put = new Write(Action.PUT, "any", 0, source.getBytes(UTF_8));
+    try {
+      return PutValidator.awaitsFields(validator.checkRestored(put, /* sameMapping= */ false))
+          ? new MappingFit(PutValidator.extendedFor(mapping, List.of(put)), idField)
+          : this;
+    } catch (ApiException _) {
+      return this; // The cluster says why.
+    }
+  }
+
+  /** Of two mappings of one index, which only ever gains fields. */
+  boolean isOlderThan(MappingFit other) {
+    return fieldsByPath.size() < other.fieldsByPath.size();
   }
 
   /** Where a source's text must be. */
@@ -76,7 +99,7 @@ final class MappingFit {
       json.nextToken();
       walk.value("");
       boolean keywordsDo = walk.hasKeyword && (walk.unindexed.isEmpty() || textPaths().isEmpty());
-      return new Words(walk.hasText || keywordsDo, walk.unindexed);
+      return new Words(walk.hasText || keywordsDo, walk.unindexed, walk.awaited);
     } catch (JacksonException e) {
       throw FileDocument.notJson(e);
     }
@@ -87,6 +110,7 @@ final class MappingFit {
     private final Set<String> unindexed = new LinkedHashSet<>();
     private boolean hasText;
     private boolean hasKeyword;
+    private boolean awaited;
 
     Walk(JsonParser json) {
       this.json = json;
@@ -122,6 +146,7 @@ final class MappingFit {
           checkDate(field, json.getText());
         }
       }
+      awaited = awaited || (fields.isEmpty() && mapping.awaits(path));
       if (fields.isEmpty()
           && json.hasToken(JsonToken.VALUE_STRING)
           && !path.equals(idField)
@@ -158,7 +183,7 @@ final class MappingFit {
     long millis = Long.parseLong(number.group(1));
     boolean doubtful =
         (Math.abs(millis) < FOUR_MONTHS_MILLIS || COMPACT_MINUTE.matcher(text).matches())
-            ? millis % HALF_HOUR_MILLIS != 0
+            ? millis != 0
             : Math.abs(millis) >= YEAR_2286_MILLIS
                 && read.atZone(ZoneOffset.UTC).getYear() != LAST_YEAR;
     if (doubtful && Duration.between(Instant.ofEpochMilli(millis), read).abs().toSeconds() == 0) {

@@ -45,6 +45,9 @@ class MappingFitTest {
         "201906151230",
         "192001050000",
         "1500000000",
+        "1706400000",
+        "1728000000",
+        "2592000000",
         "-1577491200",
         "1700000000000000"
       })
@@ -62,16 +65,7 @@ class MappingFitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "1920",
-        "1970",
-        "0",
-        "2592000000",
-        "201916800000",
-        "1700000000123",
-        "253402214400000"
-      })
+  @ValueSource(strings = {"1920", "1970", "0", "201916800000", "1700000000123", "253402214400000"})
   void takesYearsAndTrueMilliseconds(String date) throws IOException {
     assertThat(plainDate.check(dated(date)).unindexed()).isEmpty();
   }
