@@ -12,4 +12,4 @@ Found by an outside tester, a model, on 5c2822c0. Its case is `a-briefly-paused-
 
 **Test.** `ChangingNamesTest.aSearchIsPlannedAgainIfItsCoordinatorHadMissedAField`.
 
-[A coordinator that cannot reach the controllers](a-coordinator-goes-by-outdated-names.md) is of the same kind, and this does not mend it.
+[A coordinator that cannot reach the controllers](a-coordinator-goes-by-outdated-names.md) is of the same kind.

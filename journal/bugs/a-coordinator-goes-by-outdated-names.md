@@ -14,8 +14,17 @@ The controllers had 150 ms, which would have made that a common answer on a busy
 The same coordinator said that a deleted index "already exists", which loaders take for success. So a call that changes indices now does nothing on unconfirmed names.
 Descriptions, such as `GET /{index}`, still give what it last heard, since clients ask for them before they search.
 
-**Still open.** A pattern, an alias or a list with `ignore_unavailable` that has *gained* an index is searched without it, and the answer is not partial. The indices that are searched have not changed, so their replicas cannot tell.
-Refusing all such searches would stop every `/_search` while the controllers are down. The cure is to move every index that shares a name or a pattern to a new view, and for `*` that is all of them, at each creation.
+## A pattern left out a new index
+
+A pattern, or a list with `ignore_unavailable`, that had *gained* an index was searched without it, and the answer was not partial.
+
+**Cause.** The indices that are searched have not changed, so their replicas cannot tell.
+
+**Fix.** Such a search also reads the catalog, while it runs. If the controllers have not answered by its deadline, it gives its hits and is marked partial. A named index needs no such read. Nor does an alias, since all its indices change when it does.
+
+**Options that were dropped.** Moving every index to a new view at each creation costs a fence for each, and would restart their rebuilds. Making a creation wait for a majority of every set of replicas would block it whenever one shard is lost, which is when an operator needs a new index to restore into. One of the two must give way: on a cut that leaves a coordinator with the replicas of the old index, and the controllers with other nodes, either the creation waits or the pattern is unsure.
+
+**Cost.** A second read of the controllers for each search of a pattern, and no complete answer for one while they have no majority.
 
 ## A search stayed on the old index when its alias moved
 

@@ -26,7 +26,6 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 import quillstone.model.store.CollectionAccess;
-import quillstone.testkit.KnownBug;
 
 /** Names that change during a walk, or of which a coordinator has not heard. */
 class ChangingNamesTest {
@@ -97,15 +96,31 @@ class ChangingNamesTest {
   }
 
   /** The controllers have acknowledged the creation of the copy, which the pattern fits too. */
-  @Test
-  @KnownBug("a-coordinator-goes-by-outdated-names")
-  void aPatternDoesNotPassForWholeWithoutAnIndexThatItsCoordinatorHasMissed() throws IOException {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "/*/_search?size=1 | true",
+        "/_search?size=1 | true",
+        "/_all/_search?size=1 | true",
+        "/archive,cop*/_search?size=1 | true",
+        "/archive,copy/_search?ignore_unavailable=true | true",
+        "/archive/_search?ignore_unavailable=true | false",
+        "/archive/_search?size=1 | false"
+      })
+  void aPatternDoesNotPassForWholeWithoutAnIndexThatItsCoordinatorHasMissed(
+      String target, boolean mayLack) throws IOException {
     known = CollectionCatalog.of(Served.COLLECTION);
+    assertThat(client.call("GET " + target).at("/coverage/partial").toString()).isEqualTo("false");
     controllersAnswer = false;
 
-    var reply = client.call("GET /*/_search");
+    var reply = client.call("GET " + target);
 
-    assertThat(reply.status() != 200 || reply.at("/coverage/partial").asBoolean()).isTrue();
+    assertThat(reply.at("/hits/total/value").asInt()).isEqualTo(2);
+    assertThat(reply.at("/coverage/partial").asBoolean()).isEqualTo(mayLack);
+    assertThat(reply.at("/coverage/may_lack_indices").asBoolean()).isEqualTo(mayLack);
+    assertThat(client.call("GET " + target + "&allow_partial_search_results=false").status())
+        .isEqualTo(mayLack ? 503 : 200);
   }
 
   @ParameterizedTest

@@ -108,6 +108,11 @@ public final class IndexNames {
     return found != null && found.getFirst().entry().isOpen();
   }
 
+  boolean isSearchable(String name) {
+    List<CollectionEntry> found = entriesByName.get(name);
+    return found != null && found.stream().allMatch(entry -> entry.isOpen() && !entry.shut());
+  }
+
   /** For a call on documents by their ids. */
   public Index toRead(@Nullable String name, Caller caller) {
     return unshut(single(name, caller));

@@ -84,6 +84,15 @@ public record IndexSelection(
         .resolve().stream().map(IndexResolver.Chosen::entry).toList();
   }
 
+  /** Whether an index can join it while none of those that it has changes. */
+  public boolean isOpenEnded(IndexNames known) {
+    return expression == null
+        || expression.contains("*")
+        || ((ignoreUnavailable || expression.contains("_all"))
+            && names().parts().stream()
+                .anyMatch(part -> part.isPattern() || !known.isSearchable(part.text())));
+  }
+
   public NameList names() {
     List<String> parts =
         expression == null ? List.of() : List.of(expression.split(",", MAX_PARTS + 1));

@@ -84,6 +84,11 @@ public final class Indices {
     return built;
   }
 
+  /** Gives whether the controllers have brought {@link #known} up to date in so long. */
+  public CompletableFuture<Boolean> refresh(long timeoutNanos) {
+    return access.latest(timeoutNanos).handle((_, failure) -> failure == null);
+  }
+
   /**
    * Gives the action the names as the controllers have them, if they answer soon, and otherwise
    * {@linkplain IndexNames#requireConfirmed unconfirmed} ones.
@@ -95,9 +100,7 @@ public final class Indices {
   /** The same, where the controllers have so long. */
   public <T> CompletableFuture<T> withLatest(
       long timeoutNanos, Function<IndexNames, CompletableFuture<T>> action) {
-    return access
-        .latest(timeoutNanos)
-        .handle((_, failure) -> failure == null)
+    return refresh(timeoutNanos)
         .thenComposeAsync(
             answered -> {
               IndexNames now = answered ? known() : known().unconfirmed();

@@ -22,6 +22,9 @@ final class CoverageFields {
     if (!coverage.unfinished().isEmpty()) {
       json.writeStringField("restoring", coverage.unfinished().toString());
     }
+    if (coverage.unconfirmedNames()) {
+      json.writeBooleanField("may_lack_indices", true);
+    }
     json.writeEndObject();
   }
 

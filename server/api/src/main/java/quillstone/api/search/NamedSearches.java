@@ -73,10 +73,15 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
           boolean mayLackFields = !caughtUp.get();
           var lookups = new LikenessLookups(named -> names.toSearch(named, request.caller()));
           Supplier<SearchPlan> parse =
-              () ->
-                  InnerHitSearches.addTo(
-                      SearchPlan.of(chosen, indices.gate(), lookups::sourceFor, read),
-                      request.clock()::nanos);
+              () -> {
+                SearchPlan plan =
+                    InnerHitSearches.addTo(
+                        SearchPlan.of(chosen, indices.gate(), lookups::sourceFor, read),
+                        request.clock()::nanos);
+                return !chosen.isEmpty() && selection.isOpenEnded(names)
+                    ? confirmingNames(plan, request)
+                    : plan;
+              };
           return parseAndRun(request, parse, lookups, others, noting)
               .thenApply(
                   result -> {
@@ -102,6 +107,16 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
                   latest -> search.apply(latest, latest.toSearch(selection, request.caller())))
               : search.apply(names, chosen);
         });
+  }
+
+  private SearchPlan confirmingNames(SearchPlan plan, Request request) {
+    var searches =
+        new OpenEndedSearches(
+            plan.searches(),
+            deadlineNanos ->
+                indices.refresh(
+                    Math.clamp(deadlineNanos - request.clock().nanos(), 0, LONGEST_READ_NANOS)));
+    return new SearchPlan(plan.indices(), plan.request(), searches);
   }
 
   private CompletableFuture<Result> parseAndRun(

@@ -133,16 +133,22 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
     }
   }
 
+  private static String whyPartial(Coverage coverage) {
+    if (!coverage.anyAnswered()) {
+      return "no shard answered in time";
+    }
+    String cause =
+        !coverage.unfinished().isEmpty()
+            ? "shards [%s] are being restored".formatted(coverage.unfinished())
+            : coverage.missing().isEmpty()
+                ? "the controllers did not say in time which indices the names stand for"
+                : "shards [%s] did not answer in time".formatted(coverage.missing());
+    return cause + ", and partial results are not allowed";
+  }
+
   /** Stock clients send a search again after a 503, which would feed an overload. */
   private static Result refusedAsPartial(Coverage coverage, boolean overloaded) {
-    String reason =
-        !coverage.unfinished().isEmpty()
-            ? "shards [%s] are being restored, and partial results are not allowed"
-                .formatted(coverage.unfinished())
-            : coverage.covered().isEmpty()
-                ? "no shard answered in time"
-                : "shards [%s] did not answer in time, and partial results are not allowed"
-                    .formatted(coverage.missing());
+    String reason = whyPartial(coverage);
     ApiException error =
         overloaded
             ? ApiException.overloaded("the cluster is overloaded: " + reason)

@@ -10,6 +10,10 @@ public sealed interface Answer {
    */
   record Found(Finding.Ranked ranked, Coverage coverage, Statistics statistics, long cutTerms)
       implements Answer {
+    public Found with(Coverage other) {
+      return new Found(ranked, other, statistics, cutTerms);
+    }
+
     /** An answer whose scores rest on no statistics. */
     public Found(Finding.Ranked ranked, Coverage coverage) {
       this(ranked, coverage, Statistics.NONE, 0);

@@ -8,14 +8,20 @@ import quillstone.model.cluster.ShardSet;
  * @param covered the shards that a proven replica searched in full
  * @param restoring those that answered, and whose restore has not ended. Once that has begun they
  *     are not covered
+ * @param unconfirmedNames whether the search may have been meant for further collections
  */
-public record Coverage(int shardCount, ShardSet covered, ShardSet restoring) {
+public record Coverage(
+    int shardCount, ShardSet covered, ShardSet restoring, boolean unconfirmedNames) {
   public Coverage(int shardCount, ShardSet covered) {
-    this(shardCount, covered, ShardSet.EMPTY);
+    this(shardCount, covered, ShardSet.EMPTY, false);
+  }
+
+  public Coverage byUnconfirmedNames() {
+    return new Coverage(shardCount, covered, restoring, true);
   }
 
   public Coverage whileRestoring(boolean begun) {
-    return new Coverage(shardCount, begun ? ShardSet.EMPTY : covered, covered);
+    return new Coverage(shardCount, begun ? ShardSet.EMPTY : covered, covered, unconfirmedNames);
   }
 
   /** With the shards of another collection, numbered after these. */
@@ -23,7 +29,8 @@ public record Coverage(int shardCount, ShardSet covered, ShardSet restoring) {
     return new Coverage(
         shardCount + next.shardCount,
         covered.union(next.covered.shifted(shardCount)),
-        restoring.union(next.restoring.shifted(shardCount)));
+        restoring.union(next.restoring.shifted(shardCount)),
+        unconfirmedNames || next.unconfirmedNames);
   }
 
   /** Those that are missing only because their restore has more to write. */
@@ -40,6 +47,6 @@ public record Coverage(int shardCount, ShardSet covered, ShardSet restoring) {
   }
 
   public boolean partial() {
-    return covered.size() < shardCount;
+    return covered.size() < shardCount || unconfirmedNames;
   }
 }

@@ -65,10 +65,6 @@ public record RestoringSearches(
     }
     boolean begun =
         atStart == Stage.BEGUN || found.ranked().total() > 0 || !found.ranked().hits().isEmpty();
-    return new Answer.Found(
-        found.ranked(),
-        found.coverage().whileRestoring(begun),
-        found.statistics(),
-        found.cutTerms());
+    return found.with(found.coverage().whileRestoring(begun));
   }
 }
