@@ -1,9 +1,9 @@
 # A Java character class in an analyzer is accepted and misread
 
-**Open. Found by** an outside tester, a model. Its case is `a-java-character-class-in-an-analyzer-is-accepted-and-misread`. No fix has been tried.
+**Found by** an outside tester, a model (case `a-java-character-class-in-an-analyzer-is-accepted-and-misread`). `[\W&&[^\s]]` matched nothing that it should.
 
-**How it shows.** A `pattern_replace` of `[\W&&[^\s]]` should drop signs, but `21cv88` does not find "21-cv-88".
+**Cause.** To RE2, `&&` and an inner `[` are plain characters. A comparison with OpenSearch showed two more: `(?U)` is another flag there, and `$10` was read as `$1` and a zero.
 
-**Cause, as inferred.** `LinearPattern` gives the pattern to RE2, where `&&` and an inner `[` are plain characters. A refusal would do.
+**Fix.** `JavaClasses` asks Java for such a class's members, and gives RE2 the ranges, in [new definitions](../stored-analyzers-keep-their-reading.md). A refusal would have been shorter, but then a backup or a template with such a pattern could no longer make its index.
 
-**Test.** `OpenBugsTest.aCharacterClassThatOnlyJavaReadsIsRefused`, which is expected to fail.
+**Test.** `JavaClassesTest`, which compares random classes with Java, and `AnalyzerSettingsTest`.

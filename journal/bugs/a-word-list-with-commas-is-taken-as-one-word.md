@@ -1,9 +1,9 @@
 # A word list with commas is taken as one word
 
-**Open. Found by** an outside tester, a model. Its case is `a-word-list-with-commas-is-taken-as-one-word`. No fix has been tried.
+**Found by** an outside tester, a model (case `a-word-list-with-commas-is-taken-as-one-word`). `"stem_exclusion": "damages,securities"` did nothing.
 
-**How it shows.** `"stem_exclusion": "damages,securities"` is accepted and protects neither word. So it is with `stopwords`, `keywords` and `articles`.
+**Cause.** A text was a list of one. So it was with nine options.
 
-**Cause, as read.** `PartSettings.texts` does not split a string.
+**Fix.** `Revision` stores such a list as an array, in [new definitions](../stored-analyzers-keep-their-reading.md). A single rule of `synonyms` is not cut, since that would make nothing of it.
 
-**Test.** `OpenBugsTest.aWordListIsSplitAtCommas`, which is expected to fail.
+**Test.** `AnalyzerSettingsTest.aListInOneTextIsCutAtCommas`.

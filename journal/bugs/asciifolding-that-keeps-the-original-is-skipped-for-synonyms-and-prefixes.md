@@ -1,9 +1,9 @@
 # `asciifolding` with `preserve_original` is skipped for synonyms and prefixes
 
-**Open. Found by** an outside tester, a model. Its case is `asciifolding-that-keeps-the-original-is-skipped-for-synonyms-and-prefixes`. No fix has been tried.
+**Found by** an outside tester, a model (case `asciifolding-that-keeps-the-original-is-skipped-for-synonyms-and-prefixes`). `muño*` missed "Munoz", and `koln` missed its synonym.
 
-**How it shows.** The query string `muño*` misses "Munoz", and with the rule `köln, cologne`, `cologne` misses "Koln".
+**Cause.** Pieces of words and rules of synonyms skipped every filter that adds terms.
 
-**Cause, as read.** `TokenFilters.of` calls the filter `STACKING`, so `ChainAnalyzer.upTo` leaves it out instead of using its plain form.
+**Fix.** Such a `Part` may have a plain stand-in. Pieces always use it, and rules do in [new definitions](../stored-analyzers-keep-their-reading.md).
 
-**Test.** `OpenBugsTest.foldingThatKeepsTheOriginalFoldsAPrefix`, which is expected to fail.
+**Test.** `QueryTermsTest.foldingThatKeepsTheOriginalFoldsPieces`, `AnalyzerSettingsTest.rulesGoThroughFoldingThatKeepsTheOriginal`.

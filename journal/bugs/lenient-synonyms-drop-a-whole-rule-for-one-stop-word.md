@@ -1,9 +1,9 @@
 # Lenient synonyms drop a whole rule for one stop word
 
-**Open. Found by** an outside tester, a model. Its case is `lenient-synonyms-drop-a-whole-rule-for-one-stop-word`. No fix has been tried.
+**Found by** an outside tester, a model (case `lenient-synonyms-drop-a-whole-rule-for-one-stop-word`). With `irs, revenue service, bureau of revenue` behind `stop`, `irs` missed "Revenue Service".
 
-**How it shows.** After a `stop` filter, the lenient rule `irs, revenue service, bureau of revenue` does nothing, though only its last member is unusable.
+**Cause.** A failure was caught around the whole rule.
 
-**Cause, as read.** `Synonyms.read` catches a failure for each rule, and not for each member.
+**Fix.** `Synonyms.analyze` leaves out only the member, in [new definitions](../stored-analyzers-keep-their-reading.md).
 
-**Test.** `OpenBugsTest.aLenientRuleKeepsItsSoundMembers`, which is expected to fail.
+**Test.** `AnalyzerSettingsTest.aLenientRuleKeepsItsSoundMembers`.

@@ -1,9 +1,9 @@
 # The analyzer `default_search_quoted` is accepted and never used
 
-**Open. Found by** an outside tester, a model. Its case is `the-analyzer-default-search-quoted-is-accepted-and-never-used`. No fix has been tried.
+**Found by** an outside tester, a model (case `the-analyzer-default-search-quoted-is-accepted-and-never-used`). The phrase "not guilty" found "guilty".
 
-**How it shows.** It keeps stop words and `default_search` drops them, yet the phrase "not guilty" finds "found him guilty".
+**Cause.** `FieldJson` looked up no default for phrases.
 
-**Cause, as read.** `FieldJson.read` has no default for `search_quote_analyzer`.
+**Fix.** It is the default of every text field, even one that names its other analyzers, as a run of OpenSearch showed. A stored index that has it and has never used it [stays as it was](../stored-analyzers-keep-their-reading.md).
 
-**Test.** `OpenBugsTest.aPhraseUsesTheDefaultForQuotedText`, which is expected to fail.
+**Test.** `AnalyzerSettingsTest.phrasesHaveADefault`.

@@ -18,6 +18,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
 
 /**
@@ -67,7 +68,9 @@ public record CollectionOrders(ControlClient client, Requester requester) {
 
   /** Gives whether it took effect. Either way, the client then knows the catalog that it met. */
   public CompletableFuture<Boolean> remap(CollectionCommand.Remap remap) {
-    return tookEffect(withinHeap(remap));
+    return CompletableFuture.completedFuture(remap)
+        .thenApply(this::withinHeap)
+        .thenCompose(this::tookEffect);
   }
 
   /** The same for fields that were acknowledged once, which no limit keeps out. */
@@ -77,7 +80,23 @@ public record CollectionOrders(ControlClient client, Requester requester) {
 
   private Command withinHeap(CollectionCommand command) {
     boolean understood = client.state().featureVersion() >= FeatureVersion.PROVENANCE;
+    if (!understood && indexesByRevision(command)) {
+      throw new IllegalArgumentException(
+          "nodes of the earlier release would index other terms with this mapping's analyzers: upgrade every node first");
+    }
     return new Command.OnCollections(command, understood ? client.heapBytes() : 0);
+  }
+
+  private static boolean indexesByRevision(CollectionCommand command) {
+    List<Mapping.Field> fields =
+        switch (command) {
+          case CollectionCommand.Create create -> create.spec().mapping().fields();
+          case CollectionCommand.Remap remap -> remap.mapping().fields();
+          default -> List.of();
+        };
+    return fields.stream()
+        .map(Mapping.Field::analyzer)
+        .anyMatch(own -> own != null && own.isRevised());
   }
 
   private CompletableFuture<Boolean> tookEffect(Command remap) {

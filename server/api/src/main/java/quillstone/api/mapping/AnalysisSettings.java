@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -15,6 +16,7 @@ import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.analysis.AnalyzerSpec;
 import quillstone.model.schema.analysis.ChainAnalyzer;
+import quillstone.model.schema.analysis.Revision;
 
 /** The analyzers, normalizers and parts that an index's settings name. */
 final class AnalysisSettings {
@@ -25,6 +27,8 @@ final class AnalysisSettings {
 
   /** Of all definitions together. Every node builds them, and holds one for each field. */
   static final int MAX_CHARS = 4_000_000;
+
+  private static final String OF_PHRASES = "default_search_quoted";
 
   private static final Pattern KEY =
       Pattern.compile(
@@ -37,12 +41,16 @@ final class AnalysisSettings {
 
   private long resolvedChars;
 
-  private AnalysisSettings(ObjectNode defined) {
+  /** False for an index that release 5c2822c0 read otherwise. It keeps that reading. */
+  private final boolean revises;
+
+  private AnalysisSettings(ObjectNode defined, boolean revises) {
     this.defined = defined;
+    this.revises = revises;
   }
 
   /** Takes its own from settings that have dotted names. Their order makes no difference. */
-  static AnalysisSettings take(Options settings) {
+  static AnalysisSettings take(Options settings, boolean revises) {
     ObjectNode defined = JsonNodeFactory.instance.objectNode();
     for (String key : new TreeSet<>(settings.otherKeys())) {
       Matcher parts = KEY.matcher(key);
@@ -53,11 +61,38 @@ final class AnalysisSettings {
             .set(parts.group(3), settings.node(key));
       }
     }
-    return new AnalysisSettings(defined);
+    return new AnalysisSettings(defined, revises);
   }
 
   static AnalysisSettings of(Mapping mapping) {
-    return new AnalysisSettings(FieldJson.objectOf(mapping.analysisSettings()));
+    ObjectNode defined = FieldJson.objectOf(mapping.analysisSettings());
+    return new AnalysisSettings(defined, new AnalysisSettings(defined, true).agreesWith(mapping));
+  }
+
+  boolean revises() {
+    return revises;
+  }
+
+  String defaultOfPhrases() {
+    return revises ? OF_PHRASES : "";
+  }
+
+  private boolean agreesWith(Mapping mapping) {
+    var seen = new HashSet<List<String>>();
+    for (Mapping.Field field : mapping.declared()) {
+      AnalyzerSpec own = field.analyzer();
+      String kind = field.type() == Mapping.Type.TEXT ? ANALYZER : NORMALIZER;
+      if (kind.equals(ANALYZER) && field.quoteAnalyzer() == null && defines(kind, OF_PHRASES)) {
+        return false;
+      }
+      if (own != null
+          && defines(kind, own.name())
+          && seen.add(List.of(kind, own.name()))
+          && !own.definition().equals(definition(kind, own.name()))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** What {@link #of} reads back. */
@@ -126,7 +161,8 @@ final class AnalysisSettings {
         whole.putArray(filters).addAll(names.stream().map(name -> part(filters, name)).toList());
       }
     }
-    String definition = resolvedChars > MAX_CHARS ? "" : whole.toString();
+    String definition =
+        resolvedChars > MAX_CHARS ? "" : (revises ? Revision.of(whole) : whole).toString();
     resolvedChars += definition.length();
     if (resolvedChars > MAX_CHARS) {
       throw new InvalidValueException(
@@ -154,9 +190,14 @@ final class AnalysisSettings {
       return given;
     }
     String name = given.asText();
-    return defines(kind, name)
-        ? defined.get(kind).get(name)
-        : JsonNodeFactory.instance.objectNode().put("type", name);
+    if (defines(kind, name)) {
+      return defined.get(kind).get(name);
+    }
+    ObjectNode builtIn = JsonNodeFactory.instance.objectNode().put("type", name);
+    // OpenSearch's ready-made filter of this name lacks the default of its type.
+    return revises && kind.equals("filter") && name.equals("edge_ngram")
+        ? builtIn.put("max_gram", 1)
+        : builtIn;
   }
 
   private static <T> T explained(String kind, String name, Supplier<T> step) {

@@ -60,7 +60,8 @@ final class FieldJson {
     boolean named = isText && options.node(ANALYZER) != null;
     String ofQueries =
         isText ? analyzerName("search_analyzer", named ? "" : "default_search") : null;
-    String ofPhrases = isText ? analyzerName("search_quote_analyzer", "") : null;
+    String ofPhrases =
+        isText ? analyzerName("search_quote_analyzer", settings.defaultOfPhrases()) : null;
     if (named
         && analysis == Analysis.STANDARD
         && (settings.defines(ANALYZER, "default")

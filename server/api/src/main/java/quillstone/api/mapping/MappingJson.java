@@ -59,7 +59,7 @@ public final class MappingJson {
 
   private static Mapping read(byte[] json, boolean described, Dynamic usual) {
     try {
-      return new MappingReader(Options.parse("mapping", json)).read(described, usual);
+      return new MappingReader(Options.parse("mapping", json), true).read(described, usual);
     } catch (ApiException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -128,7 +128,9 @@ public final class MappingJson {
 
   private static Mapping reread(Mapping mapping, ObjectNode settings) {
     try {
-      return parseCreated(definitionOf(mapping, settings));
+      Options root = Options.parse("mapping", definitionOf(mapping, settings));
+      return new MappingReader(root, AnalysisSettings.of(mapping).revises())
+          .read(false, Dynamic.TRUE);
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }

@@ -80,13 +80,13 @@ final class MappingReader {
   private final boolean ignoresMalformed;
   private long nameChars;
 
-  MappingReader(Options root) {
+  MappingReader(Options root, boolean revisesAnalyzers) {
     this.root = root;
     settings =
         faults.orElse(
             Options.empty("settings"),
             () -> Options.of("settings", MappingJson.flatSettings(root.object("settings"))));
-    analysis = AnalysisSettings.take(settings);
+    analysis = AnalysisSettings.take(settings, revisesAnalyzers);
     ignoresMalformed = flag(settings, "mapping.ignore_malformed", false);
   }
 

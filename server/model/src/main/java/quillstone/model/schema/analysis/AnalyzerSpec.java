@@ -37,6 +37,11 @@ public record AnalyzerSpec(String name, String definition) {
     return definition.length() > QUICK_CHARS && !BuiltAnalyzers.SHARED.has(this);
   }
 
+  /** Whether a node of release 5c2822c0 may make other terms by it. See {@link Revision}. */
+  public boolean isRevised() {
+    return Revision.isMarked(definition);
+  }
+
   /** Whether it may put several terms at one position. */
   public boolean stacks() {
     return analyzer() instanceof ChainAnalyzer chain && chain.stacks();

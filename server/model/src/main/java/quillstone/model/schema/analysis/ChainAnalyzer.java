@@ -67,7 +67,8 @@ public final class ChainAnalyzer extends Analyzer {
     var tokenizer = tokenizerSettings.read(type -> Tokenizers.of(type, tokenizerSettings));
     var filters = new ArrayList<Part<TokenStream>>();
     for (PartSettings settings : ofTerms) {
-      try (var before = new ChainAnalyzer(charFilters, tokenizer, upTo(Kind.LINEAR, filters))) {
+      var ofRules = upTo(Kind.LINEAR, settings.isRevised() ? plainest(filters) : filters);
+      try (var before = new ChainAnalyzer(charFilters, tokenizer, ofRules)) {
         filters.add(TokenFilters.of(settings, before));
       }
     }

@@ -15,6 +15,8 @@ import java.util.function.Function;
  */
 final class LinearPattern {
   private static final int MAX_SIZE = 500;
+  private static final int MAX_CHARS = 4 * MAX_SIZE;
+  private static final Pattern LATE_GROUP = Pattern.compile("\\$[1-9]\\d");
   private static final Pattern REPEAT = Pattern.compile("(\\)?)\\{(\\d{1,9})(?:,(\\d{0,9}))?\\}");
   private static final Pattern PIECE = Pattern.compile("(?s)\\\\(.)|\\$(\\d)|[^\\\\$]+|.");
 
@@ -22,11 +24,15 @@ final class LinearPattern {
 
   /** Reads {@code flags}. */
   LinearPattern(PartSettings settings, String regex) {
-    if (regex.length() > 4 * MAX_SIZE || unrolled(regex) > 20 * MAX_SIZE) {
+    if (regex.length() > MAX_CHARS || unrolled(regex) > 20 * MAX_SIZE) {
       throw settings.invalid("has a [pattern] that is too large");
     }
     try {
-      pattern = Pattern.compile(regex, flags(settings));
+      int flags = flags(settings);
+      boolean ignoresCase = (flags & Pattern.CASE_INSENSITIVE) != 0;
+      pattern =
+          Pattern.compile(
+              settings.isRevised() ? JavaClasses.spelledOut(regex, ignoresCase) : regex, flags);
     } catch (PatternSyntaxException e) {
       throw settings.invalid(
           "needs a [pattern] in the syntax of RE2, with no look-around or back-reference: "
@@ -35,6 +41,13 @@ final class LinearPattern {
     if (pattern.programSize() > MAX_SIZE) {
       throw settings.invalid("has a [pattern] that is too large");
     }
+  }
+
+  /** Whether these may mean something else without the mark of a {@link Revision}. */
+  static boolean wasMisread(String regex, String replacement) {
+    boolean hasTenGroups = regex.chars().filter(each -> each == '(').count() >= 10;
+    return (hasTenGroups && LATE_GROUP.matcher(replacement).find())
+        || (regex.length() <= MAX_CHARS && !JavaClasses.spelledOut(regex, false).equals(regex));
   }
 
   int groups() {
@@ -50,7 +63,9 @@ final class LinearPattern {
   Replacement replacement(PartSettings settings) {
     String template = settings.text("replacement", "");
     var pieces = new ArrayList<Function<Matcher, String>>();
-    for (var found = PIECE.matcher(template); found.find(); ) {
+    Matcher found = PIECE.matcher(template);
+    for (int at = 0; at < template.length() && found.find(at); ) {
+      at = found.end();
       String escaped = found.group(1);
       String digit = found.group(2);
       if (digit == null && found.group().equals("$")) {
@@ -62,12 +77,21 @@ final class LinearPattern {
       } else if (Integer.parseInt(digit) > groups()) {
         throw settings.invalid("has no group " + digit + " for its [replacement]");
       } else {
-        int group = Integer.parseInt(digit);
+        while (settings.isRevised() && namesGroup(template, found.start(2), at + 1)) {
+          at++;
+        }
+        int group = Integer.parseInt(template, found.start(2), at, 10);
         pieces.add(match -> Objects.requireNonNullElse(match.group(group), ""));
       }
     }
     return (match, out, budget) ->
         pieces.forEach(piece -> budget.checkLength(out.append(piece.apply(match)).length()));
+  }
+
+  private boolean namesGroup(String template, int start, int end) {
+    return end <= template.length()
+        && template.substring(start, end).matches("[1-9]\\d*")
+        && Integer.parseInt(template, start, end, 10) <= groups();
   }
 
   /** Appends what takes the place of a match. */

@@ -17,15 +17,17 @@ final class PartSettings {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final JsonNode node;
-  private final Set<String> asked = new HashSet<>(Set.of("type", "version"));
+  private final boolean revised;
+  private final Set<String> asked = new HashSet<>(Set.of("type", Revision.KEY));
 
-  private PartSettings(JsonNode node) {
+  private PartSettings(JsonNode node, boolean revised) {
     this.node = node;
+    this.revised = revised;
   }
 
   static PartSettings parse(String json) {
     try {
-      return new PartSettings(JSON.readTree(json));
+      return new PartSettings(JSON.readTree(json), Revision.isMarked(json));
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(e);
     }
@@ -33,7 +35,7 @@ final class PartSettings {
 
   /** A part with no options. */
   static PartSettings named(String type) {
-    return new PartSettings(JsonNodeFactory.instance.objectNode().put("type", type));
+    return new PartSettings(JsonNodeFactory.instance.objectNode().put("type", type), false);
   }
 
   /** What the reader makes of this part, given its type. */
@@ -50,6 +52,11 @@ final class PartSettings {
     return made;
   }
 
+  /** Whether its analyzer has the mark of a {@link Revision}. */
+  boolean isRevised() {
+    return revised;
+  }
+
   boolean has(String key) {
     asked.add(key);
     return node.hasNonNull(key);
@@ -57,11 +64,11 @@ final class PartSettings {
 
   PartSettings part(String key) {
     require(key);
-    return new PartSettings(node.get(key));
+    return new PartSettings(node.get(key), revised);
   }
 
   List<PartSettings> parts(String key) {
-    return values(key).map(PartSettings::new).toList();
+    return values(key).map(part -> new PartSettings(part, revised)).toList();
   }
 
   String text(String key, String ifAbsent) {

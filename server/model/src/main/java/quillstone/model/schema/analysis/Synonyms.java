@@ -14,6 +14,7 @@ import org.apache.lucene.analysis.synonym.SynonymFilter;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.util.CharsRef;
+import org.apache.lucene.util.CharsRefBuilder;
 
 /** The filters of synonyms, whose rules are in Solr's form. */
 final class Synonyms extends SolrSynonymParser {
@@ -26,6 +27,7 @@ final class Synonyms extends SolrSynonymParser {
   private static final int FREE_PAIRS = 10_000;
 
   private final PartSettings settings;
+  private final boolean lenient;
   private final Set<CharsRef> inputs = new HashSet<>();
   private long maxPairs = FREE_PAIRS;
   private int pairs;
@@ -34,6 +36,7 @@ final class Synonyms extends SolrSynonymParser {
   private Synonyms(PartSettings settings, Analyzer before) {
     super(/* dedup= */ true, settings.flag("expand", true), before);
     this.settings = settings;
+    lenient = settings.flag("lenient", false);
   }
 
   @SuppressWarnings("deprecation") // Mappings name the older filter, whose positions differ.
@@ -53,7 +56,6 @@ final class Synonyms extends SolrSynonymParser {
   }
 
   private SynonymMap read() {
-    boolean lenient = settings.flag("lenient", false);
     try {
       for (String rule : settings.requiredTexts("synonyms")) {
         maxPairs = Math.min(MAX_PAIRS, maxPairs + (long) PAIRS_PER_CHAR * rule.length());
@@ -75,11 +77,27 @@ final class Synonyms extends SolrSynonymParser {
     }
   }
 
+  /** A lenient rule goes on without a member that has a stop word, or no word. */
+  @Override
+  public CharsRef analyze(String member, CharsRefBuilder reuse) throws IOException {
+    try {
+      return super.analyze(member, reuse);
+    } catch (IllegalArgumentException e) {
+      if (lenient && settings.isRevised()) {
+        return new CharsRef();
+      }
+      throw e;
+    }
+  }
+
   @Override
   public void add(CharsRef input, CharsRef output, boolean keepsInput) {
     if (++pairs > maxPairs) {
       throw settings.invalid(
           "makes over " + maxPairs + " pairs of synonyms: write long rules as [a, b, c => a]");
+    }
+    if (input.length == 0 || output.length == 0) {
+      return;
     }
     stacks |= keepsInput || !inputs.add(CharsRef.deepCopyOf(input));
     super.add(input, output, keepsInput);
