@@ -4,10 +4,15 @@
 
 **Cause.** Ratis refuses an entry over its appender's buffer, here 2 MiB, and its leader then steps down. The coordinator sent the command to each new leader. Smaller commands could also pass that size by sharing an entry.
 
-**Fix.** `Submissions` refuses any command that no entry holds, and names both sizes. `Proposals` gives a large command an entry of its own, and drops one that an older node sends too large.
+**Fix.** `Proposals` gives a large command an entry of its own. One that no entry holds is logged in `Piece`s of 256 KiB, beside other commands, and takes effect with the last. A read waits for an unapplied last piece, as for any change of the catalog. Until the feature version is 5, `Submissions` refuses such a command, and names both sizes.
 
-A larger buffer was not tried. Controllers of the last release have the same limit, and an entry must arrive within an election's 150 ms.
+The first fix always refused it. That lowered the manual's limit of 4 million characters to 2 MiB a mapping, which a review found.
 
-**Test.** `LargeCommandsTest`.
+| option | why not |
+| --- | --- |
+| A larger buffer | An entry must arrive within an election's 150 ms. |
+| Storing each list once, or compressing | Different lists can still pass 2 MiB. |
 
-**Left.** The manual allowed definitions of 4 million characters, which never worked. It now gives the real limit. Reaching the other needs a mapping that stores each list once.
+Settings can now grow past 2 MiB, and a restore sends them in one request. So the body that creates an index may be larger, and settings that would not fit in it are refused.
+
+**Test.** `LargeCommandsTest`, `PiecesTest`.

@@ -20,13 +20,31 @@ class LargeCommandsTest extends SoloCluster {
   }
 
   @Test
-  void oneThatNoEntryHoldsIsRefusedWithItsSize() {
-    var change = new Operator(client(0)).configure(Map.of("a", "x".repeat(3 << 20)), List.of());
+  void oneBeyondTheLimitIsRefusedWithItsSize() {
+    var change =
+        new Operator(client(0))
+            .configure(Map.of("a", "x".repeat(Order.MAX_SPLIT_COMMAND_BYTES)), List.of());
     world.runFor(SECOND);
 
     assertThatThrownBy(() -> change.getNow(null))
         .hasCauseInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("record at most");
+  }
+
+  @Test
+  void thoseThatNoEntryHoldsGoInPiecesAndLetOthersPass() {
+    var orders =
+        Stream.of(9 << 20, 3 << 20, 1)
+            .map(size -> new Command.Configure(Map.of("s" + size, "x".repeat(size)), List.of()))
+            .map(command -> client(0).order(command, 5 * SECOND))
+            .toList();
+    var passed = orders.getLast().thenApply(_ -> !orders.getFirst().isDone());
+    orders.forEach(world::await);
+
+    assertThat(passed).isCompletedWithValue(true);
+    for (int size : new int[] {9 << 20, 3 << 20, 1}) {
+      assertThat(client(0).state().settings().get("s" + size)).hasSize(size);
+    }
   }
 
   @Test

@@ -7,6 +7,10 @@ public final class Limits {
   /** A body that becomes a JSON tree, which can take 30 times its size in memory. */
   public static final int BODY_BYTES = 2 << 20;
 
+  /** The same for an index's definition, in which a restore sends all that has been added to it. */
+  public static final int DEFINITION_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 96, BODY_BYTES, 16 << 20);
+
   public static final int URL_BYTES = 16 << 10;
   public static final int HEADER_BYTES = 16 << 10;
   public static final Duration TIMEOUT = Duration.ofMinutes(5);

@@ -24,7 +24,7 @@ final class TreeBudget {
 
   /** Runs the handler, after a wait for others to end if its body is a long one of this kind. */
   <T> T parse(Route route, int bodyBytes, Supplier<T> handler) {
-    if (bodyBytes <= FREE_BYTES || route.maxBodyBytes() > Limits.BODY_BYTES) {
+    if (bodyBytes <= FREE_BYTES || route.maxBodyBytes() > Limits.DEFINITION_BYTES) {
       return handler.get();
     }
     int bytes = Math.min(bodyBytes, capacity);

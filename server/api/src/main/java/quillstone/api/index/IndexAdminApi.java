@@ -9,6 +9,7 @@ import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
+import quillstone.http.Limits;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
@@ -23,7 +24,8 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin, AliasApi.Swi
         // A loader that makes sure of its index must be able to learn that it exists.
         route("PUT", "/{index}", this::create)
             .orWith(Access.WRITE)
-            .taking("wait_for_active_shards restoring succeeds"),
+            .taking("wait_for_active_shards restoring succeeds")
+            .withBodyUpTo(Limits.DEFINITION_BYTES),
         route("DELETE", "/{index}", this::delete)
             .taking(IndexSelection.PARAMETERS)
             .taking(IndexChanges.LINEAGE + " catch_up"),

@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
+import quillstone.http.Limits;
 import quillstone.model.schema.FieldRules.Dynamic;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
@@ -77,6 +78,7 @@ public final class MappingJson {
       throw ApiException.badRequest(
           "these settings would change how the present fields are indexed or scored, which only a reindex can");
     }
+    requireRoomInRestore(base.analysisSettings(), after.analysisSettings());
     // JSON groups the fields by their objects, and so loses their numbers.
     Map<String, Field> byName =
         after.declared().stream().collect(Collectors.toMap(Field::name, field -> field));
@@ -117,6 +119,16 @@ public final class MappingJson {
     } catch (ApiException e) {
       throw ApiException.badRequest(
           "a backup could not hold the whole of this mapping: " + e.getMessage());
+    }
+  }
+
+  /** A restore sends in one request the analyzers that several have defined, and the fields. */
+  private static void requireRoomInRestore(String before, String after) {
+    int mostBytes = Limits.DEFINITION_BYTES - Limits.BODY_BYTES / 4;
+    if (after.getBytes(UTF_8).length > Math.max(mostBytes, before.getBytes(UTF_8).length)) {
+      throw ApiException.badRequest(
+          "with this node's heap, [analysis] may have at most %d bytes, or a backup could not be restored"
+              .formatted(mostBytes));
     }
   }
 

@@ -12,6 +12,7 @@ import quillstone.control.state.Command;
 import quillstone.control.wire.Order;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.runtime.Loop;
 import quillstone.model.wire.Codec;
 
@@ -21,6 +22,10 @@ public final class Submissions {
 
   private static final Codec<Command> COMMAND = Codec.of(Command.class);
 
+  /** An entry of 256 KiB then has 26 ms. */
+  private static final long SPLIT_NANOS_PER_BYTE = 100;
+
+  private final Loop loop;
   private final Link link;
   private final LocalCopy copy;
   private final Backoff backoff;
@@ -28,6 +33,7 @@ public final class Submissions {
   private long boot;
 
   public Submissions(Loop loop, Link link, LocalCopy copy, ControlSettings settings) {
+    this.loop = loop;
     this.link = link;
     this.copy = copy;
     this.backoff = new Backoff(loop, settings.retryNanos(), settings.longestRetryNanos());
@@ -39,8 +45,12 @@ public final class Submissions {
       CompletableFuture<Receipt> result,
       long timeoutNanos) {
     int bytes = COMMAND.encode(command).length;
-    if (bytes > Order.MAX_COMMAND_BYTES) {
-      result.complete(new Receipt(tooLarge(bytes), copy.state()));
+    boolean maySplit =
+        bytes > Order.MAX_COMMAND_BYTES
+            && copy.state().featureVersion() >= FeatureVersion.PROVENANCE;
+    int mostBytes = maySplit ? Order.MAX_SPLIT_COMMAND_BYTES : Order.MAX_COMMAND_BYTES;
+    if (bytes > mostBytes) {
+      result.complete(new Receipt(tooLarge(bytes, mostBytes), copy.state()));
       return;
     }
     long number = link.nextNumber();
@@ -48,7 +58,13 @@ public final class Submissions {
         new Pending(new Order(new Order.Ticket(link.self(), number), command, basis), result);
     pending.put(number, submission);
     link.expire(result, timeoutNanos, () -> pending.remove(number));
-    sendUntilAnswered(submission);
+    send(submission);
+    if (maySplit) {
+      // To send it to every controller meanwhile would only make it slower.
+      loop.schedule(bytes * SPLIT_NANOS_PER_BYTE, () -> resendUntilAnswered(submission));
+    } else {
+      resendUntilAnswered(submission);
+    }
   }
 
   public void answered(Reply.Outcome reply) {
@@ -77,19 +93,22 @@ public final class Submissions {
     return boot;
   }
 
-  private static ShardOutcome tooLarge(int bytes) {
+  private static ShardOutcome tooLarge(int bytes, int mostBytes) {
     return new ShardOutcome.Rejected(
-        "the change takes %d bytes, and the controllers record at most %d at once: shorten it. A mapping counts whole, and an analyzer's lists count again for each field that uses it"
-            .formatted(bytes, Order.MAX_COMMAND_BYTES));
+        "the change takes %d bytes, and the controllers record at most %d at once%s: shorten it. A mapping counts whole, and an analyzer's lists count again for each field that uses it"
+            .formatted(
+                bytes,
+                mostBytes,
+                mostBytes == Order.MAX_COMMAND_BYTES ? " until every node is upgraded" : ""));
   }
 
-  private void sendUntilAnswered(Pending submission) {
-    send(submission);
+  private void resendUntilAnswered(Pending submission) {
     backoff.retryIf(
         () -> !submission.result.isDone(),
         () -> {
           link.doubtLeader();
-          sendUntilAnswered(submission);
+          send(submission);
+          resendUntilAnswered(submission);
         });
   }
 

@@ -33,10 +33,13 @@ public final class LedgerMachine implements Consensus.Machine {
   public record Result(Order.Ticket ticket, ShardOutcome outcome) {}
 
   /** One entry. Its orders are encoded one by one, so that the leader can bound its size. */
-  record Batch(List<byte[]> orders) {}
+  record Batch(List<byte[]> orders, @Added(1) @Nullable Piece piece) {}
 
   private record Snapshot(
-      Position position, @Nullable Ledger ledger, @Added(1) @Nullable Decisions decisions) {}
+      Position position,
+      @Nullable Ledger ledger,
+      @Added(1) @Nullable Decisions decisions,
+      @Added(2) List<Piece> pieces) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LedgerMachine.class);
   static final Codec<Order> ORDER = Codec.of(Order.class);
@@ -49,6 +52,7 @@ public final class LedgerMachine implements Consensus.Machine {
   private Position position = Position.START;
   private @Nullable Ledger ledger;
   private Decisions decisions = Decisions.NONE;
+  private final List<Piece> pieces = new ArrayList<>();
 
   public LedgerMachine(Consumer<Step> onStep) {
     this.onStep = onStep;
@@ -61,16 +65,17 @@ public final class LedgerMachine implements Consensus.Machine {
     }
     position = next;
     var results = new ArrayList<Result>();
-    for (Order order : ordersIn(entry)) {
-      results.add(new Result(order.ticket(), decide(order)));
-    }
+    Batch batch = batchIn(entry);
+    batch.orders.forEach(order -> results.add(resultOf(order)));
+    assemble(batch.piece, results);
     onStep.accept(new Step(position, ledger, true, results));
   }
 
   @Override
   public byte[] snapshot() {
     return SNAPSHOT.encode(
-        new Snapshot(position, ledger, decisions.equals(Decisions.NONE) ? null : decisions));
+        new Snapshot(
+            position, ledger, decisions.equals(Decisions.NONE) ? null : decisions, pieces));
   }
 
   @Override
@@ -79,13 +84,43 @@ public final class LedgerMachine implements Consensus.Machine {
     position = snapshot.position();
     ledger = snapshot.ledger();
     decisions = requireNonNullElse(snapshot.decisions(), Decisions.NONE);
+    pieces.clear();
+    pieces.addAll(snapshot.pieces());
     onStep.accept(new Step(position, ledger, false, List.of()));
   }
 
-  static List<Order> ordersIn(byte[] entry) {
-    return entry.length == 0
-        ? List.of()
-        : ENTRY.decode(entry).orders().stream().map(ORDER::decode).toList();
+  /** Null if it ends an order that began in earlier entries. */
+  static @Nullable List<Order> ordersIn(byte[] entry) {
+    Batch batch = batchIn(entry);
+    return batch.piece != null && batch.piece.isLast()
+        ? null
+        : batch.orders.stream().map(ORDER::decode).toList();
+  }
+
+  private static Batch batchIn(byte[] entry) {
+    return entry.length == 0 ? new Batch(List.of(), null) : ENTRY.decode(entry);
+  }
+
+  private void assemble(@Nullable Piece piece, List<Result> results) {
+    if (piece == null || !piece.follows(pieces)) {
+      pieces.clear();
+    }
+    if (piece == null) {
+      return;
+    }
+    results.add(new Result(piece.ticket(), Ledger.DONE));
+    if (piece.follows(pieces)) {
+      pieces.add(piece);
+      if (piece.isLast()) {
+        results.add(resultOf(Piece.join(pieces)));
+        pieces.clear();
+      }
+    }
+  }
+
+  private Result resultOf(byte[] encoded) {
+    Order order = ORDER.decode(encoded);
+    return new Result(order.ticket(), decide(order));
   }
 
   private ShardOutcome decide(Order order) {

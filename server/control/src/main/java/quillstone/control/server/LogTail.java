@@ -54,7 +54,11 @@ public final class LogTail {
   private static @Nullable List<Mark> marksIn(byte[][] entries) {
     var marks = new ArrayList<Mark>();
     for (byte[] entry : entries) {
-      for (Order order : LedgerMachine.ordersIn(entry)) {
+      List<Order> orders = LedgerMachine.ordersIn(entry);
+      if (orders == null) {
+        return null;
+      }
+      for (Order order : orders) {
         if (!(order.command() instanceof Command.OnShards(ShardCommand command))) {
           return null;
         }

@@ -3,23 +3,29 @@ package quillstone.control.server;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlSettings;
 import quillstone.control.log.Consensus;
 import quillstone.control.state.Command;
+import quillstone.control.state.Ledger;
 import quillstone.control.wire.Order;
 import quillstone.control.wire.Order.Ticket;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
 
 /**
  * Gathers orders into entries, with one entry in flight: none waits on an idle log, and on a busy
  * one all that came during an fsync share the next. An order may be dropped, since its sender
- * repeats it.
+ * repeats it. One that no entry holds goes in {@link Piece}s, beside the others.
  */
 public final class Proposals {
   /** Ten unanswered commands from each of 1,000 nodes. Past this, orders are dropped. */
@@ -35,6 +41,9 @@ public final class Proposals {
   private final Counter dropped;
   private final Map<Ticket, Order> queued = new LinkedHashMap<>();
   private final Set<Ticket> inFlight = new HashSet<>();
+  private final Queue<Piece> pieces = new ArrayDeque<>();
+  private @Nullable Ticket inPieces;
+  private @Nullable Ledger ledger;
   private long proposedNanos;
   private boolean flushQueued;
 
@@ -56,13 +65,14 @@ public final class Proposals {
   public void add(Order order) {
     if (queued.size() >= MAX_QUEUED) {
       dropped.increment();
-    } else if (!inFlight.contains(order.ticket())) {
+    } else if (!inFlight.contains(order.ticket()) && !order.ticket().equals(inPieces)) {
       queued.put(order.ticket(), order);
       flushSoon();
     }
   }
 
   public void applied(LedgerMachine.Step step) {
+    ledger = step.ledger();
     for (LedgerMachine.Result result : step.results()) {
       inFlight.remove(result.ticket());
       queued.remove(result.ticket());
@@ -74,6 +84,8 @@ public final class Proposals {
   public void startTerm() {
     inFlight.clear();
     queued.clear();
+    pieces.clear();
+    inPieces = null;
   }
 
   public void tick() {
@@ -84,7 +96,7 @@ public final class Proposals {
   }
 
   private void flushSoon() {
-    if (!flushQueued && inFlight.isEmpty() && !queued.isEmpty()) {
+    if (!flushQueued && inFlight.isEmpty() && !(queued.isEmpty() && pieces.isEmpty())) {
       flushQueued = true;
       loop.execute(this::flush);
     }
@@ -102,17 +114,40 @@ public final class Proposals {
       }
       first.remove();
       if (encoded.length > Order.MAX_BYTES) {
-        dropped.increment(); // Only a node of an earlier release sends one.
+        split(order.ticket(), encoded);
       } else {
         inFlight.add(order.ticket());
         orders.add(encoded);
         bytes += encoded.length;
       }
     }
-    if (!orders.isEmpty()) {
+    Piece piece = nextPiece();
+    if (!orders.isEmpty() || piece != null) {
       proposedNanos = loop.nanos();
       entrySizes.record(orders.size());
-      consensus.propose(LedgerMachine.ENTRY.encode(new LedgerMachine.Batch(orders)));
+      consensus.propose(LedgerMachine.ENTRY.encode(new LedgerMachine.Batch(orders, piece)));
     }
+  }
+
+  private void split(Ticket ticket, byte[] order) {
+    boolean understood = ledger != null && ledger.featureVersion() >= FeatureVersion.PROVENANCE;
+    if (!understood || inPieces != null) {
+      dropped.increment();
+      return;
+    }
+    inPieces = ticket;
+    pieces.addAll(Piece.split(new Ticket(self, loop.random().nextLong()), order, ENTRY_BYTES));
+  }
+
+  private @Nullable Piece nextPiece() {
+    Piece piece = pieces.poll();
+    if (piece != null) {
+      inFlight.add(piece.ticket());
+      if (piece.isLast()) {
+        inFlight.add(Objects.requireNonNull(inPieces));
+        inPieces = null;
+      }
+    }
+    return piece;
   }
 }

@@ -164,7 +164,7 @@ public record Ledger(
     return with(shards.afterLostEntries(new Groups(view, renewed)));
   }
 
-  int featureVersion() {
+  public int featureVersion() {
     return FeatureVersion.of(roster.values().stream().map(Enrolment::member));
   }
 

@@ -21,6 +21,9 @@ public record Order(Ticket ticket, Command command, @Added(1) @Nullable Position
   /** The same for its command, which leaves room for the rest, and for what the leader adds. */
   public static final int MAX_COMMAND_BYTES = MAX_BYTES - 512;
 
+  /** Of a command in several entries. The longest analyzers take 24 MB of a mapping. */
+  public static final int MAX_SPLIT_COMMAND_BYTES = 32 << 20;
+
   /** The outcome of a guarded order if another has been carried out since its basis. */
   public static final ShardOutcome OVERTAKEN =
       new ShardOutcome.Rejected("another command has taken effect since this one was given");

@@ -59,7 +59,7 @@ class LogTailTest {
   private static byte[] entryOf(ShardCommand command) {
     var order = new Order(new Order.Ticket(node(0), 1), new Command.OnShards(command));
     return LedgerMachine.ENTRY.encode(
-        new LedgerMachine.Batch(List.of(LedgerMachine.ORDER.encode(order))));
+        new LedgerMachine.Batch(List.of(LedgerMachine.ORDER.encode(order)), null));
   }
 
   /** A follower's log of which nothing is known to be committed. */
