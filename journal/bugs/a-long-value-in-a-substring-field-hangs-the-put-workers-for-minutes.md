@@ -8,4 +8,4 @@
 
 **Test.** `BoundedAnalysisTest`, which also compares 2,000 random texts with Lucene's filter.
 
-**Left.** The charges come from reading these filters, and the others were not examined. Analysis still does not look at the clock: the budget of one value is at most five billion steps.
+**Left.** The charges come from reading these filters, and the others were not examined. [The deadline](analysis-goes-on-past-its-deadline.md) was a fault of its own.

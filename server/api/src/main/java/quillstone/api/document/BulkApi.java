@@ -67,8 +67,11 @@ public final class BulkApi {
   }
 
   private static List<Item> parse(Request request, IndexNames names) {
-    return new BulkParser(names)
-        .parse(request.body(), request.parameters().text("index"), request.caller());
+    return TimedAnalysis.ofBulk(
+        request,
+        () ->
+            new BulkParser(names)
+                .parse(request.body(), request.parameters().text("index"), request.caller()));
   }
 
   private CompletableFuture<Response> run(Request request, List<Item> items) {

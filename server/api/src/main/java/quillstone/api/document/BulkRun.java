@@ -32,7 +32,7 @@ import quillstone.model.document.WriteTerms;
  */
 final class BulkRun {
   /** Of a bulk that mixes takedowns with other actions, this share of the time is theirs alone. */
-  private static final int TAKEDOWNS_DIVISOR = 4;
+  static final int TAKEDOWNS_DIVISOR = 4;
 
   private final Indices indices;
   private final UpdateRoom room;

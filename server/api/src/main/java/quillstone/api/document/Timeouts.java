@@ -25,9 +25,21 @@ public final class Timeouts {
 
   /** What is left of the request's timeout. If nothing is, the request is refused untried. */
   public static long remainingNanos(Request request, int items) {
+    return requireLeft(leftNanos(request, items));
+  }
+
+  /** It leaves any takedowns their share. A bulk that names no timeout has no limit. */
+  static long nanosToParseBulk(Request request) {
+    return request.parameters().text("timeout") == null
+        ? Long.MAX_VALUE
+        : leftNanos(request, 0)
+            - request.parameters().timeout(BASE).toNanos() / BulkRun.TAKEDOWNS_DIVISOR;
+  }
+
+  static long leftNanos(Request request, int items) {
     long timeoutNanos = request.parameters().timeout(byDefault(request, items)).toNanos();
     long spentNanos = request.clock().nanos() - request.arrivalNanos();
-    return requireLeft(timeoutNanos - timeoutNanos / MARGIN_DIVISOR - spentNanos);
+    return timeoutNanos - timeoutNanos / MARGIN_DIVISOR - spentNanos;
   }
 
   /** The terms of a write that is a request of its own. */

@@ -181,7 +181,11 @@ final class UpdateRounds {
     Update update = updateAt(place);
     try {
       Write merged = update.putAfter(read);
-      Write put = merged.isKeeping() ? merged : new Writes(index).checked(merged);
+      Write put =
+          merged.isKeeping()
+              ? merged
+              : TimedAnalysis.run(
+                  terms.requester(), this::nanosToAnalyze, () -> new Writes(index).checked(merged));
       byte[] shown = update.shownOf(put.body());
       if (!room.tryShow(shown.length)) {
         throw ApiException.overloaded("the answer has no room for more sources: send this again");
@@ -254,6 +258,10 @@ final class UpdateRounds {
     if (places != null && places.remove(place) && places.isEmpty()) {
       waiting.remove(id);
     }
+  }
+
+  private long nanosToAnalyze() {
+    return terms.patient() ? Long.MAX_VALUE : leftNanos();
   }
 
   private long lastStartNanos() {

@@ -142,7 +142,7 @@ public final class WriteApi {
         names -> {
           Index index =
               names.toWrite(request.parameters().text("index"), request.caller(), takedown);
-          Write write = build.apply(new Writes(index));
+          Write write = TimedAnalysis.ofOne(request, () -> build.apply(new Writes(index)));
           return store
               .apply(request, index, write)
               .thenApply(outcome -> respond(index, write.id(), WriteResult.of(write, outcome)));

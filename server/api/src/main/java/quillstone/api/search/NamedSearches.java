@@ -17,6 +17,7 @@ import quillstone.http.Caller;
 import quillstone.http.Request;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.analysis.AnalysisDeadline;
 import quillstone.model.schema.analysis.Rescans;
 import quillstone.model.search.Answer;
 
@@ -62,7 +63,10 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
           }
           Function<SearchParser, SearchRequest> read =
               parser -> {
-                SearchRequest parsed = Rescans.charged(() -> reader.read(parser, chosen));
+                SearchRequest parsed =
+                    AnalysisDeadline.within(
+                        () -> turns.requireTime(timeout),
+                        () -> Rescans.charged(() -> reader.read(parser, chosen)));
                 if (chosen.size() > ParsingTurns.MAX_INDICES_ON_SOCKET) {
                   turns.requireTime(parsed.policy().timeout());
                 }

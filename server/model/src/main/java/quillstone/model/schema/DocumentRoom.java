@@ -11,6 +11,7 @@ import org.apache.lucene.internal.hppc.LongHashSet;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.schema.analysis.AnalysisDeadline;
 
 /**
  * Works out the heap that a node needs to index one document, with each value counted once for
@@ -40,6 +41,8 @@ public final class DocumentRoom {
   private static final int HEAP_PER_TERM_BYTE = 5;
   private static final int HEAP_PER_DIFFERENT_TERM = 375;
   private static final int HEAP_PER_DIFFERENT_TERM_BYTE = 10;
+
+  private static final int TERMS_PER_REPORT = 1024;
 
   private DocumentRoom() {}
 
@@ -108,6 +111,7 @@ public final class DocumentRoom {
       if (!counted.test(field)) {
         return;
       }
+      AnalysisDeadline.reportTerms(1);
       LongHashSet ofField = seen.computeIfAbsent(field, _ -> new LongHashSet());
       if (field.type() == Mapping.Type.KEYWORD) {
         var _ = add(new BytesRef(value), ofField);
@@ -119,6 +123,9 @@ public final class DocumentRoom {
         int extraBytes = field.stacks() ? HEAP_PER_TERM : 0;
         stream.reset();
         while (stream.incrementToken()) {
+          if ((words + 1) % TERMS_PER_REPORT == 0) {
+            AnalysisDeadline.reportTerms(TERMS_PER_REPORT);
+          }
           heapBytes += extraBytes;
           differentWords += add(SourceParser.checked(term.getBytesRef()), ofField) ? 1 : 0;
           if (++words > MAX_WORDS || differentWords > MAX_DIFFERENT_WORDS) {

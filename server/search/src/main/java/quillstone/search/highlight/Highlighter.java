@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.analysis.AnalysisDeadline;
 import quillstone.model.search.Fetch.Highlight;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
@@ -54,6 +55,10 @@ public final class Highlighter {
 
   /** The snippets of each field that has any, in the order of its text. */
   public Map<String, List<String>> snippets(byte[] source) {
+    return AnalysisDeadline.within(account::poll, () -> snippetsOfFields(source));
+  }
+
+  private Map<String, List<String>> snippetsOfFields(byte[] source) {
     FieldText text =
         source.length > MAX_REUSED_BYTES ? new FieldText(account::charge) : TEXTS.get();
     var snippets = new LinkedHashMap<String, List<String>>();

@@ -11,7 +11,8 @@ final class WorkBudget {
   private static final long STEPS_PER_CHAR = 2_000;
 
   private static final long MAX_STEPS = 5_000_000_000L;
-  private static final int STEPS_PER_TERM = 20;
+  static final int STEPS_PER_TERM = 20;
+  private static final int STEPS_PER_REPORT = 16 << 10;
   private static final int MAX_GROWTH = 4;
 
   /** So that a short value can have many synonyms. */
@@ -19,6 +20,9 @@ final class WorkBudget {
 
   private long chars;
   private long steps;
+
+  /** It outlasts a value, so that many short ones add up. */
+  private long unreported;
 
   void reset() {
     chars = FREE_CHARS;
@@ -38,6 +42,12 @@ final class WorkBudget {
     if (steps > Math.min(MAX_STEPS, STEPS_PER_CHAR * chars)) {
       throw new InvalidValueException(
           "its analyzer needs too many steps for this text: simplify its patterns and filters, or shorten the text");
+    }
+    unreported += more;
+    if (unreported >= STEPS_PER_REPORT) {
+      long done = unreported;
+      unreported = 0;
+      AnalysisDeadline.report(done);
     }
   }
 

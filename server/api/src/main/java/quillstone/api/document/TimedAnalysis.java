@@ -1,0 +1,44 @@
+package quillstone.api.document;
+
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import quillstone.http.ApiException;
+import quillstone.http.Request;
+import quillstone.model.document.Requester;
+import quillstone.model.schema.analysis.AnalysisDeadline;
+
+/** Ends the analysis of new documents with a 429 once their time is up or their client has gone. */
+final class TimedAnalysis {
+  private final Requester requester;
+  private final LongSupplier leftNanos;
+  private boolean listening;
+  private volatile boolean hungUp;
+
+  private TimedAnalysis(Requester requester, LongSupplier leftNanos) {
+    this.requester = requester;
+    this.leftNanos = leftNanos;
+  }
+
+  static <T> T run(Requester requester, LongSupplier leftNanos, Supplier<T> work) {
+    return AnalysisDeadline.within(new TimedAnalysis(requester, leftNanos)::check, work);
+  }
+
+  static <T> T ofOne(Request request, Supplier<T> work) {
+    return run(request.sender(), () -> Timeouts.leftNanos(request, 1), work);
+  }
+
+  static <T> T ofBulk(Request request, Supplier<T> work) {
+    return run(request.sender(), () -> Timeouts.nanosToParseBulk(request), work);
+  }
+
+  private void check() {
+    if (!listening) {
+      listening = true;
+      requester.onHangUp(() -> hungUp = true);
+    }
+    if (hungUp || leftNanos.getAsLong() <= 0) {
+      throw ApiException.overloaded(
+          "the timeout passed while the document was being analyzed: give it a longer [timeout]");
+    }
+  }
+}
