@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -73,8 +74,11 @@ final class RouteTable {
       }
       for (String name : target.query().keySet()) {
         if (!route.takes(name) && !ALWAYS_ACCEPTED.contains(name)) {
+          var taken = new TreeSet<>(route.parameters());
+          taken.addAll(ALWAYS_ACCEPTED);
           throw ApiException.badRequest(
-              "request [" + target.path() + "] contains unsupported parameter: [" + name + "]");
+              "request [%s] contains unsupported parameter: [%s]. It takes %s"
+                  .formatted(target.path(), name, taken));
         }
       }
       var values = new HashMap<>(target.query());
