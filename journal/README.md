@@ -180,6 +180,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Mutants that name their tests](mutants-that-name-their-tests.md)
 - [Fault tests on busy machines](tests-on-busy-machines.md)
 - [A layout that shows the design](layout.md)
+- [Every parameter is read, or cannot change the result](parameters-checked.md)
 
 ## Workloads and trials at scale
 

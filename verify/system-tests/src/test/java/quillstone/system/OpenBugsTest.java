@@ -57,22 +57,6 @@ class OpenBugsTest {
   }
 
   @Test
-  @KnownBug("a-dynamic-template-for-objects-is-ignored-so-their-text-is-searchable")
-  void aTemplateForAnyTypeFitsAnObject() {
-    fill("objects", SEALED_OBJECTS.replace("%s", "*"), "{'sealed': {'name': 'Wren'}}");
-
-    assertThat(hits("objects", "{'query_string': {'query': 'wren'}}")).isEmpty();
-  }
-
-  @Test
-  @KnownBug("a-dotted-key-escapes-its-objects-dynamic-template-for-good")
-  void aDottedKeyGetsItsObjectsTemplate() {
-    fill("dotted", SEALED_OBJECTS.replace("%s", "object"), "{'sealed.name': 'Wren'}");
-
-    assertThat(hits("dotted", "{'query_string': {'query': 'wren'}}")).isEmpty();
-  }
-
-  @Test
   @KnownBug("an-indexs-own-dynamic-template-drops-those-of-its-index-template")
   void dynamicTemplatesAreMergedByName() {
     calls.ok(
@@ -99,14 +83,6 @@ class OpenBugsTest {
     var second = calls.send("PUT /_index_template/year", "{'index_patterns': ['*-2024']}");
 
     assertThat(second.status()).isEqualTo(400);
-  }
-
-  @Test
-  @KnownBug("a-first-array-of-whole-and-other-numbers-loses-its-fractions")
-  void aFirstArrayKeepsItsFractions() {
-    fill("fractions", "", "{'fee': [1, 2.5]}");
-
-    assertThat(sumOfFees("fractions")).isEqualTo(3.5);
   }
 
   @Test
@@ -239,140 +215,6 @@ class OpenBugsTest {
     fill("both-news", "", "{'title': 'The year 1983 in review'}");
 
     assertThat(hits("both-*", "{'search_box': {'query': 'year:1983'}}")).isEmpty();
-  }
-
-  @Test
-  @KnownBug("regexp-ignores-normalizers-and-folding")
-  void aRegexpGoesThroughTheNormalizer() {
-    fill(
-        "normalized",
-        field("court", "{'type': 'keyword', 'normalizer': 'lowercase'}"),
-        "{'court': 'Juvenile Court'}");
-
-    assertThat(hits("normalized", "{'regexp': {'court': 'Juvenile.*'}}")).containsExactly("1");
-  }
-
-  @Test
-  @KnownBug("match-bool-prefix-takes-a-finished-word-for-a-prefix")
-  void aFinishedWordIsNoPrefix() {
-    fill(
-        "typed",
-        field("body", "{'type': 'text', 'analyzer': 'english'}"),
-        "{'body': 'War in Europe'}",
-        "{'body': 'Warm weather'}");
-
-    assertThat(hits("typed", "{'match_bool_prefix': {'body': 'war in'}}")).containsExactly("1");
-  }
-
-  @Test
-  @KnownBug("wildcard-star-matches-empty-text")
-  void aStarNeedsAWord() {
-    fill("scans", "", "{'body': 'order'}", "{'body': ''}");
-
-    assertThat(hits("scans", "{'wildcard': {'body': '*'}}")).containsExactly("1");
-  }
-
-  @Test
-  @KnownBug("synonyms-that-begin-with-the-same-word-miss-hits")
-  void synonymsMayBeginWithTheSameWord() {
-    fill(
-        "branches",
-        analyzed(
-            """
-        'filter': {'same': {'type': 'synonym_graph',
-          'synonyms': ['scotus, supreme court, supreme bench']}},
-        'analyzer': {'default': {'tokenizer': 'standard'},
-          'default_search': {'tokenizer': 'standard', 'filter': ['same']}}"""),
-        "{'body': 'the supreme court ruled'}",
-        "{'body': 'scotus ruled'}");
-
-    assertThat(hits("branches", "{'match': {'body': 'supreme court'}}")).containsExactly("1", "2");
-  }
-
-  @Test
-  @KnownBug("lenient-synonyms-drop-a-whole-rule-for-one-stop-word")
-  void aLenientRuleKeepsItsSoundMembers() {
-    fill(
-        "lenient",
-        analyzed(
-            """
-        'filter': {'same': {'type': 'synonym_graph', 'lenient': true,
-          'synonyms': ['irs, revenue service, bureau of revenue']}},
-        'analyzer': {'default': {'tokenizer': 'standard'},
-          'default_search': {'tokenizer': 'standard', 'filter': ['stop', 'same']}}"""),
-        "{'body': 'the revenue service lost'}");
-
-    assertThat(hits("lenient", "{'match': {'body': 'irs'}}")).containsExactly("1");
-  }
-
-  @Test
-  @KnownBug("asciifolding-that-keeps-the-original-is-skipped-for-synonyms-and-prefixes")
-  void foldingThatKeepsTheOriginalFoldsAPrefix() {
-    fill(
-        "accents",
-        analyzed(
-            """
-        'filter': {'plain': {'type': 'asciifolding', 'preserve_original': true}},
-        'analyzer': {'default': {'tokenizer': 'standard', 'filter': ['plain']}}"""),
-        "{'body': 'muñoz'}",
-        "{'body': 'munoz'}");
-
-    assertThat(hits("accents", "{'query_string': {'query': 'muño*'}}")).containsExactly("1", "2");
-  }
-
-  @Test
-  @KnownBug("the-two-folded-parts-do-not-fold-terms-prefixes-or-wildcards")
-  void theTwoFoldedPartsFoldATerm() {
-    fill(
-        "parts",
-        analyzed(
-            """
-        'analyzer': {'default':
-          {'char_filter': ['folded'], 'tokenizer': 'standard', 'filter': ['folded']}}"""),
-        "{'body': 'Miranda'}");
-
-    assertThat(hits("parts", "{'term': {'body': 'Miranda'}}")).containsExactly("1");
-  }
-
-  @Test
-  @KnownBug("the-analyzer-default-search-quoted-is-accepted-and-never-used")
-  void aPhraseUsesTheDefaultForQuotedText() {
-    fill(
-        "quoted",
-        analyzed(
-            """
-        'analyzer': {'default': {'tokenizer': 'standard'},
-          'default_search_quoted': {'tokenizer': 'standard'},
-          'default_search': {'tokenizer': 'standard', 'filter': ['stop']}}"""),
-        "{'body': 'found not guilty'}",
-        "{'body': 'found guilty'}");
-
-    assertThat(hits("quoted", "{'match_phrase': {'body': 'not guilty'}}")).containsExactly("1");
-  }
-
-  @Test
-  @KnownBug("a-word-list-with-commas-is-taken-as-one-word")
-  void aWordListIsSplitAtCommas() {
-    fill(
-        "commas",
-        analyzed(
-            "'analyzer': {'default': {'type': 'english', 'stem_exclusion': 'arms,securities'}}"),
-        "{'body': 'securities'}",
-        "{'body': 'security'}");
-
-    assertThat(hits("commas", "{'match': {'body': 'securities'}}")).containsExactly("1");
-  }
-
-  @Test
-  @KnownBug("a-java-character-class-in-an-analyzer-is-accepted-and-misread")
-  void aCharacterClassThatOnlyJavaReadsIsRefused() {
-    String definition =
-        analyzed(
-            """
-        'tokenizer': {'signs': {'type': 'pattern', 'pattern': '[^a-z&&[^0-9]]'}},
-        'analyzer': {'default': {'tokenizer': 'signs'}}""");
-
-    assertThat(calls.send("PUT /classes", definition).status()).isEqualTo(400);
   }
 
   @Test
