@@ -1,9 +1,11 @@
 # The Java client's `bulk` gives up while the cluster makes progress
 
-**Open. Found by** an outside tester, a model. Its case is `java-clients-bulk-gives-up-after-30-s-while-the-cluster-makes-progress`. No fix has been tried.
+**Found by** an outside tester, a model. Its case is `java-clients-bulk-gives-up-after-30-s-while-the-cluster-makes-progress`.
 
 **How it shows.** Of 400 bulks that are sent at once, those still waiting after 30 s fail with `NoAnswerException`, while others are being acknowledged.
 
-**Cause, as read.** A node says nothing to a body that waits for room, and `Call.Attempt.moved` counts only a call's own bytes as progress.
+**Cause.** A node says nothing to a body that waits for room, and `Call.Attempt.moved` counts only a call's own bytes as progress.
 
-**Test.** None yet.
+**Fix.** `PatientCalls` notes when each patient call moves, and a call's timeout counts from the last move of any before it at its coordinator. Counting every call would let a steady load keep one on a dead connection for ever.
+
+**Test.** `PatientCallsTest`.

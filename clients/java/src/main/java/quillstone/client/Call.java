@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class Call {
   /** Nearly all that the shards get of the standard deadline. */
   static final long SPENT_NANOS = 175_000_000;
 
+  /** An attempt that begins within this share of the timeout after another may arrive before it. */
+  private static final double OVERTAKING_SHARE = 0.25;
+
   private static final int NOT_FOUND = 404;
   private static final int MISDIRECTED = 421;
   private static final int UNAVAILABLE = 503;
@@ -38,8 +42,9 @@ final class Call {
   private final EventExecutor timers;
   private final BitSet tried;
   private final List<Attempt> out = new ArrayList<>(2);
+  private final long id = ThreadLocalRandom.current().nextLong(1, 1L << 59);
   private long deadlineNanos;
-  private boolean timesOnlySilence;
+  private @Nullable PatientCalls patient;
   private boolean isProbe;
   private UnaryOperator<Response> reading = UnaryOperator.identity();
   private int delivered;
@@ -69,9 +74,12 @@ final class Call {
     this.deadlineNanos = nowNanos() + request.timeout().toNanos();
   }
 
-  /** Has the timeout start again whenever bytes leave or come. Called before the start. */
-  void timeOnlySilence() {
-    timesOnlySilence = true;
+  /**
+   * Has the timeout start again whenever bytes leave or come, of this call or one before it. Called
+   * before the start.
+   */
+  void timeOnlySilence(PatientCalls others) {
+    patient = others;
   }
 
   /** Has each answer judged, and returned, as this makes it. Called before the start. */
@@ -217,8 +225,22 @@ final class Call {
     return request.timeout().toNanos() - (deadlineNanos - nowNanos);
   }
 
+  private void creditProgressAhead(PatientCalls others, long nowNanos) {
+    long timeoutNanos = request.timeout().toNanos();
+    for (Attempt attempt : out) {
+      long begunByNanos = attempt.startNanos + (long) (OVERTAKING_SHARE * timeoutNanos);
+      long quietNanos = others.quietNanos(attempt.coordinator, begunByNanos, nowNanos);
+      if (quietNanos < timeoutNanos - Math.max(0, deadlineNanos - nowNanos)) {
+        deadlineNanos = nowNanos + timeoutNanos - quietNanos;
+      }
+    }
+  }
+
   private void onTimer() {
     long nowNanos = nowNanos();
+    if (patient != null) {
+      creditProgressAhead(patient, nowNanos);
+    }
     if (nowNanos - deadlineNanos >= 0) {
       // The losers of a hedge are left until now, as closing them would cost a connection each.
       abandonAttempts("no answer within " + timeoutText());
@@ -341,14 +363,22 @@ final class Call {
     }
 
     @Override
+    public long callId() {
+      return id;
+    }
+
+    @Override
     public void moved() {
-      if (timesOnlySilence) {
-        deadlineNanos = nowNanos() + request.timeout().toNanos();
+      if (patient != null) {
+        long nowNanos = nowNanos();
+        deadlineNanos = nowNanos + request.timeout().toNanos();
+        patient.moved(coordinator, startNanos, nowNanos);
       }
     }
 
     @Override
     public void answered(Response received) {
+      moved();
       Response response = reading.apply(received);
       if (response.status() == MISDIRECTED && response.isFromCluster()) {
         failed("another cluster answers there", false);

@@ -37,6 +37,7 @@ public final class Client implements AutoCloseable {
   private final boolean throttling;
   private final Throttle searches = new Throttle();
   private final Throttle puts = new Throttle();
+  private final PatientCalls patient = new PatientCalls();
   private final String collection;
   private final String collectionPath;
   private final Set<Call> unanswered = ConcurrentHashMap.newKeySet();
@@ -99,12 +100,12 @@ public final class Client implements AutoCloseable {
 
   /**
    * Counts only silence against the timeout. It is for a request whose answer begins early, and
-   * shows by its bytes that the cluster is at work.
+   * shows by its bytes that the cluster is at work. The bytes of such requests before it count too.
    */
   public CompletableFuture<Response> sendPatiently(Request request) {
     var result = new CompletableFuture<Response>();
     var call = new Call(request, new BitSet(), result, router, null, pools, loop);
-    call.timeOnlySilence();
+    call.timeOnlySilence(patient);
     return start(call, result);
   }
 
@@ -198,7 +199,8 @@ public final class Client implements AutoCloseable {
 
   /**
    * Sends the lines of a {@code _bulk} request. Each action has its own status in the answer. It
-   * waits as long as the cluster works on it, and gives up after 30 s of silence.
+   * waits as long as the cluster works on it or on the bulks before it, and gives up after 30 s of
+   * silence.
    */
   public CompletableFuture<Response> bulk(byte[] ndjson) {
     return sendPatiently(Request.write("POST", collectionPath + "/_bulk", ndjson));

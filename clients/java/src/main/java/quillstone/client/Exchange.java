@@ -11,6 +11,11 @@ interface Exchange {
     return 0;
   }
 
+  /** A random number that the attempts of one call share, or 0. */
+  default long callId() {
+    return 0;
+  }
+
   /** Some of the request has left, or some of the answer has come. It may be called many times. */
   default void moved() {}
 

@@ -38,11 +38,17 @@ final class RequestHeads {
     // A proxy may decode and tidy the path, and so turn one id into another.
     String segment = request.lastSegment();
     String repeated = segment.contains("%") ? "Quillstone-Last-Segment: " + segment + "\r\n" : "";
+    // A scroll's first id works for one call, however many attempts that takes.
+    String call =
+        request.target().startsWith("/_search/scroll")
+            ? "Quillstone-Call: " + exchange.callId() + "\r\n"
+            : "";
     String start = HttpMethod.valueOf(request.method()).name() + " " + request.target();
     return (start
             + shared
             + elapsed
             + repeated
+            + call
             + "content-length: "
             + request.body().length
             + "\r\n\r\n")

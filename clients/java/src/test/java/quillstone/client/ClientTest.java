@@ -90,6 +90,24 @@ class ClientTest {
   }
 
   @Test
+  void theAttemptsForOnePageOfAScrollShareANumber() throws IOException {
+    var numbers = new CopyOnWriteArrayList<String>();
+    HttpHandler firstIsLost =
+        exchange -> {
+          numbers.add(exchange.getRequestHeaders().getFirst("Quillstone-Call"));
+          (numbers.size() == 1 ? HANG_UP : status(200)).handle(exchange);
+        };
+    var nodes = List.of(server(firstIsLost), server(firstIsLost));
+    client = new Client(ClientOptions.of(nodes).withHedging(false));
+    Request page = Request.read("/_search/scroll", SOURCE);
+
+    client.send(page).join();
+    client.send(page).join();
+
+    assertThat(numbers.getFirst()).isEqualTo(numbers.get(1)).isNotEqualTo(numbers.get(2));
+  }
+
+  @Test
   void anEscapedIdIsRepeatedInAHeader() throws IOException {
     connectToThreeThatInTurn(
         exchange ->

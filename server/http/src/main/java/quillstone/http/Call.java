@@ -147,6 +147,7 @@ final class Call {
               sender,
               arrivalNanos,
               pass.elapsedMillis(),
+              pass.callId(),
               pass.agent(),
               pass.cluster(),
               channel.eventLoop(),

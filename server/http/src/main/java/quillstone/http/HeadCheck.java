@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides from a request's head alone whether its body is worth reading. Thread-safe. */
 final class HeadCheck {
   private static final String ELAPSED = "Quillstone-Elapsed-Millis";
+  private static final String CALL = "Quillstone-Call";
   private static final String CLUSTER = "Quillstone-Cluster";
   private static final String LAST_SEGMENT = "Quillstone-Last-Segment";
 
@@ -38,6 +39,7 @@ final class HeadCheck {
       boolean pretty,
       @Nullable PathFilter filter,
       long elapsedMillis,
+      long callId,
       String agent,
       @Nullable String cluster) {
     Route route() {
@@ -112,7 +114,8 @@ final class HeadCheck {
         authorization,
         parameters.flag("pretty", false),
         PathFilter.of(parameters),
-        elapsedMillis(head.headers()),
+        number(head.headers(), ELAPSED, Integer.MAX_VALUE),
+        number(head.headers(), CALL, Long.MAX_VALUE),
         head.headers().get(HttpHeaderNames.USER_AGENT, ""),
         cluster);
   }
@@ -141,11 +144,9 @@ final class HeadCheck {
     }
   }
 
-  private static long elapsedMillis(HttpHeaders headers) {
-    String millis = headers.get(ELAPSED);
-    return millis == null
-        ? 0
-        : new Parameters(Map.of(ELAPSED, millis)).number(ELAPSED, 0, 0, Integer.MAX_VALUE);
+  private static long number(HttpHeaders headers, String name, long most) {
+    String value = headers.get(name);
+    return value == null ? 0 : new Parameters(Map.of(name, value)).number(name, 0, 0, most);
   }
 
   static ApiException notReady(Phase phase) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param namesTimeout whether it is a search whose body may ask for a time of its own
  * @param arrivalNanos on the {@code clock}, when its last byte reached this machine
  * @param elapsedMillis how long its client says that it had waited for an earlier attempt
+ * @param callId the number that its client gives to every attempt of this one call, or 0
  * @param agent its User-Agent header, or empty
  * @param cluster the {@code cluster_uuid} of the cluster that serves it, once the node has joined
  * @param loop the connection's event loop, which must not be blocked
@@ -28,6 +29,7 @@ public record Request(
     Sender sender,
     long arrivalNanos,
     long elapsedMillis,
+    long callId,
     String agent,
     @Nullable String cluster,
     ScheduledExecutorService loop,

@@ -8,12 +8,16 @@ import java.util.concurrent.CompletableFuture;
  * later id is not one of those, and may send it again. Thread-safe.
  */
 public interface ScrollTokens {
-  /** Completes within the time, with false if the token is known to have been spent before. */
-  CompletableFuture<Boolean> spend(long token, long timeoutNanos);
+  /**
+   * Completes within the time, with false if the token is known to have been spent by another call.
+   * Requests with one {@code callId}, other than 0, are attempts of one call.
+   */
+  CompletableFuture<Boolean> spend(long token, long callId, long timeoutNanos);
 
   /** For a coordinator that is the only one. */
   static ScrollTokens local() {
     var spent = new SpentTokens();
-    return (token, _) -> CompletableFuture.completedFuture(spent.spend(token, new Object()));
+    return (token, callId, _) ->
+        CompletableFuture.completedFuture(spent.spend(token, callId == 0 ? new Object() : callId));
   }
 }

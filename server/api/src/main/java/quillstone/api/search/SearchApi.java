@@ -155,7 +155,7 @@ public final class SearchApi {
         ApiException.badRequest(
             "this [scroll_id] has been used: always send the [_scroll_id] of the latest page");
     return tokens
-        .spend(token, (page.dueNanos() - request.clock().nanos()) / 2)
+        .spend(token, request.callId(), (page.dueNanos() - request.clock().nanos()) / 2)
         .thenApply(first -> first ? page : Result.failed(refusal));
   }
 

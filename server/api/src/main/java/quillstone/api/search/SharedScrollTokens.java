@@ -25,7 +25,10 @@ public final class SharedScrollTokens implements ScrollTokens {
   private static final Protocol<Message> PROTOCOL =
       new Protocol<>(45, Protocol.Traffic.CONTROL, Codec.of(Message.class));
 
-  /** A call has a random number, so that a duplicated message is not taken for a second use. */
+  /**
+   * A call has a random number, so that a duplicated message, or another attempt of the call, is
+   * not taken for a second use.
+   */
   sealed interface Message {
     @Tag(1)
     record Spend(long call, long token) implements Message {}
@@ -57,11 +60,16 @@ public final class SharedScrollTokens implements ScrollTokens {
   }
 
   @Override
-  public CompletableFuture<Boolean> spend(long token, long timeoutNanos) {
+  public CompletableFuture<Boolean> spend(long token, long callId, long timeoutNanos) {
     var result = new CompletableFuture<Boolean>();
     loop.execute(
         () -> {
-          long number = loop.random().nextLong();
+          long number = callId == 0 ? loop.random().nextLong() : callId ^ token;
+          Call twin = calls.get(number);
+          if (twin != null) {
+            var _ = twin.result.thenAccept(result::complete);
+            return;
+          }
           List<NodeId> all = coordinators.get();
           calls.put(number, new Call(new HashSet<>(all), result));
           all.forEach(node -> port.send(node, new Message.Spend(number, token)));

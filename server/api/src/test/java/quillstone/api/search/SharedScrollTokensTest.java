@@ -38,7 +38,18 @@ class SharedScrollTokensTest {
     assertThat(spend(2, 2)).isFalse();
   }
 
+  @Test
+  void theAttemptsOfOneCallSpendItTogetherThoughTheyCross() {
+    var attempts =
+        Stream.of(0, 1, 1).map(i -> tokens.get(i).spend(1, 7, SECONDS.toNanos(5))).toList();
+
+    assertThat(attempts).allMatch(world::await);
+    assertThat(world.await(tokens.get(2).spend(1, 7, SECONDS.toNanos(5)))).isTrue();
+    assertThat(world.await(tokens.get(2).spend(1, 8, SECONDS.toNanos(5)))).isFalse();
+    assertThat(spend(0, 1)).isFalse();
+  }
+
   private boolean spend(int coordinator, long token) {
-    return world.await(tokens.get(coordinator).spend(token, SECONDS.toNanos(5)));
+    return world.await(tokens.get(coordinator).spend(token, 0, SECONDS.toNanos(5)));
   }
 }
