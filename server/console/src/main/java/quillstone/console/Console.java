@@ -47,6 +47,7 @@ public final class Console {
           "retry",
           "search-view",
           "search",
+          "shards",
           "summary",
           "takedown",
           "views",

@@ -4,6 +4,9 @@ const FILTER = "f.";
 const TEXTS = ["index", "q", "sort", "doc", "receipt", "in"];
 const FLAGS = ["connectors", "receipts"];
 
+/** Nodes and proxies refuse a long URL, so more than this goes in the fragment, which is not sent. */
+const LONGEST_SENT = 2000;
+
 /** The changes that lead from any view to the hits. */
 export const TO_HITS = { doc: "", receipt: "", in: "", receipts: false };
 
@@ -12,7 +15,7 @@ export let address = read();
 let onChange;
 
 function read() {
-  const given = new URLSearchParams(location.search);
+  const given = new URLSearchParams(location.search || location.hash.slice(1));
   return {
     ...Object.fromEntries(TEXTS.map((name) => [name, given.get(name) ?? ""])),
     ...Object.fromEntries(FLAGS.map((name) => [name, given.has(name)])),
@@ -23,12 +26,13 @@ function read() {
 
 export function linkTo(changes) {
   const next = { ...address, ...changes };
-  return `?${new URLSearchParams([
+  const state = new URLSearchParams([
     ...TEXTS.filter((name) => next[name]).map((name) => [name, next[name]]),
     ...FLAGS.filter((name) => next[name]).map((name) => [name, "on"]),
     ...next.filters.map(([path, value]) => [FILTER + path, value]),
     ...(next.page > 1 ? [["page", next.page]] : []),
-  ])}`;
+  ]).toString();
+  return state.length > LONGEST_SENT ? `?#${state}` : `?${state}`;
 }
 
 export const go = (changes) => visit(linkTo(changes));

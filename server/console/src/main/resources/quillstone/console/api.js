@@ -14,11 +14,11 @@ export function clusterFailure(status, { reason, type }) {
 }
 
 /** A body that is a string is sent as it is. An id that is not found is an answer, and no failure. */
-export async function fetchText(path, body) {
+export async function fetchText(path, body, patienceMs = PATIENCE_MS) {
   if (/[^!-~]/.test(key)) {
     throw clusterFailure(401, { reason: "an API key has no such characters" });
   }
-  const { response, text } = await exchange(path, body).catch(() => {
+  const { response, text } = await exchange(path, body, patienceMs).catch(() => {
     throw new Error("the server did not answer");
   });
   if (!response.ok) {
@@ -30,20 +30,20 @@ export async function fetchText(path, body) {
   return text;
 }
 
-export async function fetchJson(path, body) {
-  return parse(await fetchText(path, body), 200);
+export async function fetchJson(path, body, patienceMs) {
+  return parse(await fetchText(path, body, patienceMs), 200);
 }
 
-export const fetchFrom = (index, path, body) => fetchJson(`${encodeURIComponent(index)}/${path}`, body);
+export const fetchFrom = (index, path, body, patienceMs) => fetchJson(`${encodeURIComponent(index)}/${path}`, body, patienceMs);
 
-async function exchange(path, body) {
+async function exchange(path, body, patienceMs) {
   const response = await fetch(ROOT + path, {
     method: body ? "POST" : "GET",
     body: typeof body === "object" ? JSON.stringify(body) : body,
     headers: { "Content-Type": "application/json", ...(key && { Authorization: `ApiKey ${key}` }) },
     credentials: "omit",
     cache: "no-store",
-    signal: AbortSignal.timeout(PATIENCE_MS),
+    signal: AbortSignal.timeout(patienceMs),
   });
   return { response, text: await response.text() };
 }

@@ -8,7 +8,7 @@ import { showKeyAccepted } from "./key.js";
 
 const DEFAULT = "archive";
 
-/** Its `name`, whether it `spans` several indices, the `caller`, and what `describeFields` gives. */
+/** Its `name`, its `indices` with their `shardCounts`, whether it `spans` several, the `caller`, and what `describeFields` gives. */
 export let collection;
 
 /** Reads the collection that the address names, or else the default or the first. */
@@ -25,8 +25,10 @@ export async function fetchCollection() {
       ? { reason: `there is no collection “${name}” that you may read`, type: "index_not_found_exception" }
       : { reason: "there is no collection that you may read" });
   }
-  const mappings = Object.values(await fetchFrom(name, "_mapping")).map((index) => index.mappings);
-  return { name, caller, spans: mappings.length > 1, ...describeFields(mappings) };
+  const described = await fetchJson(encodeURIComponent(name));
+  const mappings = Object.values(described).map((index) => index.mappings);
+  const shardCounts = Object.fromEntries(Object.entries(described).map(([index, { settings }]) => [index, Number(settings.index.number_of_shards)]));
+  return { name, caller, shardCounts, indices: Object.keys(described).sort(), spans: mappings.length > 1, ...describeFields(mappings) };
 }
 
 export function enter(entered) {
@@ -38,10 +40,10 @@ export function enter(entered) {
 }
 
 /** The name by which to reach a hit's index: its own, unless the key knows it only by this alias. */
-export const homeOf = (index) => (index && (collection.spans || permits(collection.caller, index)) ? index : collection.name);
+export const homeOf = (index) => (index && permits(collection.caller, index) ? index : collection.name);
 
-/** The part of an address that tells apart the documents of one id. */
-export const placeOf = (index) => ({ in: collection.spans ? index : "" });
+/** The part of an address that tells apart the documents of one id. An alias may have gained an index. */
+export const placeOf = (index) => ({ in: collection.spans || !collection.indices.includes(index) ? index : "" });
 
 function permits({ indices }, name) {
   const fits = (pattern) => new RegExp(`^${pattern.replace(/[^\w*]/g, "\\$&").replaceAll("*", ".*")}$`).test(name);
@@ -52,6 +54,7 @@ function offer(names, chosen) {
   const choice = byId("index");
   redraw(choice, names.map((name) => element("option", {}, name)));
   choice.value = chosen;
-  choice.onchange = () => go({ ...TO_HITS, receipts: address.receipts, index: choice.value, filters: [], sort: "", page: 1 });
+  choice.onchange = () =>
+    go({ ...TO_HITS, receipts: address.receipts, receipt: address.receipt, index: choice.value, filters: [], sort: "", page: 1 });
   byId("collections").hidden = names.length === 0;
 }

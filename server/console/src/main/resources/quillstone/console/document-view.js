@@ -10,6 +10,7 @@ import { Loader } from "./loader.js";
 import { WHOLE, highlighting, marked, snippetsOf, unmarked, withMarks } from "./marks.js";
 import { findMatches } from "./matches.js";
 import { wordsQuery } from "./query.js";
+import { dropOutdated } from "./search.js";
 import { isTakenDown, takedownButton } from "./takedown.js";
 
 const LONGEST_FACT = 200;
@@ -18,7 +19,10 @@ const MOST_INDICES = 200;
 /** Prose is set below the table of the other values. */
 const isProse = (value) => value.includes("\n") || unmarked(value).length > LONGEST_FACT;
 
-const loader = new Loader(fetchDocument, draw, (failure) => warn("document-warning", explain("The document cannot be shown", failure)));
+const loader = new Loader(fetchDocument, draw, (failure) => {
+  say("document", "");
+  warn("document-warning", explain("The document cannot be shown", failure));
+});
 
 export const documentView = {
   box: byId("document-view"),
@@ -47,12 +51,12 @@ export const documentView = {
 
 /** By a search, since only that marks matches. Words that cannot be searched cost just the marks. */
 async function fetchDocument() {
-  const [{ name }, { doc, in: index }] = [collection, address];
+  const [{ name, indices }, { doc, in: index }] = [collection, address];
   const ask = (should, highlight) => fetchFrom(name, "_search",
-    { query: { bool: { filter: { ids: { values: [doc] } }, should } }, highlight, size: MOST_INDICES, timeout: PATIENT });
+    { query: { bool: { filter: { ids: { values: [doc] } }, should } }, highlight, version: true, size: MOST_INDICES, timeout: PATIENT });
   const { hits, coverage } = await ask(wordsQuery(), highlighting(WHOLE))
     .catch((failure) => (failure.status === 400 ? ask() : Promise.reject(failure)));
-  const hit = hits.hits.find((each) => !index || each._index === index);
+  const hit = hits.hits.find(({ _index }) => (index ? _index === index : indices.includes(_index))) ?? (index ? undefined : hits.hits[0]);
   if (!hit && coverage.partial) {
     throw clusterFailure(503, { reason: "its shard may be among those that did not answer" });
   }
@@ -61,6 +65,7 @@ async function fetchDocument() {
 
 function clear() {
   say("document-title", address.doc);
+  say("document-index", "");
   warn("document-warning", "");
   byId("document").replaceChildren();
   findMatches();
@@ -68,6 +73,8 @@ function clear() {
 
 function draw(hit) {
   clear();
+  say("document-index", `In ${hit?._index ?? (address.in || collection.name)}`);
+  dropOutdated(address, hit);
   if (!hit || isTakenDown(hit)) {
     warn("document-warning", "No document has this id. It was taken down or deleted, or the address is mistyped.");
     if (collection.caller.takedown) {

@@ -26,6 +26,7 @@ export const hitsRequest = () => ({
   from: hitsBefore(),
   size: PAGE_SIZE,
   _source: [collection.title, ...facts().map(({ path }) => path)],
+  version: true,
   track_total_hits: true,
   highlight: highlighting({ number_of_fragments: 2, fragment_size: 160, no_match_size: 160 }),
 });
@@ -52,7 +53,7 @@ function item(hit) {
   const place = { doc: hit._id, ...placeOf(hit._index) };
   return element("li", {},
     element("h3", { dir: "auto" }, element("a", { key: keyOf(place), href: linkTo(place) }, marked(title))),
-    element("p", { className: "quiet" }, [hit._id, ...known.slice(0, MOST_FACTS)].join(" · ")),
+    element("p", { className: "quiet" }, [hit._index, hit._id, ...known.slice(0, MOST_FACTS)].join(" · ")),
     element("p", { className: "snippets", dir: "auto" }, marked(shown.join(" … "))),
     takedownButton(hit, unmarked(title)));
 }

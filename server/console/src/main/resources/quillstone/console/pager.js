@@ -18,8 +18,8 @@ export function drawPager(total) {
   const numbers = near.flatMap((each, i) => [
     each > near[i - 1] + 1 && element("span", {}, "…"),
     link(each, String(each), { ariaLabel: `Page ${each}`, ariaCurrent: each === page ? "page" : null })]);
-  redraw(byId("pager"), last === 1 ? [] : [
-    page > 1 && link(page - 1, "Previous", { rel: "prev" }),
+  redraw(byId("pager"), last === 1 && page === 1 ? [] : [
+    page > 1 && link(Math.min(page - 1, last), "Previous", { rel: "prev" }),
     ...numbers,
     page < last && link(page + 1, "Next", { rel: "next" }),
     page === last && total > DEEPEST_HIT && element("p", {},

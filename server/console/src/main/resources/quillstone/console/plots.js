@@ -20,6 +20,7 @@ export async function refreshPlots() {
     seconds: sum("latency_seconds_sum"),
     complete: sum("queries_total", '"complete"'),
     partial: sum("queries_total", '"partial"'),
+    unanswered: sum("unanswered_total"),
     shed: sum("queries_total", '"shed"'),
     asked: sum("shards_asked_total"),
     hedged: sum("shards_asked_total", '"hedge"'),
@@ -29,8 +30,10 @@ export async function refreshPlots() {
   const restarted = Object.keys(reading).some((name) => reading[name] < readings.at(-1)?.[name]);
   readings = [...readings.filter(({ time }) => !restarted && reading.time - time <= SPAN_MS), reading];
 
-  const since = (name) => (readings.at(-1)[name] - readings[0][name]).toLocaleString();
-  byId("outcomes").textContent = `Last minute: ${since("complete")} complete, ${since("partial")} partial, ${since("shed")} refused`;
+  const since = (name) => readings.at(-1)[name] - readings[0][name];
+  // The metrics count as partial also a search that no shard answered, which its client sees fail.
+  const outcomes = { complete: since("complete"), partial: Math.max(0, since("partial") - since("unanswered")), failed: since("unanswered"), refused: since("shed") };
+  byId("outcomes").textContent = `Last minute: ${Object.entries(outcomes).map(([name, count]) => `${count.toLocaleString()} ${name}`).join(", ")}`;
   plot("latency", 10, ratios("seconds", "searches", 1000));
   plot("hedges", 5, ratios("hedged", "asked", 100), ratios("rerouted", "asked", 100));
 }

@@ -1,15 +1,16 @@
 // The map: a box for each rack, and a square for each replica of each of its nodes.
 
 import { fetchJson } from "./api.js";
-import { byId, element, warn } from "./dom.js";
+import { byId, element, redraw, warn } from "./dom.js";
+import { describeShard, fetchReplicas } from "./shards.js";
 
 const PAUSE_SECONDS = 10;
 const MANY_REPLICAS = 100;
 let drawn = "";
 
 export async function refreshRacks(self, faults) {
-  const [nodes, replicas] = await Promise.all([fetchJson("_cat/nodes?format=json"), fetchJson("_cat/shards?format=json")]);
-  // Drawing again would take a button from under the pointer, so only a change is drawn.
+  const [nodes, replicas] = await Promise.all([fetchJson("_cat/nodes?format=json"), fetchReplicas()]);
+  // There may be many thousands of squares, so they are made only after a change.
   const state = JSON.stringify([nodes, replicas, self, faults]);
   if (state === drawn) {
     return;
@@ -17,7 +18,7 @@ export async function refreshRacks(self, faults) {
   drawn = state;
   const held = Map.groupBy(replicas, (replica) => replica.node);
   const racks = [...Map.groupBy(nodes, (node) => node.rack)].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
-  byId("racks").replaceChildren(...racks.map(([rack, members]) =>
+  redraw(byId("racks"), racks.map(([rack, members]) =>
     element("div", { className: "rack" },
       element("div", { className: "rack-head" },
         element("b", {}, `Rack ${rack}`),
@@ -32,7 +33,7 @@ function nodeRows(node, replicas) {
   return [
     element("div", { className: "quiet" }, `${node.name}: ${node.state}${leads}`),
     element("div", { className: replicas.length > MANY_REPLICAS ? "replicas many" : "replicas" },
-      ...replicas.map(({ shard, state }) => element("i", { className: state, title: `shard ${shard}` }))),
+      ...replicas.map((replica) => element("i", { className: replica.state, title: describeShard(replica) }))),
   ];
 }
 
@@ -43,5 +44,5 @@ function pauseButton(rack) {
     fetchJson("_faults/rack", { rack, ms: PAUSE_SECONDS * 1000 })
       .catch((failure) => warn("pause-warning", `The pause of rack ${rack} failed: ${failure.message}`));
   };
-  return element("button", { className: "small", onclick }, `Pause for ${PAUSE_SECONDS} s`);
+  return element("button", { key: rack, className: "small", onclick }, `Pause for ${PAUSE_SECONDS} s`);
 }

@@ -4,10 +4,16 @@ import { PATIENT, fetchFrom } from "./api.js";
 import { definitions } from "./dom.js";
 import { Retry } from "./retry.js";
 
+/** The cluster may ask a lineage's shards for a minute before it says which are away. */
+const PATIENCE_MS = 75_000;
+
 const retries = new WeakMap();
 
+export const readReceipts = (index, path, parameters) =>
+  fetchFrom(index, `${path}?${new URLSearchParams(parameters)}`, undefined, PATIENCE_MS);
+
 /** The id is not in the path, where a proxy or the browser could change it. */
-export const fetchReceipt = (index, id) => fetchFrom(index, `_takedown?${new URLSearchParams({ id, timeout: PATIENT })}`);
+export const fetchReceipt = (index, id) => readReceipts(index, "_takedown", { id, timeout: PATIENT });
 
 /** Called again and again, it amends a receipt until that says that the text is erased. */
 export function followErasure(index, receipt, draw) {

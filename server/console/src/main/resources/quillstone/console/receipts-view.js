@@ -1,12 +1,12 @@
 // The list of a collection's receipts, the latest first.
 
 import { TO_HITS, go, linkTo } from "./address.js";
-import { clusterFailure, fetchFrom } from "./api.js";
+import { clusterFailure } from "./api.js";
 import { collection } from "./collection.js";
 import { byId, element, redraw, say, warn } from "./dom.js";
 import { explain } from "./failures.js";
 import { Loader } from "./loader.js";
-import { describeErasure, describeTime, followErasure } from "./receipt.js";
+import { describeErasure, describeTime, followErasure, readReceipts } from "./receipt.js";
 
 /** The API lists by shard and id, so the latest are known only once all are read. This many are about 10 MB. */
 const MOST_READ = 50_000;
@@ -51,7 +51,7 @@ async function fetchReceipts() {
   const read = [];
   let after;
   do {
-    const page = await fetchFrom(name, `_takedowns?${new URLSearchParams(after && { after })}`);
+    const page = await readReceipts(name, "_takedowns", after && { after });
     read.push(...page.receipts);
     after = page.next;
   } while (after && read.length < MOST_READ);

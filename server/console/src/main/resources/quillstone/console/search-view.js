@@ -36,6 +36,11 @@ function show(before) {
   byId("connectors").checked = address.connectors;
   drawFilters();
   const returned = Object.keys(TO_HITS).some((name) => before?.[name]);
+  // A receipt may have shown that one of them is taken down.
+  if (before?.receipt || before?.receipts) {
+    forgetHits();
+    searched.link = undefined;
+  }
   if (returned && searched.link === linkTo({})) {
     refresh();
   } else {

@@ -17,6 +17,7 @@ const FIRST_TIMEOUT = "3s";
 
 const retry = new Retry();
 let sent = 0;
+let countAsked = 0;
 
 /** What is on the page, with the number of its request. An answer to an earlier one is dropped. */
 let listed = { number: 0, hits: [] };
@@ -48,14 +49,26 @@ export function dropTakenDown() {
   drawHits(listed.hits);
 }
 
+/** Drops the hit at that place, unless it is still the `document` that has just been read there. */
+export function dropOutdated(place, document) {
+  const isOutdated = ({ _id, _index, _version }) =>
+    _id === place.doc && _index === (place.in || _index) && !(_index === document?._index && _version === document._version);
+  listed.hits = listed.hits.filter((hit) => !isOutdated(hit));
+  drawHits(listed.hits);
+}
+
 export function forgetHits() {
   listed.hits = [];
   drawHits([]);
 }
 
+/** Asks again only for what is incomplete, since the next answer may be worse. */
 export function completeSearch() {
-  if (isIncomplete(listed) || counted.counts.some(isIncomplete)) {
-    retry.ifDue(() => searchAgain(PATIENT));
+  const whole = counted.counts.filter((counts) => !isIncomplete(counts));
+  // A count that is under way will replace these, and they must not outlast it.
+  const lacksCounts = countAsked <= counted.number && whole.length < counted.counts.length;
+  if (isIncomplete(listed) || lacksCounts) {
+    retry.ifDue(() => Promise.all([isIncomplete(listed) && list(PATIENT), lacksCounts && recount(PATIENT, whole)]));
   }
 }
 
@@ -89,9 +102,11 @@ async function list(timeout) {
   return !failure && total !== before;
 }
 
-export async function recount(timeout = FIRST_TIMEOUT) {
+export async function recount(timeout = FIRST_TIMEOUT, kept = []) {
   const number = ++sent;
-  const counts = await countFacets(facets, sender(collection, timeout));
+  countAsked = number;
+  const wanted = facets.filter((facet) => !kept.some((counts) => counts.facet === facet));
+  const counts = [...kept, ...await countFacets(wanted, sender(collection, timeout))];
   if (number > counted.number) {
     counted = { number, counts };
     drawCounts();

@@ -1,5 +1,5 @@
 // The dialog that takes a document down. Each document has its own outcome, which shows only under
-// its own id: in the dialog while that is open for it, and otherwise in a notice.
+// its own id and index: in the dialog while that is open for it, and otherwise in a notice.
 
 import { TO_HITS, linkTo } from "./address.js";
 import { PATIENT, clusterFailure, fetchFrom } from "./api.js";
@@ -11,7 +11,7 @@ import { followErasure, receiptRows } from "./receipt.js";
 /** After these, the cluster has written nothing and never will. */
 const REFUSALS = [400, 401, 403, 409, 410, 413, 429, 503];
 
-/** By `keyOf`: `home`, `id`, `title`, `link`, `reason`, `state` (new, pending, done, refused or unknown) and `seen`. */
+/** By `keyOf`: `index`, `home`, `id`, `title`, `link`, `reason`, `state` (new, pending, done, refused or unknown) and `seen`. */
 const takedowns = new Map();
 let onOutcome;
 let current;
@@ -23,7 +23,8 @@ export const closeTakedown = () => byId("takedown").close();
 
 /** A list of the button, or of none if the visitor's key takes nothing down. */
 export function takedownButton(hit, title) {
-  const properties = { key: keyOf(hit), className: "small take-down", ariaLabel: `Take down ${title}`, onclick: () => offer(hit, title) };
+  const properties = { key: keyOf(hit), className: "small take-down", ariaLabel: `Take down ${title}, in ${hit._index}`,
+    onclick: () => offer(hit, title) };
   return collection.caller.takedown ? [element("button", properties, "Take down")] : [];
 }
 
@@ -54,7 +55,7 @@ export function followTakedowns(afterEach, placeFocus) {
 function offer(hit, title) {
   const key = keyOf(hit);
   if (!takedowns.has(key)) {
-    takedowns.set(key, { key, id: hit._id, reason: "", state: "new", seen: true });
+    takedowns.set(key, { key, index: hit._index, id: hit._id, reason: "", state: "new", seen: true });
   }
   const link = linkTo({ ...TO_HITS, receipt: hit._id, ...placeOf(hit._index) });
   openDialog(Object.assign(takedowns.get(key), { home: homeOf(hit._index), title, link }));
@@ -85,8 +86,18 @@ async function takeDown(takedown, reason) {
   onOutcome();
 }
 
+/** An alias may have moved since the hit was found, to an index where its id is another document's. */
+async function requireLeadsTo(alias, index) {
+  if (!Object.hasOwn(await fetchFrom(alias, "_mapping"), index)) {
+    throw clusterFailure(409, { reason: `${alias} no longer stands for ${index}, so search again` });
+  }
+}
+
 /** As a bulk, since a browser would resolve the ids "." and ".." in a path. */
-async function send({ home, id, reason }) {
+async function send({ home, index, id, reason }) {
+  if (home !== index) {
+    await requireLeadsTo(home, index);
+  }
   const { error, status, items } =
     await fetchFrom(home, `_bulk?timeout=${PATIENT}`, `${JSON.stringify({ takedown: { _id: id, reason } })}\n`);
   const result = items?.[0]?.takedown ?? { error, status };
@@ -121,13 +132,14 @@ function draw() {
 function notice(takedown) {
   return element("p", { className: "warning" },
     element("button", { key: takedown.key, className: "small", onclick: () => openDialog(takedown) }, "Show"),
-    outcome(takedown));
+    `In ${takedown.index}: ${outcome(takedown)}`);
 }
 
 function drawDialog(takedown) {
-  const { id, title, link, state, receipt } = takedown;
+  const { id, index, title, link, state, receipt } = takedown;
   const justDone = state === "done" && byId("receipt").hidden;
   byId("takedown-id").textContent = id;
+  byId("takedown-index").textContent = index;
   byId("takedown-title").textContent = title;
   byId("takedown-form").hidden = state === "done";
   byId("reason").readOnly = byId("confirm").disabled = state === "pending";

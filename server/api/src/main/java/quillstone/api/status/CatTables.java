@@ -34,7 +34,7 @@ final class CatTables {
   }
 
   static Table shards(Snapshot snapshot, List<CollectionEntry> collections) {
-    var table = new Table("index", "shard", "state", "node", "rack");
+    var table = new Table("index", "shard", "state", "node", "rack", "number").hidingLast();
     for (CollectionEntry collection : collections) {
       for (int shard : collection.isListed() ? collection.shards() : ShardSet.EMPTY) {
         for (Node node : snapshot.nodes()) {
@@ -44,7 +44,8 @@ final class CatTables {
                 Integer.toString(shard - collection.id()),
                 node.stateOf(shard).name(),
                 node.id().name(),
-                node.member().rack());
+                node.member().rack(),
+                Integer.toString(shard));
           }
         }
       }

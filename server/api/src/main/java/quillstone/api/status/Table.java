@@ -23,11 +23,19 @@ final class Table {
           .thenComparing(Comparator.naturalOrder());
 
   private final List<String> columns;
+  private List<String> usual;
   private final List<List<String>> rows = new ArrayList<>();
 
   /** One whose name ends with {@code .size} holds numbers of bytes. */
   Table(String... columns) {
     this.columns = List.of(columns);
+    usual = this.columns;
+  }
+
+  /** Leaves its last column out, unless a request names that. */
+  Table hidingLast() {
+    usual = columns.subList(0, columns.size() - 1);
+    return this;
   }
 
   void add(String... cells) {
@@ -35,7 +43,7 @@ final class Table {
   }
 
   Response toResponse(Parameters url) {
-    List<String> chosen = url.list("h").isEmpty() ? columns : url.list("h");
+    List<String> chosen = url.list("h").isEmpty() ? usual : url.list("h");
     int[] shown = chosen.stream().distinct().mapToInt(this::placeOf).toArray();
     url.list("s").stream().distinct().toList().reversed().forEach(this::sortBy);
     showSizesIn(url.choice("bytes", "auto", "b", "kb", "mb", "gb", "tb", "pb"));

@@ -36,6 +36,7 @@ final class Outcomes {
 
   private final Counter complete;
   private final Counter partial;
+  private final Counter unanswered;
   private final Counter rejected;
   private final Counter shed;
   private final Counter shedUnread;
@@ -55,6 +56,7 @@ final class Outcomes {
   Outcomes(MeterRegistry meters) {
     complete = meters.counter("quillstone.search.queries", "outcome", "complete");
     partial = meters.counter("quillstone.search.queries", "outcome", "partial");
+    unanswered = meters.counter("quillstone.search.unanswered");
     rejected = meters.counter("quillstone.search.queries", "outcome", "rejected");
     shed = meters.counter("quillstone.search.queries", "outcome", "shed");
     shedUnread = meters.counter("quillstone.search.refusals", "cause", "unread");
@@ -105,6 +107,7 @@ final class Outcomes {
         .forEach((stage, seconds) -> seconds.increment(timeline.nanos(stage) / 1e9));
     if (!missing.isEmpty()) {
       missingShards.increment(missing.size());
+      unanswered.increment(coverage.anyAnswered() ? 0 : 1);
       boolean many = MANY_SHARDS * missing.size() > missing.size() + coverage.covered().size();
       (lacksOnlyStragglers ? lackingFew : many ? lackingMany : lackingSome).increment();
     }

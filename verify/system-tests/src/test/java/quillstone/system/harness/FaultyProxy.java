@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,7 +26,12 @@ public final class FaultyProxy implements AutoCloseable {
     Http.Reply answer(Supplier<Http.Reply> forward);
   }
 
-  private final Http node;
+  /** What stands behind it. The key is empty if the request has none. */
+  public interface Node {
+    Http.Reply send(String key, String method, String target, String body);
+  }
+
+  private final Node node;
   private final String prefix;
   private final HttpServer server;
   private final Map<String, Fault> faults = new ConcurrentHashMap<>();
@@ -37,6 +43,10 @@ public final class FaultyProxy implements AutoCloseable {
 
   /** Serves the node under a path such as {@code /search}, and nothing elsewhere. */
   public FaultyProxy(Http node, String prefix) throws IOException {
+    this((_, method, target, body) -> node.send(method, target, body), prefix);
+  }
+
+  public FaultyProxy(Node node, String prefix) throws IOException {
     this.node = node;
     this.prefix = prefix;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -88,11 +98,14 @@ public final class FaultyProxy implements AutoCloseable {
       String path = exchange.getRequestURI().getPath().substring(prefix.length());
       String target = exchange.getRequestURI().toString().substring(prefix.length());
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      String key =
+          Objects.toString(exchange.getRequestHeaders().getFirst("Authorization"), "")
+              .replace("ApiKey ", "");
       paths.add(path);
       Http.Reply reply =
           faults
               .getOrDefault(path, Supplier::get)
-              .answer(() -> node.send(exchange.getRequestMethod(), target, body));
+              .answer(() -> node.send(key, exchange.getRequestMethod(), target, body));
       String type = path.endsWith(".js") ? "javascript" : path.endsWith(".css") ? "css" : "html";
       exchange.getResponseHeaders().add("Content-Type", "text/" + type + "; charset=UTF-8");
       exchange.sendResponseHeaders(reply.status(), 0);

@@ -1,0 +1,272 @@
+package quillstone.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.system.harness.FaultyProxy.BAD_GATEWAY;
+import static quillstone.system.harness.JsonCalls.json;
+import static quillstone.system.harness.Program.quillstone;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+import quillstone.cli.cluster.ClusterFile;
+import quillstone.client.Client;
+import quillstone.client.ClientOptions;
+import quillstone.client.Request;
+import quillstone.client.Response;
+import quillstone.system.harness.FaultyProxy;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.RunningCluster;
+
+/** The console over indices that share ids, with limited keys, under a proxy's path. */
+class ConsoleIndicesTest extends InBrowser {
+  private static final Map<String, Client> CLIENTS_BY_KEY = new ConcurrentHashMap<>();
+
+  @AutoClose private static RunningCluster cluster;
+  private static Path credentials;
+  private static ClientOptions options;
+
+  @AutoClose private FaultyProxy proxy;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    cluster = new RunningCluster(folder, 3, 3, "--secure", "--heap", "512m");
+    credentials = folder.resolve("credentials");
+    options =
+        ClusterFile.clientOptions(folder)
+            .withCoordinators(List.of(URI.create(cluster.http("n1").url())))
+            .withThrottling(false);
+    for (String key : List.of("clerk=takedown:both,notes,opinions", "desk=takedown:desk,both")) {
+      quillstone("credentials", "--out", credentials, "--key", key).expectSuccess();
+    }
+    admin("PUT /notes", "{'settings': {'number_of_shards': 2}, 'aliases': {'both': {}}}");
+    admin("PUT /opinions", "{'settings': {'number_of_shards': 2}, 'aliases': {'both': {}}}");
+    await(() -> send(key("desk"), "GET", "/_alias", "").status() == 200);
+  }
+
+  @AfterAll
+  static void disconnect() {
+    CLIENTS_BY_KEY.values().forEach(Client::close);
+  }
+
+  @BeforeEach
+  void connect() throws IOException {
+    proxy = new FaultyProxy(ConsoleIndicesTest::send, "/law/search");
+  }
+
+  @AfterEach
+  void leave() {
+    browser.executeScript("sessionStorage.clear()");
+    browser.get("about:blank");
+  }
+
+  @Test
+  void aTakedownNamesItsIndexThroughoutAndItsReceiptIsFoundFromAnyCollection() throws IOException {
+    storeInBoth("auk");
+    open("clerk", "?index=both&q=auk", 2);
+    assertThat(text("#hits")).contains("notes · auk", "opinions · auk");
+    one("#hits a[href*='in=notes']").click();
+    await(() -> text("#document-index").equals("In notes"));
+    one("#document button").click();
+    assertThat(text("#takedown h2")).isEqualTo("Take down auk in notes");
+    screenshot("index-in-dialog");
+    var slow = proxy.hold("/notes/_bulk");
+    one("#reason").sendKeys("sealed", Keys.ENTER);
+    one("#close").click();
+    choose("opinions");
+    slow.complete(true);
+    await(() -> text("#notices").contains("In notes: auk is taken down."));
+    awaitFound(1);
+    screenshot("index-in-notice");
+
+    follow("Receipts");
+    one("#receipt-id").sendKeys("auk", Keys.ENTER);
+    await(() -> text("#receipt-warning").contains("has not been taken down in opinions"));
+    choose("both");
+    await(() -> texts("#found-receipt dd").containsAll(List.of("auk", "notes", "sealed")));
+    screenshot("receipt-of-alias");
+  }
+
+  @Test
+  void aKeyThatKnowsOnlyAnAliasTakesDownNothingButWhatTheDialogNames() throws IOException {
+    storeInBoth("bittern");
+    admin("PUT /notes/_alias/desk", "");
+    open("desk", "?index=desk&q=bittern", 1);
+    one("#hits button").click();
+    assertThat(text("#takedown h2")).isEqualTo("Take down bittern in notes");
+
+    moveDesk("notes", "opinions");
+    one("#reason").sendKeys("sealed", Keys.ENTER);
+    await(
+        () ->
+            text("#takedown-warning").contains("not taken down: desk no longer stands for notes"));
+    moveDesk("opinions", "notes");
+    one("#confirm").click();
+
+    await(() -> text("#receipt").contains("bittern is taken down"));
+    admin("GET /opinions/_doc/bittern", "");
+    browser.get(proxy.url() + "/_console?index=both&receipt=bittern");
+    await(() -> text("#receipt-warning").contains("your key may not name"));
+  }
+
+  @Test
+  void aHitThatProvedToBeTakenDownOrRedactedDoesNotShowAgain() throws IOException {
+    storeInBoth("crane");
+    open("clerk", "?index=both&q=crane", 2);
+    admin("POST /notes/_takedown/crane", "");
+    assertThat(hitsOnReturnFrom("notes")).containsExactly("crane of opinions");
+
+    admin("PUT /opinions/_doc/crane", "{'title': 'Redacted'}");
+    assertThat(hitsOnReturnFrom("opinions")).isEmpty();
+  }
+
+  @Test
+  void aRetryForTheFacetsLeavesCompleteHitsAlone() throws IOException {
+    storeInBoth("dunlin");
+    var lists = new AtomicInteger();
+    proxy.edit(
+        "/both/_search",
+        text ->
+            text.contains("aggregations") || lists.incrementAndGet() > 1 ? partial(text) : text);
+    open("clerk", "?index=both&q=dunlin", 2);
+
+    await(() -> proxy.requestsTo("/both/_search") >= 5);
+
+    assertThat(text("#facets")).contains("may be too low");
+    assertThat(text("#summary")).isEqualTo("2 found: dunlin");
+  }
+
+  @Test
+  void aPartialAnswerNamesShardsAsTheMapDoesAndLeadsBackFromAnEmptyPage() throws IOException {
+    storeInBoth("egret");
+    open("desk", "?index=both&q=egret", 2);
+    proxy.edit("/both/_search", ConsoleIndicesTest::partial);
+
+    browser.get(proxy.url() + "/_console?index=both&q=egret&page=3");
+
+    await(() -> text("#search-warning").contains("(1 of notes; 0 of opinions)"));
+    await(() -> texts("[title='shard 1 of notes, which health calls shard 4']").size() == 3);
+    assertThat(text("#no-hits")).contains("on earlier pages");
+    follow("Previous");
+    await(() -> texts("#hits h3").size() == 2);
+  }
+
+  @Test
+  void aLongSearchSurvivesAReloadAndAnErrorEndsTheLoading() throws IOException {
+    String words = "法".repeat(2_500);
+    storeInBoth("finch");
+    open("clerk", "?index=notes&q=finch", 1);
+    browser.executeScript("arguments[0].value = arguments[1]", one("#query"), words);
+    search("");
+    browser.navigate().refresh();
+    await(() -> words.equals(one("#query").getDomProperty("value")));
+    find("finch", 1);
+
+    proxy.set("/notes/_search", _ -> BAD_GATEWAY);
+    follow("finch of notes");
+
+    await(() -> text("#document-warning").startsWith("The document cannot be shown"));
+    assertThat(text("#document-view")).doesNotContain("Loading");
+  }
+
+  @Test
+  void withTwoOfThreeNodesPausedThePanelAndTheReceiptsSayWhatIsSo() throws Exception {
+    open("admin", "?index=archive", 0);
+    await(() -> texts("#racks .STARTED").size() == 21);
+    browser.executeScript("document.querySelector('.rack button').focus()");
+    browser.executeScript("document.getElementById('repeat').checked = true");
+    cluster.pause("n2");
+    cluster.pause("n3");
+    try {
+      await(() -> texts("#racks .OUTNUMBERED").size() == 7);
+      await(() -> text("#outcomes").matches(".* [1-9]\\d* failed.*"));
+      assertThat(focused().getText()).isEqualTo("Pause for 10 s");
+      screenshot("no-majority");
+
+      follow("Receipts");
+      await(() -> !text("#receipts-warning").isEmpty());
+      assertThat(text("#receipts-warning")).contains("the servers that hold the documents");
+    } finally {
+      cluster.resume("n2");
+      cluster.resume("n3");
+      admin("GET /_cluster/health?wait_for_status=green", "");
+    }
+  }
+
+  /** What is listed before the search has been answered again. */
+  private List<String> hitsOnReturnFrom(String index) {
+    one("#hits a[href*='in=" + index + "']").click();
+    await(() -> text("#document-index").equals("In " + index));
+    var slow = proxy.hold("/both/_search");
+    follow("Back to the hits");
+    List<String> titles = texts("#hits h3");
+    slow.complete(true);
+    await(() -> text("#summary").startsWith(titles.size() + " found"));
+    return titles;
+  }
+
+  private static String partial(String answer) {
+    return answer
+        .replace("\"failed\":0", "\"failed\":2")
+        .replace("\"partial\":false", "\"partial\":true")
+        .replace("\"missing\":\"\"", "\"missing\":\"1-2\"");
+  }
+
+  private void open(String keyName, String address, int hits) throws IOException {
+    browser.get(proxy.url() + "/_console" + address);
+    await(() -> one("#key").isDisplayed());
+    press(key(keyName), Keys.ENTER);
+    awaitFound(hits);
+  }
+
+  private static void storeInBoth(String id) throws IOException {
+    for (String index : List.of("notes", "opinions")) {
+      admin(
+          "PUT /" + index + "/_doc/" + id,
+          "{'title': '%s of %s', 'filed': '2024-03-01'}".formatted(id, index));
+    }
+  }
+
+  private static void moveDesk(String from, String to) throws IOException {
+    admin(
+        "POST /_aliases",
+        "{'actions': [{'remove': {'index': '%s', 'alias': 'desk'}}, {'add': {'index': '%s', 'alias': 'desk'}}]}"
+            .formatted(from, to));
+  }
+
+  private static void admin(String call, String body) throws IOException {
+    String[] parts = call.split(" ");
+    String target = parts[1] + (call.contains("?") ? "&" : "?") + "timeout=1m";
+    Http.Reply reply = send(key("admin"), parts[0], target, json(body));
+    assertThat(reply.status()).as(reply.text()).isBetween(200, 201);
+  }
+
+  private static Http.Reply send(String key, String method, String target, String body) {
+    Response response =
+        CLIENTS_BY_KEY
+            .computeIfAbsent(key, _ -> new Client(options.withApiKey(key.isEmpty() ? null : key)))
+            .send(
+                Request.write(method, target, body.getBytes(UTF_8))
+                    .withTimeout(Duration.ofMinutes(2)))
+            .join();
+    return new Http.Reply(response.status(), response.text());
+  }
+
+  private static String key(String name) throws IOException {
+    return Files.readString(credentials.resolve("keys/" + name + ".key")).strip();
+  }
+}
