@@ -39,6 +39,7 @@ class PatientCallsTest {
     var behind = bulkTo(0);
     pass(20);
     answer(nodes.getFirst().out.removeFirst());
+    nodes.getLast().out.getFirst().moved();
     pass(29);
     answer(nodes.getLast().out.removeFirst());
     assertThat(behind).isNotDone();
