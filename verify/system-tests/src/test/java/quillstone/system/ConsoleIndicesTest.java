@@ -55,6 +55,8 @@ class ConsoleIndicesTest extends InBrowser {
     }
     admin("PUT /notes", "{'settings': {'number_of_shards': 2}, 'aliases': {'both': {}}}");
     admin("PUT /opinions", "{'settings': {'number_of_shards': 2}, 'aliases': {'both': {}}}");
+    admin("PUT /wire-1", "{'aliases': {'desk': {}}}");
+    admin("PUT /wire-2", "");
     await(() -> send(key("desk"), "GET", "/_alias", "").status() == 200);
   }
 
@@ -103,22 +105,25 @@ class ConsoleIndicesTest extends InBrowser {
 
   @Test
   void aKeyThatKnowsOnlyAnAliasTakesDownNothingButWhatTheDialogNames() throws IOException {
-    storeInBoth("bittern");
-    admin("PUT /notes/_alias/desk", "");
+    admin("PUT /wire-1/_doc/bittern", "{'title': 'A bittern'}");
+    admin("PUT /wire-2/_doc/bittern", "{'title': 'Another bittern'}");
     open("desk", "?index=desk&q=bittern", 1);
     one("#hits button").click();
-    assertThat(text("#takedown h2")).isEqualTo("Take down bittern in notes");
+    assertThat(text("#takedown h2")).isEqualTo("Take down bittern in wire-1");
 
-    moveDesk("notes", "opinions");
+    admin("PUT /wire-2/_alias/desk", "");
+    admin("DELETE /wire-1/_alias/desk", "");
     one("#reason").sendKeys("sealed", Keys.ENTER);
     await(
         () ->
-            text("#takedown-warning").contains("not taken down: desk no longer stands for notes"));
-    moveDesk("opinions", "notes");
-    one("#confirm").click();
+            text("#takedown-warning").contains("not taken down: desk no longer stands for wire-1"));
+    admin("GET /wire-2/_doc/bittern", "");
 
-    await(() -> text("#receipt").contains("bittern is taken down"));
-    admin("GET /opinions/_doc/bittern", "");
+    one("#close").click();
+    await(() -> text("#hits").contains("wire-2"));
+    one("#hits button").click();
+    one("#reason").sendKeys("sealed", Keys.ENTER);
+    await(() -> texts("#receipt dd").containsAll(List.of("bittern", "wire-2")));
     browser.get(proxy.url() + "/_console?index=both&receipt=bittern");
     await(() -> text("#receipt-warning").contains("your key may not name"));
   }
@@ -186,13 +191,13 @@ class ConsoleIndicesTest extends InBrowser {
   @Test
   void withTwoOfThreeNodesPausedThePanelAndTheReceiptsSayWhatIsSo() throws Exception {
     open("admin", "?index=archive", 0);
-    await(() -> texts("#racks .STARTED").size() == 21);
+    await(() -> texts("#racks .STARTED").size() == 27);
     browser.executeScript("document.querySelector('.rack button').focus()");
     browser.executeScript("document.getElementById('repeat').checked = true");
     cluster.pause("n2");
     cluster.pause("n3");
     try {
-      await(() -> texts("#racks .OUTNUMBERED").size() == 7);
+      await(() -> texts("#racks .OUTNUMBERED").size() == 9);
       await(() -> text("#outcomes").matches(".* [1-9]\\d* failed.*"));
       assertThat(focused().getText()).isEqualTo("Pause for 10 s");
       screenshot("no-majority");
@@ -239,13 +244,6 @@ class ConsoleIndicesTest extends InBrowser {
           "PUT /" + index + "/_doc/" + id,
           "{'title': '%s of %s', 'filed': '2024-03-01'}".formatted(id, index));
     }
-  }
-
-  private static void moveDesk(String from, String to) throws IOException {
-    admin(
-        "POST /_aliases",
-        "{'actions': [{'remove': {'index': '%s', 'alias': 'desk'}}, {'add': {'index': '%s', 'alias': 'desk'}}]}"
-            .formatted(from, to));
   }
 
   private static void admin(String call, String body) throws IOException {
