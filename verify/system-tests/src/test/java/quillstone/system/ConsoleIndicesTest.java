@@ -220,7 +220,7 @@ class ConsoleIndicesTest extends InBrowser {
     follow("Back to the hits");
     List<String> titles = texts("#hits h3");
     slow.complete(true);
-    await(() -> text("#summary").startsWith(titles.size() + " found"));
+    awaitFound(1);
     return titles;
   }
 
