@@ -368,6 +368,11 @@ final class Call {
     }
 
     @Override
+    public boolean isPatient() {
+      return patient != null;
+    }
+
+    @Override
     public void moved() {
       if (patient != null) {
         long nowNanos = nowNanos();

@@ -16,6 +16,11 @@ interface Exchange {
     return 0;
   }
 
+  /** Whether it waits for as long as it hears of progress. */
+  default boolean isPatient() {
+    return false;
+  }
+
   /** Some of the request has left, or some of the answer has come. It may be called many times. */
   default void moved() {}
 

@@ -6,10 +6,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The progress of a client's calls that time only silence. A node says nothing to a body that waits
- * for room, and a request that waits for a connection does not move either. Both queues serve the
- * oldest first, so the progress of one attempt is that of all behind it. That of much later ones is
- * not, or they would keep an attempt on a dead connection for ever. Owned by the client's thread.
+ * The progress of a client's calls that time only silence. A proxy says nothing to a body that
+ * waits for room, and a request that waits for a connection does not move either. Both queues serve
+ * the oldest first, so the progress of one attempt is that of all behind it. That of much later
+ * ones is not, or they would keep an attempt on a dead connection for ever. Owned by the client's
+ * thread.
  */
 final class PatientCalls {
   /** Twice the requests that can be out at one coordinator. */

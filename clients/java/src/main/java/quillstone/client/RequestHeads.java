@@ -49,6 +49,7 @@ final class RequestHeads {
             + elapsed
             + repeated
             + call
+            + (exchange.isPatient() ? "connection: quillstone-progress\r\n" : "")
             + "content-length: "
             + request.body().length
             + "\r\n\r\n")

@@ -68,6 +68,35 @@ class SlowWriteTest {
   }
 
   @Test
+  void aBulkThatWaitsForRoomHearsOfOtherClientsProgressOnlyIfItAsks() throws Exception {
+    try (var served = Served.withRoom(BUDGET_BYTES, Duration.ofMinutes(5));
+        var second = served.connect();
+        var third = served.connect();
+        var patient = served.connect();
+        var stock = served.connect()) {
+      var first = new CompletableFuture<Void>();
+      served.collection.slowness = first;
+      served.client.send("POST /archive/_bulk", bulk(900_000));
+      awaitUntil(() -> served.collection.slowWrites.size() == 1);
+      served.collection.slowness = new CompletableFuture<>();
+      second.send("POST /archive/_bulk", bulk(1_000_000));
+      awaitUntil(() -> served.collection.slowWrites.size() == 2);
+      third.send("POST /archive/_bulk", bulk(700_000));
+      awaitUntil(() -> gauge(served, "quillstone.http.uploads.waiting") == 1);
+      patient.send("POST /archive/_bulk", bulk(700_000), "Connection: quillstone-progress");
+      stock.send("POST /archive/_bulk", bulk(700_000));
+      awaitUntil(() -> gauge(served, "quillstone.http.uploads.waiting") == 3);
+
+      first.complete(null);
+
+      assertThat(patient.read().status()).isEqualTo(102);
+      served.collection.slowness.complete(null);
+      assertThat(patient.readWhole().status()).isEqualTo(200);
+      assertThat(stock.readWhole().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void aBulkIsAbandonedWhenItsSenderHangsUp() throws IOException {
     try (var served = Served.ready()) {
       served.collection.slowness = new CompletableFuture<>();

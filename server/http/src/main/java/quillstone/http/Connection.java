@@ -415,6 +415,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
       return true;
     }
+    if (first.stage() instanceof Receiving
+        && first.wantsProgress
+        && channel.isWritable()
+        && first.admitted().upload().takeNews()) {
+      var _ =
+          channel.write(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.PROCESSING));
+      return true;
+    }
     if (first.stage() instanceof CrowdedOut && channel.isWritable()) {
       releaseReadAhead(first);
       first.answer(

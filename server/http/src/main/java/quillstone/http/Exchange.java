@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -66,6 +67,12 @@ final class Exchange {
   /** The client holds its body back until it is told to go on. */
   boolean awaitsContinue;
 
+  /**
+   * It asks for a 102 whenever its wait for room shortens. A proxy, which might take that for the
+   * answer, does not pass on the options of {@code Connection}.
+   */
+  final boolean wantsProgress;
+
   /** Any thread may read it. */
   volatile Behind behind = Behind.UNKNOWN;
 
@@ -88,6 +95,8 @@ final class Exchange {
     this.headOnly = head.method().equals(HttpMethod.HEAD);
     this.keepAlive = HttpUtil.isKeepAlive(head);
     this.awaitsContinue = HttpUtil.is100ContinueExpected(head);
+    this.wantsProgress =
+        head.headers().containsValue(HttpHeaderNames.CONNECTION, "quillstone-progress", true);
   }
 
   Stage stage() {

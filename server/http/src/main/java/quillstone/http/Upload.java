@@ -95,6 +95,11 @@ final class Upload {
     return share != null && share.mustWait();
   }
 
+  /** Whether the queue in which it waits has moved since the last call. */
+  boolean takeNews() {
+    return share != null && share.takeNews();
+  }
+
   /** Whether it holds room for want of which another body waits, or was refused since then. */
   boolean holdsRoomWantedSince(long nanos) {
     return share != null && resources.uploads(lane).wasShortSince(nanos);

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Tags;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ final class UploadBudget {
   /** Bytes that could not be made to wait are refused past this many times the capacity. */
   private static final int REFUSE_AT = 2;
 
+  private static final long NEWS_GAP_NANOS = 1_000_000_000;
+
   private final long capacity;
   private final ServerClock clock;
   private final boolean mayWait;
@@ -26,6 +29,7 @@ final class UploadBudget {
   private long heldBytes;
   private long shares;
   private long lastShortNanos = Long.MIN_VALUE;
+  private long nextNewsNanos = Long.MIN_VALUE;
 
   UploadBudget(Lane lane, long capacity, ServerClock clock, MeterRegistry meters) {
     this.clock = clock;
@@ -40,7 +44,10 @@ final class UploadBudget {
     return capacity;
   }
 
-  /** The listener hears of the end of each wait, on any thread, and must not block. */
+  /**
+   * The listener hears of the end of each wait, and of news during it, on any thread, and must not
+   * block.
+   */
   synchronized Share open(Runnable onRoom) {
     return new Share(shares++, onRoom);
   }
@@ -48,6 +55,17 @@ final class UploadBudget {
   /** Whether a body waits, or one has had to wait or was refused since then. */
   synchronized boolean wasShortSince(long nanos) {
     return !waiting.isEmpty() || lastShortNanos >= nanos;
+  }
+
+  private void tellThoseWaiting() {
+    long nowNanos = clock.nanos();
+    if (!waiting.isEmpty() && nowNanos >= nextNewsNanos) {
+      nextNewsNanos = nowNanos + NEWS_GAP_NANOS;
+      for (Share share : waiting) {
+        share.queueMoved.set(true);
+        share.onRoom.run();
+      }
+    }
   }
 
   private synchronized long held() {
@@ -62,6 +80,7 @@ final class UploadBudget {
   final class Share {
     private final long number;
     private final Runnable onRoom;
+    private final AtomicBoolean queueMoved = new AtomicBoolean();
     private long bytes;
     private volatile boolean waits;
 
@@ -73,6 +92,11 @@ final class UploadBudget {
     /** Whether no more of the body is to be read for now. */
     boolean mustWait() {
       return waits;
+    }
+
+    /** Whether it waits, and another body has been dealt with since the last call. */
+    boolean takeNews() {
+      return queueMoved.getAndSet(false) && waits;
     }
 
     /**
@@ -118,6 +142,7 @@ final class UploadBudget {
           oldest.waits = false;
           oldest.onRoom.run();
         }
+        tellThoseWaiting();
       }
     }
   }
