@@ -112,6 +112,33 @@ class QueryTermsTest {
   }
 
   @Test
+  void aWordWithSynonymsIsLoosenedAsInOpenSearch() throws IOException {
+    try (var index =
+        new MappedIndex(
+            "'filter':{'s':{'type':'synonym_graph','synonyms':['car, auto','irs, tax office']}},"
+                + "'analyzer':{'own':{'tokenizer':'standard','filter':['s']}}",
+            "'type':'text','analyzer':'standard','search_analyzer':'own'",
+            "auto",
+            "autos",
+            "tax officer",
+            "office tax",
+            "irs")) {
+      assertThat(index.hits("{'match_bool_prefix':{'f':'car'}}")).containsExactly(0);
+      assertThat(index.hits("{'match':{'f':{'query':'car','fuzziness':1}}}")).containsExactly(0);
+      assertThat(index.hits("{'match_bool_prefix':{'f':'irs'}}")).containsExactly(2, 4);
+      assertThat(index.hits("{'match':{'f':{'query':'irs','minimum_should_match':2}}}")).isEmpty();
+    }
+  }
+
+  @Test
+  void aFuzzyWordMayHaveADecomposedAccent() throws IOException {
+    try (var index = new MappedIndex("", "'type':'text','analyzer':'folded'", "cafés")) {
+      assertThat(index.hits("{'search_box':{'query':'cafe\\u0301~1'}}")).containsExactly(0);
+      assertThat(index.hits("{'search_box':{'query':'f:cafe\\u0301~1'}}")).containsExactly(0);
+    }
+  }
+
+  @Test
   void aStarNeedsAWord() throws IOException {
     try (var index = new MappedIndex("", "'type':'text'", "order", "", " ... ")) {
       assertThat(index.hits("{'wildcard':{'f':'*'}}")).containsExactly(0);

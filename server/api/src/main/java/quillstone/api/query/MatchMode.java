@@ -76,30 +76,41 @@ record MatchMode(
   private @Nullable Query inField(Field field, String text) {
     Query query =
         switch (type) {
-          case BEST_FIELDS, MOST_FIELDS, CROSS_FIELDS ->
-              loosened(field, texts.words(field, text, all, dates));
-          case BOOL_PREFIX -> loosened(field, texts.wordsSoFar(field, text, all, dates));
+          case BEST_FIELDS, MOST_FIELDS, CROSS_FIELDS, BOOL_PREFIX -> words(field, text);
           case PHRASE -> texts.phrase(field, text, slop, dates);
           case PHRASE_PREFIX -> openPhrase(field, text);
         };
     return query == null ? ifNoTerms : query;
   }
 
-  /** The minimum counts words, so it is set before any of them stands for several terms. */
-  private @Nullable Query loosened(Field field, @Nullable Query words) {
-    if (fuzziness != null) {
+  private @Nullable Query words(Field field, String text) {
+    Fuzziness given = fuzziness;
+    if (given != null) {
       Fuzziness.requireTerms(field);
     }
-    if (words == null) {
-      return null;
+    boolean isOpen = type == Type.BOOL_PREFIX;
+    if (field.type() != Mapping.Type.TEXT) {
+      Query value =
+          isOpen && field.type().isTextual()
+              ? ValueQueries.prefix(field, text)
+              : ValueQueries.term(field, text, dates);
+      return given != null && value instanceof Query.ConstantScore(Query.Term term)
+          ? given.near(field, term.text())
+          : value;
     }
-    Query enough = Queries.withMinimum(words, minimum);
-    Fuzziness given = fuzziness;
-    return given == null
-        ? enough
-        : mapLeaves(
-            enough,
-            leaf -> leaf instanceof Query.Term term ? given.near(field, term.text()) : leaf);
+    UnaryOperator<Query> open =
+        last ->
+            last instanceof Query.Term term
+                ? ValueQueries.prefix(field, term.text())
+                : opened(last);
+    Query words =
+        texts.matching(
+            field,
+            text,
+            all,
+            word -> given == null ? new Query.Term(field.name(), word) : given.near(field, word),
+            isOpen ? open : null);
+    return words == null ? null : Queries.withMinimum(words, minimum);
   }
 
   private @Nullable Query openPhrase(Field field, String text) {
@@ -168,7 +179,7 @@ record MatchMode(
     return Queries.bestOf(phrases, tieBreaker);
   }
 
-  /** For what {@link TextQueries} makes of one field. A keyword's term loses its constant score. */
+  /** For what {@link TextQueries} makes of one field. */
   private static Query mapLeaves(Query query, UnaryOperator<Query> change) {
     return switch (query) {
       case Query.Bool bool ->
@@ -179,7 +190,6 @@ record MatchMode(
               bool.mustNot(),
               bool.minimumShouldMatch());
       case Query.DisMax best -> new Query.DisMax(mapAll(best.clauses(), change), best.tieBreaker());
-      case Query.ConstantScore(Query.Term term) -> change.apply(term);
       default -> change.apply(query);
     };
   }

@@ -52,6 +52,16 @@ final class TermGraph {
     return parts;
   }
 
+  /** Whether any reading of a part has several words. */
+  static boolean isLong(List<Token> part) {
+    return part.getLast().position() > part.getFirst().position();
+  }
+
+  /** Whether a part is a choice among single words, by a rule of synonyms. */
+  static boolean isOfSynonyms(List<Token> part) {
+    return part.size() > 1 && !isLong(part) && part.stream().anyMatch(Token::isSynonym);
+  }
+
   /** Every way through some tokens, unless those have more terms than this in all. */
   static List<Reading> readings(List<Token> tokens, int maxTerms) {
     var graph = new TermGraph(tokens, maxTerms);

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
@@ -17,6 +18,7 @@ import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.schema.TermSpelling;
+import quillstone.model.schema.analysis.FoldingAnalyzer;
 import quillstone.model.search.ProximityRule;
 import quillstone.model.search.Query;
 
@@ -86,19 +88,59 @@ final class TextQueries {
     return Queries.joined(clauses, all);
   }
 
-  /** The words of a text that is being typed, of which the last may be unfinished. */
-  @Nullable Query wordsSoFar(Field field, String text, boolean all, DateMath dates) {
-    if (field.type() != Mapping.Type.TEXT) {
-      return field.type().isTextual() ? startingWith(field, text) : words(field, text, all, dates);
+  /**
+   * The words of a {@code match} on a text field. As in OpenSearch, a choice among single synonyms
+   * is neither fuzzy nor a prefix, and one among longer synonyms counts towards a minimum even
+   * alone.
+   *
+   * @param near gives what a whole word stands for
+   * @param open gives what a term or phrase does whose last word may be unfinished. Null if none
+   *     may
+   */
+  @Nullable Query matching(
+      Field field,
+      String text,
+      boolean all,
+      Function<String, Query> near,
+      @Nullable UnaryOperator<Query> open) {
+    List<List<Token>> parts = TermGraph.parts(tokens(field, Analyzers.ofQueries(field), text));
+    var clauses = new ArrayList<Query>(parts.size());
+    for (List<Token> part : parts) {
+      boolean isOpen =
+          open != null
+              && clauses.size() == parts.size() - 1
+              && Analyzers.endsInOpenWord(field, text);
+      if (part.size() == 1 && !isOpen) {
+        clauses.add(near.apply(part.getFirst().term()));
+      } else if (TermGraph.isOfSynonyms(part)) {
+        clauses.addAll(clauses(field, List.of(part)));
+      } else {
+        clauses.add(bestOf(part, reading -> matching(field, reading, near, isOpen ? open : null)));
+      }
     }
-    // This stops at too many terms, before all of a long text is read.
-    int before = termsLeft;
-    Query finished = words(field, text, all, dates);
-    if (finished == null || !Analyzers.endsInOpenWord(field, text)) {
-      return finished;
+    if (parts.size() == 1 && !all && TermGraph.isLong(parts.getFirst())) {
+      return new Query.Bool(List.of(), clauses, List.of(), List.of(), 0);
     }
-    termsLeft = before;
-    return prefix(field, text, true, all);
+    return clauses.isEmpty() ? null : Queries.joined(clauses, all);
+  }
+
+  private Query matching(
+      Field field,
+      TermGraph.Reading reading,
+      Function<String, Query> near,
+      @Nullable UnaryOperator<Query> open) {
+    List<String> terms = reading.terms();
+    if (terms.size() > 1 && synonymsAsPhrases) {
+      Query phrase = reading.phrase(field.name(), 0);
+      return open == null ? phrase : open.apply(phrase);
+    }
+    var words = new ArrayList<Query>();
+    terms.subList(0, terms.size() - 1).forEach(term -> words.add(near.apply(term)));
+    words.add(
+        open == null
+            ? near.apply(terms.getLast())
+            : open.apply(new Query.Term(field.name(), terms.getLast())));
+    return Queries.joined(words, true);
   }
 
   /**
@@ -125,8 +167,10 @@ final class TextQueries {
    * @param pattern has a backslash before each sign that is text
    */
   @Nullable Query typedPattern(Field field, String pattern) {
-    String folded = TermSpelling.exact(field).pattern(pattern);
-    String plain = ESCAPED_WILDCARD.matcher(folded).replaceAll(" ");
+    String plain = ESCAPED_WILDCARD.matcher(pattern).replaceAll(" ").replace("\\", "");
+    if (!TermSpelling.exact(field).equals(TermSpelling.UNCHANGED)) {
+      plain = FoldingAnalyzer.withWholeWords(plain);
+    }
     var clauses = new ArrayList<Query>();
     for (Matcher words = PATTERN_WORD.matcher(plain); words.find(); ) {
       String word = words.group();

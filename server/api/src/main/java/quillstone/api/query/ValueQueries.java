@@ -35,9 +35,11 @@ final class ValueQueries {
 
   /** One end of a range. A null value leaves it open. */
   record Bound(@Nullable String value, boolean included) {
-    /** In the field's letter case, as a query string's ranges are. */
+    /** In a text field's letter case, as a query string's ranges are. */
     Bound normalized(Field field) {
-      return value == null ? this : new Bound(TermSpelling.typed(field).term(value), included);
+      return value == null || field.type() != Mapping.Type.TEXT
+          ? this
+          : new Bound(TermSpelling.typed(field).term(value), included);
     }
   }
 

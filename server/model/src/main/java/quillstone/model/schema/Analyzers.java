@@ -10,10 +10,12 @@ import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
+import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 import quillstone.model.schema.analysis.AnalyzerSpec;
 import quillstone.model.schema.analysis.ChainAnalyzer;
 import quillstone.model.schema.analysis.FoldingAnalyzer;
@@ -31,8 +33,9 @@ public final class Analyzers {
    * A term and its place in the text. Stop words leave gaps.
    *
    * @param end where the next term of its reading would be, since a synonym may stand for several
+   * @param isSynonym whether a rule of synonyms put it there
    */
-  public record Token(String term, int position, int end) {}
+  public record Token(String term, int position, int end, boolean isSynonym) {}
 
   private Analyzers() {}
 
@@ -111,6 +114,7 @@ public final class Analyzers {
   public static List<Token> tokens(Analyzer analyzer, String text, int limit) {
     var tokens = new ArrayList<Token>();
     try (TokenStream stream = analyzer.tokenStream("", text)) {
+      var type = stream.addAttribute(TypeAttribute.class);
       var length = stream.addAttribute(PositionLengthAttribute.class);
       var term = stream.addAttribute(CharTermAttribute.class);
       var step = stream.addAttribute(PositionIncrementAttribute.class);
@@ -118,7 +122,12 @@ public final class Analyzers {
       int position = -1;
       while (tokens.size() < limit && stream.incrementToken()) {
         position += step.getPositionIncrement();
-        tokens.add(new Token(term.toString(), position, position + length.getPositionLength()));
+        tokens.add(
+            new Token(
+                term.toString(),
+                position,
+                position + length.getPositionLength(),
+                type.type().equals(SynonymGraphFilter.TYPE_SYNONYM)));
       }
       stream.end();
     } catch (IOException e) {

@@ -58,6 +58,15 @@ public final class FoldingAnalyzer extends Analyzer {
     return regular ? folded.charAt(0) : IRREGULAR;
   }
 
+  /** The text with plain apostrophes, and with none of the invisible signs that a word may have. */
+  public static String withWholeWords(String text) {
+    var whole = new StringBuilder();
+    text.chars()
+        .filter(each -> Character.getType(each) != Character.FORMAT)
+        .forEach(each -> whole.append(respelled((char) each)));
+    return whole.toString();
+  }
+
   @Override
   protected Reader initReader(String field, Reader text) {
     return new Respelling(text);

@@ -1,0 +1,209 @@
+package quillstone.api;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Under a random analyzer, a document is found by its own text in every query that should. */
+class OwnTextTest {
+  private static final List<String> WORDS =
+      List.of(
+          "Müller", "KÖLN", "cologne", "Straße", "ﬁfth", "Supreme", "Courts", "running", "Жалоба",
+          "SCOTUS", "Œuvre");
+
+  private static final List<String> OTHER_TEXT =
+      List.of(
+          "of",
+          "the",
+          "supreme court",
+          "supreme bench",
+          "21-cv-88",
+          "Wi-Fi",
+          "McCain",
+          "§",
+          "O’Neil");
+
+  private static final String SYNONYMS =
+      "'lenient':true,'synonyms':['scotus, supreme court, supreme bench, court of courts','köln, cologne']";
+
+  private static final List<String> OF_CHARS =
+      List.of("'folded'", "{'type':'mapping','mappings':'ü=>ue,f=>ph'}");
+
+  private static final List<String> OF_LETTERS =
+      List.of(
+          "'lowercase'",
+          "'uppercase'",
+          "'asciifolding'",
+          "'folded'",
+          "'icu_folding'",
+          "'icu_normalizer'",
+          "'cjk_width'");
+
+  private static final String BOTH_FORMS = "{'type':'asciifolding','preserve_original':true}";
+
+  private static final List<String> OF_WORDS =
+      List.of(
+          "'stop'",
+          "{'type':'stop','stopwords':'of,the'}",
+          "'porter_stem'",
+          "'kstem'",
+          "'reverse'",
+          "'apostrophe'",
+          "'word_delimiter_graph'");
+
+  private static final List<String> STACKING =
+      List.of(
+          BOTH_FORMS,
+          "'keyword_repeat','porter_stem'",
+          "{'type':'edge_ngram','min_gram':2,'max_gram':3}",
+          "{'type':'synonym'," + SYNONYMS + "}");
+
+  private static final List<String> FOR_TEXT =
+      List.of(
+          "{'match':{'f':{'query':'@','operator':'and'}}}",
+          "{'match':{'f':{'query':'@','minimum_should_match':'100%','fuzziness':1}}}",
+          "{'match':{'f':{'query':'@','operator':'and','auto_generate_synonyms_phrase_query':false}}}",
+          "{'match_phrase':{'f':'@'}}",
+          "{'match_phrase_prefix':{'f':{'query':'@','max_expansions':5}}}",
+          "{'match_bool_prefix':{'f':{'query':'@','operator':'and'}}}",
+          "{'intervals':{'f':{'match':{'query':'@'}}}}",
+          "{'query_string':{'query':'\\'@\\''}}",
+          "{'simple_query_string':{'query':'\\'@\\''}}",
+          "{'search_box':{'query':'\\'@\\''}}");
+
+  /** Each is for a word {@code @}, whose start is {@code #}. */
+  private static final List<String> FOR_TYPED_WORD =
+      List.of(
+          "{'query_string':{'query':'f:#*'}}",
+          "{'query_string':{'query':'f:#?*'}}",
+          "{'query_string':{'query':'f:/#\\\\D+/'}}",
+          "{'query_string':{'query':'f:@~1'}}",
+          "{'query_string':{'query':'f:[@ TO @]'}}",
+          "{'simple_query_string':{'query':'#*'}}",
+          "{'search_box':{'query':'#*'}}",
+          "{'search_box':{'query':'f:#?*'}}",
+          "{'match_bool_prefix':{'f':'#'}}");
+
+  private static final List<String> FOR_EXACT_WORD =
+      List.of(
+          "{'term':{'f':'@'}}",
+          "{'terms':{'f':['@']}}",
+          "{'prefix':{'f':'#'}}",
+          "{'wildcard':{'f':'#?*'}}",
+          "{'regexp':{'f':'(#)+.+'}}",
+          "{'fuzzy':{'f':'@'}}",
+          "{'range':{'f':{'gte':'@','lte':'@'}}}");
+
+  private SplittableRandom random;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 30));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aTextIsFoundWhole(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    var filters = new ArrayList<>(some(OF_LETTERS, 2));
+    filters.addAll(some(OF_WORDS, 2));
+    filters.addAll(some(STACKING, 1));
+    String parts = parts(some(OF_CHARS, 1));
+    var ofQueries = new ArrayList<>(filters);
+    // As in OpenSearch, a synonym closes the gap that a stop word has left before it.
+    if (filters.stream().noneMatch(each -> STACKING.contains(each) || each.contains("'stop'"))) {
+      ofQueries.add("{'type':'synonym_graph'," + SYNONYMS + "}");
+    }
+    List<String> texts =
+        Stream.generate(
+                () ->
+                    Stream.of(
+                            some(OTHER_TEXT, 1),
+                            List.of(any(WORDS)),
+                            some(OTHER_TEXT, 1),
+                            some(WORDS, 1))
+                        .flatMap(List::stream)
+                        .collect(joining(" ")))
+            .limit(8)
+            .toList();
+    checkText(parts, filters, ofQueries, texts, FOR_TEXT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anUnstemmedWordIsFoundByItsPieces(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    var filters = new ArrayList<>(some(OF_LETTERS, 3));
+    filters.addAll(some(List.of(BOTH_FORMS), 1));
+    checkText(parts(some(OF_CHARS, 2)), filters, filters, WORDS, FOR_TYPED_WORD);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aFoldedWordIsFoundAsWritten(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    var filters = new ArrayList<>(some(OF_LETTERS, 2));
+    filters.add(random.nextInt(filters.size() + 1), "'folded'");
+    checkText(parts(some(List.of("'folded'"), 1)), filters, filters, WORDS, FOR_EXACT_WORD);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aKeywordIsFoundAsWritten(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    check(
+        "'normalizer':{'own':{'char_filter':%s,'filter':%s}}"
+            .formatted(some(OF_CHARS, 2), some(OF_LETTERS, 3)),
+        "'type':'keyword','normalizer':'own'",
+        WORDS,
+        Stream.concat(FOR_EXACT_WORD.stream(), FOR_TYPED_WORD.stream()).toList());
+  }
+
+  private static void checkText(
+      String parts,
+      List<String> filters,
+      List<String> ofQueries,
+      List<String> texts,
+      List<String> queries)
+      throws IOException {
+    check(
+        "'analyzer':{'default':{%s,'filter':%s},'default_search':{%s,'filter':%s}}"
+            .formatted(parts, filters, parts, ofQueries),
+        "'type':'text'",
+        texts,
+        queries);
+  }
+
+  private static void check(String analysis, String field, List<String> texts, List<String> queries)
+      throws IOException {
+    try (var index = new MappedIndex(analysis, field, texts.toArray(String[]::new))) {
+      for (int id = 0; id < texts.size(); id++) {
+        String text = texts.get(id);
+        for (String form : queries) {
+          String query = form.replace("@", text).replace("#", text.substring(0, 3));
+          assertThat(index.hits(query)).as("%s under %s", query, analysis).contains(id);
+        }
+      }
+    }
+  }
+
+  private String parts(List<String> charFilters) {
+    return "'char_filter':%s,'tokenizer':'%s'"
+        .formatted(charFilters, any(List.of("standard", "whitespace", "letter")));
+  }
+
+  private List<String> some(List<String> choices, int most) {
+    return Stream.generate(() -> any(choices)).limit(random.nextInt(most + 1)).toList();
+  }
+
+  private String any(List<String> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
