@@ -6,6 +6,8 @@
 
 **Fix.** `TextQueries.matching` applies them part by part. Two differences stay, and are in the manual, since OpenSearch's way misses a document's own text: it ignores them for several forms of one word, and with `analyze_wildcard` it mixes the words of different synonyms.
 
-Of the same tester's other leads, `word~1` with a decomposed accent and the unfolded `stop_words` of `more_like_this` were real, and are fixed. `analyze_wildcard` beside a stop word showed no difference. A connector's operand may lie between the words of another, which is what the manual's "words of its own" allows.
+Of the same tester's other leads, `word~1` with a decomposed accent and the unfolded `stop_words` of `more_like_this` were real, and are fixed. With `analyze_wildcard`, `war the*` finds "war" here and in OpenSearch's `query_string`, but nothing in its `simple_query_string`: that stays too. A connector's operand may lie between the words of another, which is what the manual's "words of its own" allows.
 
 **Test.** `QueryTermsTest`.
+
+**Left.** With `stop` after the synonyms, `of car` with a minimum of 2 finds "car" here and nothing there.

@@ -163,7 +163,12 @@ record RestoredMapping(JsonNode definition, Path file, boolean isOther, boolean 
     for (var property : object.path("properties").properties()) {
       String path = prefix + property.getKey();
       if (property.getValue().has("type")) {
-        fields.put(path, property.getValue().<ObjectNode>deepCopy().without("properties"));
+        ObjectNode field = property.getValue().<ObjectNode>deepCopy().without("properties");
+        // 5c2822c0 gave a field no such default.
+        if (field.path("search_quote_analyzer").asText().equals("default_search_quoted")) {
+          field.remove("search_quote_analyzer");
+        }
+        fields.put(path, field);
       }
       addFields(property.getValue(), path + ".", fields);
     }
