@@ -1,9 +1,11 @@
-# A bulk auto-creates only 32 indices
+# A bulk created only 32 indices, and gave the rest 404
 
-**Open. Found by** the clients' tester, a model. Its case is `a-bulk-auto-creates-only-32-indices-and-gives-the-rest-404`. No fix has been tried.
+**Found by** the clients' tester, a model. Its case is `a-bulk-auto-creates-only-32-indices-and-gives-the-rest-404`.
 
-**How it shows.** Of one bulk's puts into 40 new indices, 8 get 404 `no such index`, which shippers do not retry.
+**How it showed.** Of puts to 40 new indices, 8 got `no such index`, which shippers do not send again.
 
-**Cause, as read.** `Indices.afterCreating` stops at `MAX_CREATED_BY_A_REQUEST`, and does not say so.
+**Cause.** `Indices.afterCreating` silently stopped at 32, and `AutoCreation` swallowed the reason for any creation that failed.
 
-**Test.** `OpenBugsTest.aBulkCallsNoIndexAbsentThatItMayCreate`, which is expected to fail.
+**Fix.** They are created 32 at a time, for up to 15 s. A put whose index is not created gets the reason: a 400 for a refusal, and a 503 where sending it again can help. A malformed put, or an update of an absent document, still leaves its new index. OpenSearch 3.9 was seen to do the same.
+
+**Test.** `TemplatesTest.aBulkCallsNoIndexAbsentThatItMayCreate` and `noIndexIsCreatedOnWhichTwoTemplatesTie`.

@@ -1,9 +1,11 @@
-# A limited key can spell out words that only hidden documents have
+# A limited key could spell out words that only hidden documents had
 
-**Open. Found by** the clients' tester, a model. Its case is `a-limited-key-can-spell-out-words-that-only-embargoed-documents-have`. No fix has been tried.
+**Found by** the clients' tester, a model. Its case is `a-limited-key-can-spell-out-words-that-only-embargoed-documents-have`.
 
-**How it shows.** A key may read only a filtered alias. The `sort` of a visible hit tells whether any term has a given prefix, so the key can learn hidden words letter by letter. Hidden terms also use up `max_expansions`, so a visible match can be missed.
+**How it showed.** A key could read only a filtered alias. The `sort` of a visible hit told whether any term had a given prefix, so the key learned hidden words letter by letter. Hidden terms also used up `max_expansions`, so a visible match was missed.
 
-**Cause, as read.** Prefixes and fuzzy words are expanded over the whole index, whatever the filter, and `ScoreCursor` carries a count of the terms found.
+**Cause.** Prefixes and fuzzy words were expanded over the whole index, whatever the filter.
 
-**Test.** None yet.
+**Fix.** A query through a filter carries a `QueryDraft.Shown`, and the shards then choose and count terms only among the filter's matches. A filter's own fuzzy words are resolved in a round before. Hiding the cursor would not have done, since scores and misses tell the same. Such a search now runs its filter twice, and a data node of the last release still expands over everything.
+
+**Test.** `AliasFiltersTest.hiddenWordsUseUpNoExpansions` and `aCursorCountsNoHiddenWordForAPrefix`; random filters in `AgainstBruteForceTest`.

@@ -6,6 +6,6 @@ A template named a write index for an alias, and each later index was created wi
 
 **Cause.** The aliases were refused after the creation.
 
-**Fix.** The controllers refuse the creation. A put that would create the index gets 404, without the reason. See [the record of copies](../record-of-copies.md).
+**Fix.** The controllers refuse the creation. A put that would create the index gets a 400 with the reason. See [the record of copies](../record-of-copies.md).
 
 **Test.** `SwapsTest.anIndexIsNotCreatedWithoutItsAliases`.

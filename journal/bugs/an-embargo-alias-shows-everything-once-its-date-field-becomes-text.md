@@ -1,9 +1,11 @@
-# An embargo shows everything once its date field becomes text
+# An embargo alias showed everything once its date field became text
 
-**Open. Found by** the clients' tester, a model. Its case is `an-embargo-alias-shows-everything-once-its-date-field-becomes-text`. No fix has been tried.
+**Found by** the clients' tester, a model. Its case is `an-embargo-alias-shows-everything-once-its-date-field-becomes-text`.
 
-**How it shows.** An alias filters by `published` up to `now`, before the field is mapped. A first value of `""` makes it text, and a document dated 2099 is then served through the alias.
+**How it showed.** The alias had the filter `published lte now`. A first document with an empty date made the field a text, and a document of 2099 was then shown. A first date in milliseconds made it a number, and every search of the alias failed.
 
-**Cause, as read.** The filter is parsed anew by each mapping, and nothing checks it when a field is added. In text `now` is a word, and digits sort before it.
+**Cause.** A filter may be older than its fields, and is read by each later mapping. On a text, `now` is a word that every digit sorts before.
 
-**Test.** `OpenBugsTest.anEmbargoOutlastsAnEmptyFirstDate`, which is expected to fail.
+**Fix.** `AliasFilters` refuses a filter that compares a text or keyword with `now`, or a text with a date or number. It does so whenever the filter is read, so an alias that is stored in that state gives a 400 and shows nothing. A put or a change of the mapping that would spoil a filter is refused, so the alias goes on working. Making the field a date by the filter's hint was considered: a first value in seconds would then have been a day of 1970, and shown.
+
+**Test.** `AliasFiltersTest.noPutGivesAFieldATypeThatSpoilsAFilter` and `norDoesAnOperator`.

@@ -1,9 +1,11 @@
-# An index's own dynamic template drops those of its index template
+# An index's own dynamic template dropped those of its index template
 
-**Open. Found by** an outside tester, a model. Its case is `an-indexs-own-dynamic-template-drops-those-of-its-index-template`. No fix has been tried.
+**Found by** an outside tester, a model. Its case is `an-indexs-own-dynamic-template-drops-those-of-its-index-template`.
 
-**How it shows.** The index template makes `fee*` a `double`, and the index adds an unrelated dynamic template. Fees of 10, 2.75 and 0.5 then sum to 12.
+**How it showed.** A template made fees doubles. An index with an unrelated dynamic template made them longs, and summed them wrongly.
 
-**Cause, as read.** `IndexTemplate.merge` replaces arrays, where `dynamic_templates` should be merged by name.
+**Cause.** `IndexTemplate.merge` replaced every array whole.
 
-**Test.** `OpenBugsTest.dynamicTemplatesAreMergedByName`, which is expected to fail.
+**Fix.** The two lists are merged by name, in the order that OpenSearch 3.9 was seen to give: the index template's first, each replaced in its place by one of the same name.
+
+**Test.** `TemplatesTest.dynamicTemplatesAreMergedByName`.

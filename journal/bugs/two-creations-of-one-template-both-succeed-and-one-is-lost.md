@@ -1,9 +1,11 @@
-# Two creations of one template both succeed, and one is lost
+# Two creations of one template both succeeded, and one was lost
 
-**Open. Found by** the clients' tester, a model. Its case is `two-creations-of-one-template-both-succeed-and-one-is-lost`. No fix has been tried.
+**Found by** the clients' tester, a model. Its case is `two-creations-of-one-template-both-succeed-and-one-is-lost`.
 
-**How it shows.** Three coordinators get different templates of one name at once, with `create=true`. Two or three answered 200 in each of 10 rounds.
+**How it showed.** Three coordinators got different templates of one name at once, with `create=true`, and all answered 200.
 
-**Cause, as read.** `TemplateApi.put` checks its own copy of the catalog, and then sends `keepTemplate` with no condition.
+**Cause.** `TemplateApi.put` checked its own copy of the catalog, and then sent a command with no condition.
 
-**Test.** None yet.
+**Fix.** The command holds a digest of the templates that were checked. If they have changed, the controllers reject it, and `TemplateEdit` checks again. Deletions go the same way. It holds from feature version 5 on.
+
+**Test.** `TemplatesTest.oneOfSeveralRivalChangesSucceeds`.

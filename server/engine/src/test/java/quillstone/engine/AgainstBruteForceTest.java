@@ -26,6 +26,7 @@ import quillstone.model.schema.analysis.AnalyzerSpec;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.HitOrder;
+import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
@@ -262,8 +263,12 @@ class AgainstBruteForceTest {
     var queries = new RandomQueries(random, corpus);
     ShardSet some = index.all.filter(shard -> shard == 0 || random.nextInt(4) > 0);
     var patterns = Stream.generate(queries::pattern).limit(6).toList();
-    check(index, new Task.Expand(patterns), some, in(some, corpus.documents()));
+    check(index, new Task.Expand(patterns, null), some, in(some, corpus.documents()));
     checkSearch(index, corpus.documents(), some, queries.search(queries.ranges()), random);
+    var filters = new RandomQueries(new SplittableRandom(patterns.hashCode()), corpus);
+    for (Query among : List.of(filters.plain(), filters.ranges(), filters.any())) {
+      check(index, new Task.Expand(patterns, among), some, in(some, corpus.documents()));
+    }
   }
 
   /** The twenty rounds go through all the slices. */

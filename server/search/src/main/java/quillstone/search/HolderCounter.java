@@ -15,6 +15,8 @@ import quillstone.index.segment.Postings;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
+import quillstone.search.account.SearchAccount;
+import quillstone.search.match.WindowFilter;
 import quillstone.store.Snapshot;
 
 /** Counts a term's live documents of some shards in one segment. One thread uses it at a time. */
@@ -44,6 +46,9 @@ final class HolderCounter {
   private long checked;
 
   private @Nullable PostingBatch batch;
+
+  /** The mask has only a filter's matches among so many documents. */
+  private int narrowed;
 
   private HolderCounter(SegmentView view, ShardSet shards, boolean allHeld) {
     this.view = view;
@@ -107,7 +112,28 @@ final class HolderCounter {
     return view.segment().field(number);
   }
 
+  /** Leaves out what the filter does not match, a window at a time. False once it has done all. */
+  boolean narrowSome(WindowFilter filter, SearchAccount account) {
+    int size = view.segment().size();
+    if (narrowed == size) {
+      return false;
+    }
+    int to = Math.min(size, narrowed + DocWindow.MAX_DOCS);
+    account.charge(DocWindow.bytesOf(to - narrowed));
+    var window = new DocWindow(narrowed, to);
+    System.arraycopy(mask().bits(), window.firstWord(), window.bits(), 0, window.words());
+    if (!window.isEmpty()) {
+      filter.retainMatches(view.segment(), window);
+    }
+    System.arraycopy(window.bits(), 0, mask().bits(), window.firstWord(), window.words());
+    narrowed = to;
+    return true;
+  }
+
   int count(Postings postings) {
+    if (narrowed > 0) {
+      return count(postings, mask());
+    }
     int size = postings.size();
     if (allHeld && view.deletions().count() == 0) {
       return size;
@@ -116,10 +142,13 @@ final class HolderCounter {
       return countInRanges(postings);
     }
     checked += size;
-    DocWindow wanted =
-        checked * (view.segment().hasExactRanges() ? DOCS_PER_CHECK : 1) > view.segment().size()
-            ? mask()
-            : null;
+    boolean masks =
+        checked * (view.segment().hasExactRanges() ? DOCS_PER_CHECK : 1) > view.segment().size();
+    return count(postings, masks ? mask() : null);
+  }
+
+  private int count(Postings postings, @Nullable DocWindow wanted) {
+    int size = postings.size();
     if (wanted != null && size > 2 * wanted.words()) {
       DocWindow holders = wanted.emptySpare();
       postings.addAllTo(holders);

@@ -239,7 +239,8 @@ final class JobExecution implements ScheduledWork {
             }
             case Task.Read read -> new TextReader(mapping, read, snapshot, shards, account);
             case Task.Measure measure -> new TermSurvey(mapping, measure.terms(), snapshot, shards);
-            case Task.Expand expand -> new TermExpander(mapping, expand, snapshot, shards, account);
+            case Task.Expand expand ->
+                new TermExpander(context.collection(), expand, snapshot, shards, account);
             case Task.ListWords list -> new WordLister(mapping, list.slice(), snapshot, shards);
             case Task.CountWords count -> new WordCounter(mapping, count.words(), snapshot, shards);
           };

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.TermCursor;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Query;
@@ -15,6 +16,7 @@ import quillstone.model.search.Task;
 import quillstone.model.search.WordPattern;
 import quillstone.model.search.WordPattern.Variant;
 import quillstone.search.account.SearchAccount;
+import quillstone.search.match.WindowFilter;
 import quillstone.store.Snapshot;
 
 /**
@@ -33,6 +35,10 @@ final class TermExpander implements SteppedTask {
   private final SearchAccount account;
   private final HolderCounter[] segments;
   private final Statistics found = new Statistics(new LinkedHashMap<>(), new LinkedHashMap<>());
+  private final @Nullable WindowFilter filter;
+
+  /** So many segments count only the filter's matches by now. */
+  private int filtered;
 
   // Of the pattern that is being expanded.
   private final TreeMap<Variant, Long> closest = new TreeMap<>(Variant.CLOSEST_FIRST);
@@ -41,23 +47,33 @@ final class TermExpander implements SteppedTask {
   private @Nullable FittingTerms fitting;
 
   TermExpander(
-      Mapping mapping,
+      CollectionSpec collection,
       Task.Expand task,
       Snapshot snapshot,
       ShardSet shards,
       SearchAccount account) {
-    this.mapping = mapping;
+    this.mapping = collection.mapping();
     this.patterns = task.patterns();
     this.snapshot = snapshot;
     this.shards = shards;
     this.account = account;
     segments = HolderCounter.of(snapshot, shards);
+    filter =
+        task.among() instanceof Query among
+            ? new WindowFilter.Factory(
+                    collection, snapshot.views(), snapshot::documents, shards, account)
+                .of(among)
+            : null;
   }
 
   @Override
   public @Nullable Finding step() {
     if (pattern == patterns.size()) {
       return new Finding.Measured(found);
+    }
+    if (filter != null && filtered < segments.length) {
+      filtered += segments[filtered].narrowSome(filter, account) ? 0 : 1;
+      return null;
     }
     WordPattern wanted = patterns.get(pattern);
     int number = mapping.numberOf(wanted.field());

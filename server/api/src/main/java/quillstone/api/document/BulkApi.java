@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import quillstone.api.document.BulkParser.Sendable;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
 import quillstone.http.Access;
+import quillstone.http.ApiException;
 import quillstone.http.Lane;
 import quillstone.http.Request;
 import quillstone.http.Response;
@@ -60,10 +62,27 @@ public final class BulkApi {
                           ? Stream.of(bad.index())
                           : Stream.empty())
               .distinct();
-      return indices.afterCreating(
-          wanted, request, () -> indices.withLatest(names -> run(request, parse(request, names))));
+      return indices.afterTryingToCreate(
+          wanted.filter(name -> !name.isEmpty()),
+          request,
+          refusals ->
+              indices.withLatest(
+                  names -> run(request, explained(parse(request, names), refusals))));
     }
     return run(request, items);
+  }
+
+  /** An item whose index could not be created is told why, and not that there is none. */
+  private static List<Item> explained(List<Item> items, Map<String, ApiException> refusals) {
+    return items.stream()
+        .map(
+            item ->
+                item instanceof Invalid bad
+                        && IndexNames.mayBeOutdated(bad.error())
+                        && refusals.get(bad.index()) instanceof ApiException refusal
+                    ? new Invalid(bad.action(), bad.index(), bad.id(), refusal)
+                    : item)
+        .toList();
   }
 
   private static List<Item> parse(Request request, IndexNames names) {

@@ -5,12 +5,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Names;
 import quillstone.api.input.Options;
-import quillstone.api.query.QueryParser;
+import quillstone.api.query.AliasFilters;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
-import quillstone.model.search.Query;
 
 /** An alias, as a request defines it. */
 record AliasJson(String name, String filter, @Nullable Boolean writeIndex) {
@@ -22,11 +21,7 @@ record AliasJson(String name, String filter, @Nullable Boolean writeIndex) {
       throw ApiException.badRequest(
           "an alias's filter may have at most %d characters".formatted(Alias.MAX_FILTER_CHARS));
     }
-    for (CollectionSpec collection : collections) {
-      var _ =
-          new QueryParser(collection.mapping(), System.currentTimeMillis())
-              .limited(new Query.MatchAll(), filter);
-    }
+    collections.forEach(collection -> AliasFilters.requireReadable(collection.mapping(), filter));
     var _ = options.choice("is_hidden", "false");
     Boolean writeIndex =
         options.text("is_write_index") == null ? null : options.flag("is_write_index", false);

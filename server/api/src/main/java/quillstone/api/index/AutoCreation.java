@@ -1,14 +1,21 @@
 package quillstone.api.index;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Names;
+import quillstone.http.ApiException;
+import quillstone.http.Request;
 import quillstone.http.Values;
-import quillstone.model.document.Requester;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Glob;
 import quillstone.model.store.CollectionAccess;
@@ -26,6 +33,17 @@ public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** No creation begins later. The stock clients send a request again after 30 s of silence. */
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private static final int AT_ONCE = 32;
+  private static final String NOT_CREATED = "process_cluster_event_timeout_exception";
+  private static final ApiException OUT_OF_TIME =
+      new ApiException(
+          503,
+          NOT_CREATED,
+          "the request named more new indices than there was time to create: send this part again");
+
   /** The setting is true, false or a list of patterns, of which the first that fits decides. */
   boolean allows(String name) {
     String setting = settings.get().text(SETTING, "false");
@@ -38,9 +56,42 @@ public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
     return false;
   }
 
-  /** It never fails: the write that follows finds out how the index stands. */
-  CompletableFuture<Boolean> create(String name, CollectionAccess access, Requester requester) {
-    var terms = new CollectionAdmin.Terms(TIMEOUT_NANOS, requester);
+  /**
+   * Gives the reason for each name that still stands for nothing. The write that follows finds out
+   * how the others stand.
+   */
+  CompletableFuture<Map<String, ApiException>> createAll(
+      List<String> names, CollectionAccess access, Request request) {
+    return CompletableFuture.supplyAsync(() -> awaitAll(names, access, request), Indices.OFF_LOOP);
+  }
+
+  private Map<String, ApiException> awaitAll(
+      List<String> names, CollectionAccess access, Request request) {
+    var terms = new CollectionAdmin.Terms(TIMEOUT_NANOS, request.sender());
+    long startNanos = request.clock().nanos();
+    var refusals = new HashMap<String, ApiException>();
+    for (List<String> some : names.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
+      if (request.clock().nanos() - startNanos > PATIENCE_NANOS) {
+        some.forEach(name -> refusals.put(name, OUT_OF_TIME));
+        continue;
+      }
+      var begun = new LinkedHashMap<String, CompletableFuture<Boolean>>();
+      some.forEach(name -> begun.put(name, create(name, access, terms)));
+      begun.forEach(
+          (name, creation) -> {
+            try {
+              var _ = creation.join();
+            } catch (CompletionException e) {
+              refusals.put(name, refusalOf(name, e.getCause()));
+            }
+          });
+    }
+    refusals.keySet().removeAll(access.catalog().byName().keySet());
+    return refusals;
+  }
+
+  private CompletableFuture<Boolean> create(
+      String name, CollectionAccess access, CollectionAdmin.Terms terms) {
     return access
         .latest(TIMEOUT_NANOS)
         .thenComposeAsync(
@@ -53,11 +104,25 @@ public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
             Indices.OFF_LOOP)
         .thenApply(NewIndex.Created::opened)
         .exceptionallyCompose(
-            _ -> {
+            failure -> {
               CollectionEntry rival = access.catalog().named(name);
               return rival == null
-                  ? completedFuture(false)
+                  ? failedFuture(failure)
                   : admin.publish(List.of(rival.id()), terms);
             });
+  }
+
+  private static ApiException refusalOf(String name, @Nullable Throwable cause) {
+    return switch (cause) {
+      case ApiException refusal -> refusal;
+      case IllegalArgumentException refusal ->
+          ApiException.badRequest(
+              "[%s] cannot be created: %s".formatted(name, refusal.getMessage()));
+      case null, default ->
+          new ApiException(
+              503,
+              NOT_CREATED,
+              "the controllers have not created [%s]: send the request again".formatted(name));
+    };
   }
 }

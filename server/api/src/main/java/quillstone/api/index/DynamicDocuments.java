@@ -38,7 +38,10 @@ record DynamicDocuments(Documents documents, CollectionAccess access, Collection
             .remap(
                 collection.id(),
                 IndexChanges.whileAwaited(
-                    terms.requester(), mapping -> PutValidator.extendedFor(mapping, awaiting)),
+                    terms.requester(),
+                    mapping ->
+                        PutValidator.extendedFor(
+                            mapping, IndexChanges.latestAliases(access, collection), awaiting)),
                 Math.min(terms.timeoutNanos(), LONGEST_WAIT_NANOS))
             .handle(
                 (_, failure) ->

@@ -41,7 +41,10 @@ public record Index(
         access.searchesOf(entry),
         () ->
             validator.updateAndGet(
-                made -> made == null ? new PutValidator(entry.spec().mapping()) : made));
+                made ->
+                    made == null
+                        ? new PutValidator(entry.spec().mapping(), entry.aliases())
+                        : made));
   }
 
   Index limitedTo(String other) {

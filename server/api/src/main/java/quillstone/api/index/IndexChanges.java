@@ -1,7 +1,10 @@
 package quillstone.api.index;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import quillstone.api.document.Timeouts;
@@ -11,8 +14,10 @@ import quillstone.http.Caller;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.model.document.Requester;
+import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Mapping;
+import quillstone.model.store.CollectionAccess;
 import quillstone.model.store.CollectionAdmin;
 
 /** What the calls that change indices and aliases share. */
@@ -41,6 +46,11 @@ final class IndexChanges {
       }
       return edit.apply(mapping);
     };
+  }
+
+  /** Call it within an edit of the mapping, which runs again if they change before it holds. */
+  static Map<String, Alias> latestAliases(CollectionAccess access, CollectionEntry earlier) {
+    return requireNonNullElse(access.catalog().ownerOf(earlier.id()), earlier).aliases();
   }
 
   /** Whether the caller says that the indices which an alias leaves and keeps are unrelated. */

@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import quillstone.api.index.IndexResolver.Purpose;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.MappingJson;
+import quillstone.api.query.AliasFilters;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
@@ -75,17 +76,31 @@ public record IndexEditApi(Indices indices, CollectionAdmin admin) {
     }
     // What one of them cannot take changes none.
     for (CollectionEntry entry : chosen) {
-      var _ = edit.apply(entry.spec().mapping());
+      var _ = sparingAliases(entry, edit).apply(entry.spec().mapping());
     }
     List<Integer> ids = chosen.stream().map(CollectionEntry::id).toList();
     CollectionAdmin.Terms terms = IndexChanges.termsOf(request);
-    UnaryOperator<Mapping> awaited = IndexChanges.whileAwaited(terms.requester(), edit);
     return IndexChanges.acknowledge(
         CompletableFuture.allOf(
-                ids.stream()
-                    .map(id -> indices.access().remap(id, awaited, terms.timeoutNanos()))
+                chosen.stream()
+                    .map(
+                        entry ->
+                            indices
+                                .access()
+                                .remap(
+                                    entry.id(),
+                                    IndexChanges.whileAwaited(
+                                        terms.requester(), sparingAliases(entry, edit)),
+                                    terms.timeoutNanos()))
                     .toArray(CompletableFuture<?>[]::new))
             .thenCompose(_ -> admin.publish(ids, terms)));
+  }
+
+  private UnaryOperator<Mapping> sparingAliases(
+      CollectionEntry entry, UnaryOperator<Mapping> edit) {
+    return mapping ->
+        AliasFilters.requireUnspoilt(
+            mapping, edit.apply(mapping), IndexChanges.latestAliases(indices.access(), entry));
   }
 
   private CompletableFuture<Response> shut(

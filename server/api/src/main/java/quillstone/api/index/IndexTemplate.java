@@ -3,11 +3,14 @@ package quillstone.api.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Stream;
+import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.MappingJson;
 import quillstone.http.ApiException;
@@ -20,6 +23,8 @@ import quillstone.model.schema.Glob;
  * @param definition as in a request to create an index
  */
 record IndexTemplate(String name, List<String> patterns, long priority, ObjectNode definition) {
+  private static final String DYNAMIC_TEMPLATES = "dynamic_templates";
+
   static IndexTemplate parse(String name, Options body) {
     List<String> patterns = body.texts("index_patterns");
     if (patterns.isEmpty()) {
@@ -47,17 +52,37 @@ record IndexTemplate(String name, List<String> patterns, long priority, ObjectNo
                 parse(each.getKey(), Options.parse("template", each.getValue().getBytes(UTF_8))));
   }
 
-  /** The definition of a new index, laid over that of the fitting template of highest priority. */
+  /**
+   * The definition of a new index, laid over that of the fitting template of highest priority. It
+   * throws if there are two such.
+   */
   static byte[] applyTo(String index, byte[] own, CollectionCatalog catalog) {
-    return allIn(catalog)
-        .filter(template -> template.fits(index))
-        .max(Comparator.comparingLong(IndexTemplate::priority))
-        .map(
-            template ->
-                merge(template.definition, treeOf(Options.parse("create index", own)), "")
-                    .toString()
-                    .getBytes(UTF_8))
-        .orElse(own);
+    List<IndexTemplate> fitting = allIn(catalog).filter(template -> template.fits(index)).toList();
+    long highest = fitting.stream().mapToLong(IndexTemplate::priority).max().orElse(0);
+    List<IndexTemplate> best = fitting.stream().filter(each -> each.priority == highest).toList();
+    if (best.size() > 1) {
+      throw ApiException.badRequest(
+          "the templates %s all fit [%s] at the same [priority]: give one a higher one"
+              .formatted(best.stream().map(IndexTemplate::name).toList(), index));
+    }
+    return best.isEmpty()
+        ? own
+        : merge(best.getFirst().definition, treeOf(Options.parse("create index", own)), "")
+            .toString()
+            .getBytes(UTF_8);
+  }
+
+  /** Throws if no name can fit one of its patterns. Earlier releases stored such templates. */
+  void requireUsablePatterns() {
+    for (String pattern : patterns) {
+      try {
+        var _ = Names.requireIndexName(pattern.replace('*', 'x'));
+      } catch (ApiException _) {
+        throw ApiException.badRequest(
+            "no index can fit [%s]: each of [index_patterns] is one name in lower case, in which * is any text"
+                .formatted(pattern));
+      }
+    }
   }
 
   /** Whether neither would win for a name that plainly fits both. */
@@ -91,11 +116,35 @@ record IndexTemplate(String name, List<String> patterns, long priority, ObjectNo
           && !isField(lower)
           && !isField(upper)) {
         var _ = merge(lower, upper, path + "/" + member.getKey());
+      } else if (path.equals("/mappings") && member.getKey().equals(DYNAMIC_TEMPLATES)) {
+        base.set(DYNAMIC_TEMPLATES, dynamicTemplatesOf(base, over));
       } else if (!member.getValue().isNull() || !base.path(member.getKey()).isContainerNode()) {
         base.set(member.getKey(), member.getValue());
       }
     }
     return base;
+  }
+
+  /** As in OpenSearch, the base's come first, and one of the same name takes its place. */
+  private static ArrayNode dynamicTemplatesOf(ObjectNode base, ObjectNode over) {
+    var merged = new ArrayList<>(Options.of("mappings", base).nodes(DYNAMIC_TEMPLATES));
+    var places = new HashMap<String, Integer>();
+    for (int place = 0; place < merged.size(); place++) {
+      places.putIfAbsent(nameOf(merged.get(place)), place);
+    }
+    for (JsonNode own : Options.of("mappings", over).nodes(DYNAMIC_TEMPLATES)) {
+      Integer place = places.remove(nameOf(own));
+      if (place == null) {
+        merged.add(own);
+      } else {
+        merged.set(place, own);
+      }
+    }
+    return base.arrayNode().addAll(merged);
+  }
+
+  private static String nameOf(JsonNode dynamicTemplate) {
+    return Options.of(DYNAMIC_TEMPLATES, dynamicTemplate).onlyOtherKey("name");
   }
 
   private static boolean isField(JsonNode node) {

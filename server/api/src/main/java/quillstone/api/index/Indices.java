@@ -3,6 +3,8 @@ package quillstone.api.index;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -31,8 +33,6 @@ public final class Indices {
 
   /** Each further one takes another change to the same index, and a load can add many fields. */
   public static final int MAX_TRIES = 100;
-
-  private static final int MAX_CREATED_BY_A_REQUEST = 32;
 
   private static final String CHANGED = "index_changed_exception";
 
@@ -136,27 +136,43 @@ public final class Indices {
         });
   }
 
-  /** Goes on at once, unless some of the names that the caller puts to are to be created first. */
+  /**
+   * Goes on at once, unless some of the names that the caller puts to are to be created first. It
+   * fails if one cannot be.
+   */
   public <T> CompletableFuture<T> afterCreating(
       Stream<String> wanted, Request request, Supplier<CompletableFuture<T>> action) {
+    return afterTryingToCreate(
+        wanted,
+        request,
+        refusals -> {
+          if (!refusals.isEmpty()) {
+            throw refusals.values().iterator().next();
+          }
+          return action.get();
+        });
+  }
+
+  /** The same, where the action is told why each of the names could not be created. */
+  public <T> CompletableFuture<T> afterTryingToCreate(
+      Stream<String> wanted,
+      Request request,
+      Function<Map<String, ApiException>, CompletableFuture<T>> action) {
     Caller caller = request.caller();
     AutoCreation creator = creation;
+    if (creator == null || !caller.granted().contains(Access.WRITE)) {
+      return action.apply(Map.of());
+    }
     IndexNames now = known();
-    CompletableFuture<?>[] created =
-        creator == null || !caller.granted().contains(Access.WRITE)
-            ? new CompletableFuture<?>[0]
-            : wanted
-                .filter(
-                    name ->
-                        !now.isOpen(name)
-                            && IndexNames.permits(caller, name)
-                            && creator.allows(name))
-                .limit(MAX_CREATED_BY_A_REQUEST)
-                .map(name -> creator.create(name, access, request.sender()))
-                .toArray(CompletableFuture<?>[]::new);
-    return created.length == 0
-        ? action.get()
-        : CompletableFuture.allOf(created).thenComposeAsync(_ -> action.get(), OFF_LOOP);
+    List<String> absent =
+        wanted
+            .filter(
+                name ->
+                    !now.isOpen(name) && IndexNames.permits(caller, name) && creator.allows(name))
+            .toList();
+    return absent.isEmpty()
+        ? action.apply(Map.of())
+        : creator.createAll(absent, access, request).thenComposeAsync(action, OFF_LOOP);
   }
 
   /** Makes the attempt, which must look up all its names before it does anything. */

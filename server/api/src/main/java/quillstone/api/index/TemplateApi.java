@@ -31,7 +31,7 @@ public record TemplateApi(Indices indices, CollectionAdmin admin) {
             "GET",
             "/_index_template " + ONE,
             (request, catalog) -> completedFuture(list(request, catalog))),
-        route("DELETE", ONE, this::delete));
+        route("DELETE", ONE, (request, _) -> delete(request)));
   }
 
   private Route route(
@@ -49,33 +49,49 @@ public record TemplateApi(Indices indices, CollectionAdmin admin) {
 
   private CompletableFuture<Response> put(Request request, CollectionCatalog catalog) {
     String name = Names.requireIndexName(request.parameters().required("name"));
-    if (request.parameters().flag("create", false) && catalog.templates().containsKey(name)) {
-      throw ApiException.badRequest("index template [" + name + "] already exists");
-    }
     IndexTemplate template = IndexTemplate.parse(name, Options.parse("template", request.body()));
     // Its faults are named now, and not when the first index meets it.
     var _ = NewIndex.parse("", template.definition().toString().getBytes(UTF_8), catalog);
-    List<String> rivals =
-        IndexTemplate.allIn(catalog).filter(template::ties).map(IndexTemplate::name).toList();
-    if (!rivals.isEmpty()) {
-      throw ApiException.badRequest(
-          "%s fit the same names at the same [priority]: choose another".formatted(rivals));
-    }
+    template.requireUsablePatterns();
+    boolean create = request.parameters().flag("create", false);
     Options body = Options.parse("template", request.body());
     ObjectNode kept = JsonNodeFactory.instance.objectNode();
     body.otherKeys().forEach(key -> kept.set(key, body.node(key)));
     template.patterns().forEach(kept.putArray("index_patterns")::add);
     kept.putArray("composed_of");
     return IndexChanges.acknowledge(
-        admin.keepTemplate(name, kept.toString(), IndexChanges.termsOf(request)));
+        admin.keepTemplate(
+            name,
+            kept.toString(),
+            latest -> requireRoom(template, create, latest),
+            IndexChanges.termsOf(request)));
   }
 
-  private CompletableFuture<Response> delete(Request request, CollectionCatalog catalog) {
-    String name = request.parameters().required("name");
-    if (!catalog.templates().containsKey(name)) {
-      throw missing(name);
+  private static void requireRoom(
+      IndexTemplate template, boolean create, CollectionCatalog catalog) {
+    if (create && catalog.templates().containsKey(template.name())) {
+      throw ApiException.badRequest("index template [" + template.name() + "] already exists");
     }
-    return IndexChanges.acknowledge(admin.keepTemplate(name, "", IndexChanges.termsOf(request)));
+    List<String> rivals =
+        IndexTemplate.allIn(catalog).filter(template::ties).map(IndexTemplate::name).toList();
+    if (!rivals.isEmpty()) {
+      throw ApiException.badRequest(
+          "%s fit the same names at the same [priority]: choose another".formatted(rivals));
+    }
+  }
+
+  private CompletableFuture<Response> delete(Request request) {
+    String name = request.parameters().required("name");
+    return IndexChanges.acknowledge(
+        admin.keepTemplate(
+            name,
+            "",
+            latest -> {
+              if (!latest.templates().containsKey(name)) {
+                throw missing(name);
+              }
+            },
+            IndexChanges.termsOf(request)));
   }
 
   private static Response list(Request request, CollectionCatalog catalog) {

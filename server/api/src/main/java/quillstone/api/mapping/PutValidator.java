@@ -7,12 +7,15 @@ import com.github.benmanes.caffeine.cache.CacheLoader;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
+import quillstone.api.query.AliasFilters;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
+import quillstone.model.schema.Alias;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
@@ -28,12 +31,20 @@ public final class PutValidator {
   private static final int KEPT_EXTENSIONS = 16;
 
   private final Mapping mapping;
+  private final Map<String, Alias> aliases;
   private final SourceParser parser;
   private final @Nullable UnknownFields unknown;
   private final LoadingCache<ObjectNode, PutValidator> extensions = cacheOf(this::with);
   private final LoadingCache<Integer, SourceParser> earlierParsers;
 
+  /** For an index with no aliases. */
   public PutValidator(Mapping mapping) {
+    this(mapping, Map.of());
+  }
+
+  /** It refuses a put whose new fields would spoil the filter of one of these aliases. */
+  public PutValidator(Mapping mapping, Map<String, Alias> aliases) {
+    this.aliases = aliases;
     this.mapping = mapping;
     parser = new SourceParser(mapping);
     unknown = mapping.rules().heedsUnknown() ? new UnknownFields(mapping) : null;
@@ -50,7 +61,12 @@ public final class PutValidator {
    * added adds nothing, and is refused when it is checked again.
    */
   public static Mapping extendedFor(Mapping mapping, List<Write> puts) {
-    var validator = new PutValidator(mapping);
+    return extendedFor(mapping, Map.of(), puts);
+  }
+
+  /** The same for an index with these aliases. */
+  public static Mapping extendedFor(Mapping mapping, Map<String, Alias> aliases, List<Write> puts) {
+    var validator = new PutValidator(mapping, aliases);
     for (Write put : puts) {
       try {
         validator =
@@ -105,7 +121,7 @@ public final class PutValidator {
           "[%s] cannot be mapped as its dynamic template says"
               .formatted(properties.fieldNames().next()));
     }
-    return new PutValidator(extended);
+    return new PutValidator(AliasFilters.requireUnspoilt(mapping, extended, aliases), aliases);
   }
 
   private static void validate(SourceParser parser, Consumer<SourceParser> validation) {

@@ -1,6 +1,5 @@
 package quillstone.api.query;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static quillstone.api.query.Queries.ALL;
 import static quillstone.api.query.Queries.NONE;
 
@@ -98,17 +97,8 @@ public final class QueryParser {
     if (filter.isEmpty()) {
       return query;
     }
-    JsonNode clause =
-        Options.parse("alias", ("{\"filter\":" + filter + "}").getBytes(UTF_8))
-            .requiredNode("filter");
-    return QueryLimits.normalized(
-        () ->
-            new Query.Bool(
-                List.of(query),
-                List.of(),
-                List.of(clause("filter", clause, Share.NOTHING)),
-                List.of(),
-                0));
+    return AliasFilters.limit(
+        query, filter, context.mapping(), node -> clause("filter", node, Share.NOTHING));
   }
 
   /** What is wrong with the query that was read, if it proves to match nothing. */

@@ -77,6 +77,9 @@ final class CatalogCheck {
   }
 
   private @Nullable String objectionTo(Template template) {
+    if (template.seen() != 0 && template.seen() != Template.digestOf(catalog.templates())) {
+      return OVERTAKEN;
+    }
     long others =
         catalog.templates().values().stream().mapToLong(String::length).sum()
             - catalog.templates().getOrDefault(template.name(), "").length();

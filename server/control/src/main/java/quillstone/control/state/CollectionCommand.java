@@ -1,7 +1,10 @@
 package quillstone.control.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.schema.Alias;
@@ -85,9 +88,24 @@ public sealed interface CollectionCommand {
   @Tag(7)
   record Shut(List<Integer> ids, boolean shut) implements CollectionCommand {}
 
-  /** Keeps an index template, or removes it if the JSON is empty. Only coordinators read it. */
+  /**
+   * Keeps an index template, or removes it if the JSON is empty. Only coordinators read it.
+   *
+   * @param seen the digest that the templates must still have, or 0 for any
+   */
   @Tag(8)
-  record Template(String name, String json) implements CollectionCommand {}
+  record Template(String name, String json, @Added(1) long seen) implements CollectionCommand {
+    /** It is never 0. The log replays by it, so it can never change. */
+    public static long digestOf(Map<String, String> templates) {
+      long sum = 0;
+      for (var each : templates.entrySet()) {
+        sum +=
+            UUID.nameUUIDFromBytes((each.getKey() + " " + each.getValue()).getBytes(UTF_8))
+                .getMostSignificantBits();
+      }
+      return sum | 1;
+    }
+  }
 
   /**
    * Puts a reindex on record, and joins its target to its sources' lineage.

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.search.WordPattern.Variant;
 
 /**
@@ -26,11 +27,14 @@ public final class DraftResolver {
   private final Statistics statistics;
   private final Map<WordPattern, Long> cuts = new HashMap<>();
 
+  /** The drafts to resolve, or none for all. */
+  private List<QueryDraft> only = List.of();
+
   /**
    * Prepares to resolve.
    *
    * @param given those of the query's {@link ScoredTerms}
-   * @param found the answer to a {@link Task.Expand} of all its patterns
+   * @param found the answer to the {@link #expansionOf} its drafts
    */
   public DraftResolver(Statistics given, Statistics found) {
     this.found = found;
@@ -52,6 +56,27 @@ public final class DraftResolver {
     List<QueryDraft> drafts = draftsOf(search.query());
     collect(SideQueries.of(search), drafts);
     return drafts;
+  }
+
+  /**
+   * What to find out next for a search with these drafts. The terms of a {@link QueryDraft.Shown}
+   * filter's own drafts come first, as the others depend on what that matches.
+   */
+  public static Task.Expand expansionOf(List<QueryDraft> drafts) {
+    Query filter = filterIn(drafts);
+    List<QueryDraft> first = filter == null ? List.of() : draftsOf(filter);
+    return first.isEmpty()
+        ? new Task.Expand(patternsOf(drafts), filter)
+        : new Task.Expand(patternsOf(first), null);
+  }
+
+  private static @Nullable Query filterIn(List<QueryDraft> drafts) {
+    for (QueryDraft draft : drafts) {
+      if (draft instanceof QueryDraft.Shown(Query filter)) {
+        return filter;
+      }
+    }
+    return null;
   }
 
   public static List<WordPattern> patternsOf(List<QueryDraft> drafts) {
@@ -96,12 +121,22 @@ public final class DraftResolver {
     return cuts.values().stream().mapToLong(Long::longValue).sum();
   }
 
+  /** It leaves the drafts that need a further expansion, and another resolver. */
   public Search resolve(Search search) {
+    Query filter = filterIn(draftsOf(search.query()));
+    only = filter == null ? List.of() : draftsOf(filter);
     return SideQueries.changed(search.matching(resolve(search.query())), this::resolve);
   }
 
   public Query resolve(Query query) {
     return switch (query) {
+      case Query.Draft(QueryDraft.Shown(Query filter)) ->
+          only.isEmpty()
+              ? new Query.MatchAll()
+              : new Query.Draft(new QueryDraft.Shown(resolve(filter)));
+      case Query.Draft(QueryDraft draft) when !only.isEmpty() && !only.contains(draft) -> query;
+      case Query.Bool bool when only.isEmpty() && onlySaysWhatIsShown(bool) ->
+          resolve(bool.must().getFirst());
       case Query.Bool bool ->
           new Query.Bool(
               resolve(bool.must()),
@@ -118,6 +153,13 @@ public final class DraftResolver {
       case Query.Draft(QueryDraft.OpenProximity(Query.Proximity open)) -> weighed(open);
       default -> query;
     };
+  }
+
+  private static boolean onlySaysWhatIsShown(Query.Bool bool) {
+    return bool.must().size() == 1
+        && bool.filter().size() == 1
+        && bool.filter().getFirst() instanceof Query.Draft(QueryDraft.Shown shown)
+        && bool.equals(shown.around(bool.must().getFirst()));
   }
 
   private List<Query> resolve(List<Query> clauses) {

@@ -25,10 +25,23 @@ public sealed interface QueryDraft {
   @Tag(4)
   record OpenProximity(Query.Proximity query) implements QueryDraft {}
 
+  /**
+   * Says that the client may see only the matches of a filter, which the query applies elsewhere.
+   * All of the search's patterns then stand only for terms that those documents hold, since the
+   * choice of terms shows in scores and hits. The clause itself matches everything.
+   */
+  @Tag(5)
+  record Shown(Query filter) implements QueryDraft {
+    public Query around(Query limited) {
+      return new Query.Bool(
+          List.of(limited), List.of(), List.of(new Query.Draft(this)), List.of(), 0);
+    }
+  }
+
   /** The terms that it names outright. */
   static List<Query.Term> termsOf(QueryDraft draft) {
     return switch (draft) {
-      case Variants _ -> List.of();
+      case Variants _, Shown _ -> List.of();
       case OpenPhrase(Query.Phrase phrase, _) ->
           phrase.terms().subList(0, phrase.terms().size() - 1).stream()
               .map(text -> new Query.Term(phrase.field(), text))
@@ -42,7 +55,7 @@ public sealed interface QueryDraft {
     return switch (draft) {
       case Variants variants -> List.of(variants.pattern);
       case OpenPhrase open -> List.of(open.pattern);
-      case AcrossFields _ -> List.of();
+      case AcrossFields _, Shown _ -> List.of();
       case OpenProximity open -> ProximityTerms.patterns(open.query);
     };
   }
@@ -60,6 +73,7 @@ public sealed interface QueryDraft {
       case Variants variants -> variants.pattern.limit();
       case OpenPhrase open -> open.pattern.limit() * open.phrase.terms().size();
       case AcrossFields across -> across.terms.size();
+      case Shown _ -> 0;
       case OpenProximity open ->
           ProximityRule.wordsOf(open.query.rule()).stream()
               .mapToInt(word -> word instanceof Query.Draft(QueryDraft inner) ? sizeOf(inner) : 1)

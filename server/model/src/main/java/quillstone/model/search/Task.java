@@ -1,7 +1,9 @@
 package quillstone.model.search;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Key;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /** Work that is scattered over shards. */
@@ -40,7 +42,11 @@ public sealed interface Task {
   @Tag(5)
   record Read(List<Key> keys, Fetch fetch, Query query) implements Task {}
 
-  /** Finds and counts these patterns' terms, and answers with {@link Finding.Measured}. */
+  /**
+   * Finds and counts these patterns' terms, and answers with {@link Finding.Measured}.
+   *
+   * @param among matches the documents to look at, or is null for all
+   */
   @Tag(6)
-  record Expand(List<WordPattern> patterns) implements Task {}
+  record Expand(List<WordPattern> patterns, @Added(1) @Nullable Query among) implements Task {}
 }

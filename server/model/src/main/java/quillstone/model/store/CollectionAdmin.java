@@ -2,8 +2,10 @@ package quillstone.model.store;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionSpec;
 
 /**
@@ -51,8 +53,13 @@ public interface CollectionAdmin {
   /** See {@link quillstone.model.schema.CollectionEntry#shut}. */
   CompletableFuture<Boolean> shut(List<Integer> ids, boolean shut, Terms terms);
 
-  /** Keeps an index template, or removes it if the JSON is empty. */
-  CompletableFuture<Boolean> keepTemplate(String name, String json, Terms terms);
+  /**
+   * Keeps an index template, or removes it if the JSON is empty.
+   *
+   * @param check throws to refuse the change. It is shown the very templates that the change meets.
+   */
+  CompletableFuture<Boolean> keepTemplate(
+      String name, String json, Consumer<CollectionCatalog> check, Terms terms);
 
   /** Makes one lineage of those of these collections, for good. */
   CompletableFuture<Boolean> join(List<Integer> ids, Terms terms);

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -122,11 +123,9 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   }
 
   @Override
-  public CompletableFuture<Boolean> keepTemplate(String name, String json, Terms terms) {
-    return new Call(terms)
-        .orders
-        .give(new CollectionCommand.Template(name, json))
-        .thenApply(_ -> true);
+  public CompletableFuture<Boolean> keepTemplate(
+      String name, String json, Consumer<CollectionCatalog> check, Terms terms) {
+    return new TemplateEdit(new Call(terms).orders, name, json, check).make();
   }
 
   @Override

@@ -22,7 +22,6 @@ import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
-import quillstone.model.search.WordPattern;
 import quillstone.scatter.dispatch.Dispatcher;
 import quillstone.scatter.dispatch.QueryEvidence;
 import quillstone.scatter.inquiry.FloorGuesser.Guess;
@@ -157,11 +156,20 @@ final class QueryRun {
     if (search.countUpTo() > 0 && shards.equals(collection)) {
       search = search.sharingCount(true);
     }
+    resolveDrafts(measured);
+  }
+
+  private void resolveDrafts(ShardSet over) {
     List<QueryDraft> drafts = DraftResolver.draftsOf(search);
     if (drafts.isEmpty()) {
       rankWithBestGuess();
+      return;
+    }
+    Task.Expand expansion = DraftResolver.expansionOf(drafts);
+    if (expansion.patterns().isEmpty()) {
+      resolve(Statistics.NONE, over);
     } else {
-      pending.whenRead(_ -> expand(DraftResolver.patternsOf(drafts), measured));
+      pending.whenRead(_ -> expand(expansion, over));
     }
   }
 
@@ -177,15 +185,11 @@ final class QueryRun {
    * Invariant: a shard is ranked only if its terms were looked at. No expansion is cached, since a
    * new document may be the first to hold a term.
    */
-  private void expand(List<WordPattern> patterns, ShardSet over) {
-    if (patterns.isEmpty()) {
-      resolve(Statistics.NONE, shards);
-      return;
-    }
+  private void expand(Task.Expand expansion, ShardSet over) {
     long nowNanos = context.loop.nanos();
     var round =
         new Round(
-            new Task.Expand(patterns),
+            expansion,
             over,
             evidence,
             nowNanos + (long) (EXPANSION_SHARE * (deadlineNanos() - nowNanos)),
@@ -194,7 +198,7 @@ final class QueryRun {
             ended -> {
               Part part = ended.exact();
               if (part.finding() instanceof Finding.Measured(Statistics found)) {
-                resolve(found, searchable(part.shards()));
+                resolve(found, part.shards());
               } else {
                 offer(part);
               }
@@ -208,9 +212,9 @@ final class QueryRun {
     var resolver = new DraftResolver(statistics, found);
     search = resolver.resolve(search);
     statistics = resolver.statistics();
-    cutTerms = resolver.cutTerms();
-    shards = over;
-    rankWithBestGuess();
+    cutTerms += resolver.cutTerms();
+    shards = searchable(over);
+    resolveDrafts(over);
   }
 
   private void rankWithBestGuess() {

@@ -1,6 +1,7 @@
 package quillstone.testkit.search;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -59,19 +60,28 @@ public final class BruteForce {
       case Task.Rank rank -> rank(rank, documents);
       case Task.Read read -> read(read, documents);
       case Task.Measure measure -> new Finding.Measured(measure(measure.terms(), documents));
-      case Task.Expand expand -> new Finding.Measured(expand(expand.patterns(), documents));
+      case Task.Expand expand -> new Finding.Measured(expand(expand, documents));
       case Task.ListWords list -> new Finding.Listed(list(list.slice(), documents));
       case Task.CountWords count -> new Finding.Counted(count(count.words(), documents));
     };
   }
 
   /** The patterns' terms with their counts, and the totals of their fields. */
-  public Statistics expand(List<WordPattern> patterns, Collection<Change> documents) {
+  public Statistics expand(Task.Expand task, Collection<Change> documents) {
+    Query among = requireNonNullElse(task.among(), new Query.MatchAll());
+    List<Change> shown =
+        documents.stream()
+            .filter(
+                change ->
+                    live(List.of(change)).stream()
+                        .anyMatch(
+                            each -> new Scoring(mapping, Statistics.NONE, each).matches(among)))
+            .toList();
     var chosen = new ArrayList<Query.Term>();
     var fields = new ArrayList<Query.Term>();
-    for (WordPattern pattern : patterns) {
+    for (WordPattern pattern : task.patterns()) {
       List<Query.Term> all =
-          live(documents).stream()
+          live(shown).stream()
               .flatMap(document -> document.field(pattern.field()).terms().stream())
               .distinct()
               .map(text -> new Query.Term(pattern.field(), text))
@@ -80,13 +90,13 @@ public final class BruteForce {
       fields.add(pattern.blended());
     }
     return new Statistics(
-        measure(fields, documents).fields(), measure(chosen, documents).documentFrequencies());
+        measure(fields, documents).fields(), measure(chosen, shown).documentFrequencies());
   }
 
   /** What resolves the search's drafts among these documents, on these statistics. */
   public DraftResolver resolver(Search search, Statistics given, Collection<Change> documents) {
     return new DraftResolver(
-        given, expand(DraftResolver.patternsOf(DraftResolver.draftsOf(search)), documents));
+        given, expand(DraftResolver.expansionOf(DraftResolver.draftsOf(search)), documents));
   }
 
   private Vocabulary list(int slice, Collection<Change> documents) {
@@ -125,9 +135,14 @@ public final class BruteForce {
 
   /** Ranks on the statistics of these very documents. */
   public Finding.Ranked search(Search search, Collection<Change> documents) {
-    var resolver = resolver(search, statistics(search.query(), documents), documents);
-    Search plain = resolver.resolve(search);
-    return rank(new Task.Rank(plain, resolver.statistics(), 0), documents);
+    Search plain = search;
+    Statistics statistics = statistics(search.query(), documents);
+    while (!DraftResolver.draftsOf(plain).isEmpty()) {
+      var resolver = resolver(plain, statistics, documents);
+      plain = resolver.resolve(plain);
+      statistics = resolver.statistics();
+    }
+    return rank(new Task.Rank(plain, statistics, 0), documents);
   }
 
   /** The statistics that the query needs. */

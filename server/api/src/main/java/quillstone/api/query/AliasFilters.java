@@ -1,0 +1,130 @@
+package quillstone.api.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.input.Options;
+import quillstone.http.ApiException;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Field;
+import quillstone.model.search.Query;
+import quillstone.model.search.QueryDraft;
+
+/**
+ * Reads the filters of aliases. One may be older than the fields that it names, and it guards
+ * documents, so it is refused where a field's type would change its meaning.
+ */
+public final class AliasFilters {
+  private static final Pattern DATE_MATH = Pattern.compile("(?i)now([-+/].*)?|\\d.*\\|\\|.*");
+  private static final Pattern DATE_OR_NUMBER = Pattern.compile("[-+]?\\d.*");
+  private static final String MISTYPED = "alias_filter_parsing_exception";
+
+  private AliasFilters() {}
+
+  /** Throws unless the mapping can run the filter. */
+  public static void requireReadable(Mapping mapping, String filter) {
+    var _ = new QueryParser(mapping, System.currentTimeMillis()).limited(Queries.ALL, filter);
+  }
+
+  /** Gives the later mapping, unless it would spoil a filter that the earlier one can run. */
+  public static Mapping requireUnspoilt(Mapping before, Mapping after, Map<String, Alias> aliases) {
+    Mapping probe = withNewNumbersAsKeywords(before, after);
+    aliases.forEach(
+        (name, alias) -> {
+          ApiException fault =
+              faultOf(probe, alias.filter()) instanceof ApiException found
+                      && found.type().equals(MISTYPED)
+                  ? found
+                  : faultOf(after, alias.filter());
+          if (fault != null && faultOf(before, alias.filter()) == null) {
+            throw ApiException.badRequest(
+                "the filter of alias [%s] would not fit the new mapping, so map its fields first: %s"
+                    .formatted(name, fault.getMessage()));
+          }
+        });
+    return after;
+  }
+
+  /** See {@link QueryParser#limited}. */
+  static Query limit(Query query, String json, Mapping mapping, Function<JsonNode, Query> parser) {
+    JsonNode clause =
+        Options.parse("alias", ("{\"filter\":" + json + "}").getBytes(UTF_8))
+            .requiredNode("filter");
+    Query filter = QueryLimits.normalized(() -> parser.apply(clause));
+    checkRanges(filter, mapping);
+    return new QueryDraft.Shown(filter)
+        .around(
+            QueryLimits.normalized(
+                () -> new Query.Bool(List.of(query), List.of(), List.of(filter), List.of(), 0)));
+  }
+
+  private static @Nullable ApiException faultOf(Mapping mapping, String filter) {
+    try {
+      requireReadable(mapping, filter);
+      return null;
+    } catch (ApiException refusal) {
+      return refusal;
+    }
+  }
+
+  /** A lenient query string drops a number's comparison with {@code now}. A keyword's is kept. */
+  private static Mapping withNewNumbersAsKeywords(Mapping before, Mapping after) {
+    List<Field> fields =
+        after.fields().stream()
+            .map(
+                field ->
+                    field.type().isTextual()
+                            || field.type().isDate()
+                            || before.field(field.name()) != null
+                        ? field
+                        : Field.of(field.name(), Mapping.Type.KEYWORD))
+            .toList();
+    return new Mapping(
+        fields,
+        after.k1(),
+        after.b(),
+        after.disabled(),
+        true,
+        after.unindexed(),
+        after.analysisSettings());
+  }
+
+  private static void checkRanges(Query query, Mapping mapping) {
+    switch (query) {
+      case Query.Bool bool ->
+          Stream.of(bool.must(), bool.should(), bool.filter(), bool.mustNot())
+              .flatMap(List::stream)
+              .forEach(clause -> checkRanges(clause, mapping));
+      case Query.DisMax best -> best.clauses().forEach(clause -> checkRanges(clause, mapping));
+      case Query.Boost boost -> checkRanges(boost.query(), mapping);
+      case Query.ConstantScore constant -> checkRanges(constant.query(), mapping);
+      case Query.TermRange range when mapping.field(range.field()) instanceof Field field -> {
+        checkBound(field, range.from());
+        checkBound(field, range.to());
+      }
+      default -> {}
+    }
+  }
+
+  /** Every digit sorts before the word "now", and a text is in a range if any of its words is. */
+  private static void checkBound(Field field, @Nullable String bound) {
+    if (bound == null) {
+      return;
+    }
+    boolean isMath = DATE_MATH.matcher(bound).matches();
+    if (isMath || (field.type() == Mapping.Type.TEXT && DATE_OR_NUMBER.matcher(bound).matches())) {
+      throw new ApiException(
+          400,
+          MISTYPED,
+          "an alias's filter compares [%s] with [%s], so that field must be a %s"
+              .formatted(field.name(), bound, isMath ? "date" : "date, a number or a keyword"));
+    }
+  }
+}
