@@ -35,7 +35,7 @@ class AliasFiltersTest {
         "PUT /news",
         """
         {'settings': {'number_of_shards': 3}, 'aliases': {'public': {'filter': %s},
-          'loose': {'filter': {'bool': {'must_not': {'fuzzy': {'body': 'sealt'}}}}}}}"""
+          'loose': {'filter': {'bool': {'must_not': {'fuzzy': {'body': 'seala'}}}}}}}"""
             .formatted(EMBARGO));
     calls.ok("PUT /news/_doc/open", "{'body': 'buys zorbz', 'at': '2020-01-01'}");
     calls.ok("PUT /news/_doc/hidden", "{'body': 'seals buys zorba', 'at': '2099-01-01'}");
@@ -100,9 +100,10 @@ class AliasFiltersTest {
   void aCursorCountsNoHiddenWordForAPrefix(String alias) {
     assertThat(lastCount(alias, "zorbz")).isEqualTo(1);
     assertThat(lastCount(alias, "zorba")).isZero();
-    assertThat(lastCount(alias, "sea")).isZero();
+    assertThat(lastCount(alias, "seals")).isZero();
   }
 
+  /** That of the prefix, which sorts after the search's other words. */
   private static long lastCount(String alias, String prefix) {
     String search =
         """

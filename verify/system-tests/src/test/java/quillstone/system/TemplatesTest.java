@@ -88,6 +88,22 @@ class TemplatesTest {
   }
 
   @Test
+  void aFieldCannotAskForOtherScoresThanItsIndex() {
+    String settings = "'settings': {'similarity.default': {'type': 'BM25', 'b': 0}}";
+    String fields = "{'properties': {'a': {'type': 'text', 'similarity': 'BM25'}}}";
+    String both = "{%s, 'mappings': %s}".formatted(settings, fields);
+    calls.ok("PUT /scored", "{" + settings + "}");
+
+    assertThat(
+            List.of(
+                calls.send("PUT /scored/_mapping", fields),
+                calls.send("PUT /scored-2", both),
+                calls.send(
+                    "PUT /_index_template/s", "{'index_patterns': 's', 'template': " + both + "}")))
+        .allSatisfy(reply -> assertThat(reply.text()).contains("remove [similarity] of [a]"));
+  }
+
+  @Test
   void oneOfSeveralRivalChangesSucceeds() {
     for (int round = 0; round < 5; round++) {
       String name = "/_index_template/t" + round;

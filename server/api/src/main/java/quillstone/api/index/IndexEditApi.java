@@ -30,8 +30,10 @@ public record IndexEditApi(Indices indices, CollectionAdmin admin) {
                     chosen,
                     mapping ->
                         MappingJson.requireRestorable(
-                            MappingJson.extend(
-                                mapping, Options.parse("mapping", request.body()))))),
+                            MappingJson.requireOneSimilarity(
+                                MappingJson.extend(
+                                    mapping, Options.parse("mapping", request.body())),
+                                name -> mapping.field(name) == null)))),
         route(
             "PUT",
             "/_settings /{index}/_settings",

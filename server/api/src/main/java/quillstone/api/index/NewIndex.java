@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
+import quillstone.api.mapping.MappingJson;
 import quillstone.http.ApiException;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -40,6 +41,7 @@ record NewIndex(CollectionSpec spec, List<AliasJson> aliases) {
       CollectionAccess access,
       CollectionAdmin.Purpose purpose,
       CollectionAdmin.Terms terms) {
+    var _ = MappingJson.requireOneSimilarity(spec.mapping(), _ -> !purpose.restoring());
     return admin
         .create(spec, purpose.with(aliases.stream().map(alias -> alias.addTo(0)).toList()), terms)
         .thenCompose(

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import quillstone.api.input.Names;
 import quillstone.api.input.Options;
+import quillstone.api.mapping.MappingJson;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
@@ -51,7 +52,8 @@ public record TemplateApi(Indices indices, CollectionAdmin admin) {
     String name = Names.requireIndexName(request.parameters().required("name"));
     IndexTemplate template = IndexTemplate.parse(name, Options.parse("template", request.body()));
     // Its faults are named now, and not when the first index meets it.
-    var _ = NewIndex.parse("", template.definition().toString().getBytes(UTF_8), catalog);
+    NewIndex sample = NewIndex.parse("", template.definition().toString().getBytes(UTF_8), catalog);
+    var _ = MappingJson.requireOneSimilarity(sample.spec().mapping(), _ -> true);
     template.requireUsablePatterns();
     boolean create = request.parameters().flag("create", false);
     Options body = Options.parse("template", request.body());

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,15 +30,17 @@ final class FieldGuesser {
       List.of(
           "strict_date_optional_time||epoch_millis",
           "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis");
-  private static final Pattern WHOLE = Pattern.compile("[-+]?\\d{1,18}");
-  private static final Pattern DIGITS = Pattern.compile("[-+]?\\d+");
+  private static final Pattern DIGITS =
+      Pattern.compile("[-+]?\\d+", Pattern.UNICODE_CHARACTER_CLASS);
   private static final Pattern NUMBER =
-      Pattern.compile("[-+]?(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?");
+      Pattern.compile(
+          "[-+]?(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?", Pattern.UNICODE_CHARACTER_CLASS);
 
   /** No longer string is tried as a date or a number. */
   private static final int MAX_DETECTED_CHARS = 64;
 
   private static final int KEYWORD_CHARS = 256;
+  private static final String DYNAMIC_TYPE = "{dynamic_type}";
   private static final String OBJECT = "object";
   private static final List<String> OBJECT_OPTIONS = List.of("properties", "enabled", "dynamic");
 
@@ -73,15 +76,21 @@ final class FieldGuesser {
     }
 
     /**
-     * One for any kind fits objects too. But one that defines a value, and fits whatever is in the
-     * object as well, is left for those values.
+     * One for any kind fits an object if it defines one. If it names the type of a value, it fits
+     * too, and so refuses the object, unless it will apply to whatever is in that.
      */
     boolean fits(String path, String found) {
       if (!kind.equals("*")) {
         return kind.equals(found) && paths.test(path);
       }
       return paths.test(path)
-          && (!found.equals(OBJECT) || definesObject() || !paths.test(path + ".*"));
+          && (!found.equals(OBJECT)
+              || definesObject()
+              || (namesType() && !paths.test(path + ".*")));
+    }
+
+    boolean namesType() {
+      return !mapping.path("type").asText(DYNAMIC_TYPE).equals(DYNAMIC_TYPE);
     }
 
     boolean definesObject() {
@@ -98,10 +107,7 @@ final class FieldGuesser {
       String quoted = new String(JsonStringEncoder.getInstance().quoteAsString(lastPartOf(path)));
       ObjectNode definition =
           FieldJson.objectOf(
-              mapping
-                  .toString()
-                  .replace("{dynamic_type}", typeOf(found))
-                  .replace("{name}", quoted));
+              mapping.toString().replace(DYNAMIC_TYPE, typeOf(found)).replace("{name}", quoted));
       definition.putIfAbsent("type", definition.textNode(typeOf(found)));
       return definition;
     }
@@ -146,12 +152,11 @@ final class FieldGuesser {
           default -> "string";
         };
     if (kind.equals("string") && json.getTextLength() <= MAX_DETECTED_CHARS) {
-      String text = json.getText();
-      if (!NUMBER.matcher(text).matches()) {
-        format = dateFormatOf(text);
+      if (!spells(NUMBER, json)) {
+        format = dateFormatOf(json.getText());
         kind = format == null ? kind : "date";
       } else if (detectsNumbers) {
-        kind = WHOLE.matcher(text).matches() ? "long" : "double";
+        kind = spellsLong(json) ? "long" : "double";
       }
     }
     return definitionOf(path, kind, format);
@@ -164,7 +169,7 @@ final class FieldGuesser {
 
   /** Whether the value that the parser is at is taken for a whole number. */
   boolean isWhole(JsonParser json) throws IOException {
-    return json.hasToken(JsonToken.VALUE_NUMBER_INT) || (detectsNumbers && spells(WHOLE, json));
+    return json.hasToken(JsonToken.VALUE_NUMBER_INT) || (detectsNumbers && spellsLong(json));
   }
 
   /** Whether it is another number, quoted or not. */
@@ -173,8 +178,14 @@ final class FieldGuesser {
         || (spells(NUMBER, json) && !spells(DIGITS, json));
   }
 
+  private static boolean spellsLong(JsonParser json) throws IOException {
+    return spells(DIGITS, json) && new BigInteger(json.getText().trim()).bitLength() < Long.SIZE;
+  }
+
+  /** As numbers are read. One that is missed here would pass for a date in epoch milliseconds. */
   private static boolean spells(Pattern pattern, JsonParser json) throws IOException {
-    return json.getTextLength() <= MAX_DETECTED_CHARS && pattern.matcher(json.getText()).matches();
+    return json.getTextLength() <= MAX_DETECTED_CHARS
+        && pattern.matcher(json.getText().trim()).matches();
   }
 
   private ObjectNode definitionOf(String path, String kind, @Nullable String format) {

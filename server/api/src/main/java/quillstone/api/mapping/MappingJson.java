@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import quillstone.api.input.Options;
@@ -130,6 +131,29 @@ public final class MappingJson {
           "with this node's heap, [analysis] may have at most %d bytes, or a backup could not be restored"
               .formatted(mostBytes));
     }
+  }
+
+  /**
+   * Throws an {@link ApiException} if a new field asks for BM25's usual parameters, while the index
+   * has others. A field that is stored so already keeps the index's.
+   */
+  public static Mapping requireOneSimilarity(Mapping mapping, Predicate<String> isNew) {
+    if (mapping.k1() == Mapping.DEFAULT.k1() && mapping.b() == Mapping.DEFAULT.b()) {
+      return mapping;
+    }
+    for (Field field : mapping.fields()) {
+      if (field.type() == Mapping.Type.TEXT
+          && isNew.test(field.name())
+          && FieldJson.objectOf(field.tuning())
+              .path("similarity")
+              .asText()
+              .equalsIgnoreCase("bm25")) {
+        throw ApiException.badRequest(
+            "remove [similarity] of [%s]: every field is scored by [index.similarity.default]"
+                .formatted(field.name()));
+      }
+    }
+    return mapping;
   }
 
   private static byte[] definitionOf(Mapping mapping, ObjectNode settings) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.FieldRules.Dynamic;
+import quillstone.model.schema.Json;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.schema.PathSet;
@@ -39,6 +40,7 @@ final class MappingReader {
   private static final int MAX_NAME_CHARS = 4_000_000;
 
   static final String TOO_MANY = "Limit of total fields [" + MAX_FIELDS + "] has been exceeded";
+  private static final String ALLOW_UNMAPPED = "query.parse.allow_unmapped_fields";
   private static final String SIMILARITY = "similarity.default.";
 
   /**
@@ -131,7 +133,7 @@ final class MappingReader {
     faults.requireOneOf(settings, "mapping.coerce", "true");
     float k1 = faults.orElse(0f, () -> settings.real(SIMILARITY + "k1", Mapping.DEFAULT.k1(), 100));
     float b = faults.orElse(0f, () -> settings.real(SIMILARITY + "b", Mapping.DEFAULT.b(), 1));
-    boolean allowsUnmapped = flag(settings, "query.parse.allow_unmapped_fields", false);
+    boolean allowsUnmapped = flag(settings, ALLOW_UNMAPPED, false);
     settings.otherKeys().stream().filter(IDLE_SETTING.asMatchPredicate()).forEach(settings::node);
     if (!described && SHARD_SETTINGS.stream().anyMatch(key -> settings.node(key) != null)) {
       faults.add(
@@ -140,6 +142,9 @@ final class MappingReader {
     }
     SHARD_SETTINGS.forEach(settings::node);
     readMappings(mappings);
+    if (objects.containsValue(Dynamic.TRUE)) {
+      refuseGuardsOfGrowth();
+    }
     sort.addAll(faults.orElse(List.of(), () -> SortSettings.read(settings, fields, unindexed)));
     restoreOrder(faults.orElse(List.of(), () -> settings.texts("mapping." + ADDED)));
     if (!described) {
@@ -154,6 +159,29 @@ final class MappingReader {
       faults.add("[properties] must name from 1 to " + MAX_FIELDS + " fields that are indexed");
     }
     return finish(k1, b, allowsUnmapped);
+  }
+
+  /** A dynamic mapping would not heed these settings. Any other meets them by its nature. */
+  private void refuseGuardsOfGrowth() {
+    if (!flag(settings, ALLOW_UNMAPPED, true)) {
+      faults.add(
+          "["
+              + ALLOW_UNMAPPED
+              + "] cannot be false while [dynamic] is true: make it null, or make [dynamic] false or strict");
+    }
+    requireAtLeast("mapping.total_fields.limit", MAX_FIELDS);
+    requireAtLeast("mapping.depth.limit", UnknownFields.MAX_DEPTH);
+    requireAtLeast(
+        "mapping.field_name_length.limit", Json.FACTORY.streamReadConstraints().getMaxNameLength());
+  }
+
+  private void requireAtLeast(String limit, int fixed) {
+    if (faults.orElse(Long.MAX_VALUE, () -> settings.number(limit, fixed, 0, Long.MAX_VALUE))
+        < fixed) {
+      faults.add(
+          "[%s] is always %d: remove it, or make [dynamic] false or strict"
+              .formatted(limit, fixed));
+    }
   }
 
   private Mapping finish(float k1, float b, boolean allowsUnmapped) {
@@ -280,6 +308,9 @@ final class MappingReader {
       if (disabled.add(path)
           && earlier.keySet().stream().anyMatch(name -> (name + ".").startsWith(path + "."))) {
         faults.add("[enabled] of [" + path + "] cannot be changed");
+      }
+      if (property.node("enabled") == null && property.node("properties") != null) {
+        faults.add("[" + path + "] is not enabled, so it can gain no [properties]");
       }
       List.of("properties", "dynamic").forEach(property::node);
     }

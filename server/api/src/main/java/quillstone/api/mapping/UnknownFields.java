@@ -21,7 +21,7 @@ import quillstone.model.schema.PathSet;
 /** Finds the fields of a source that a mapping lacks, and is to add or to refuse. Thread-safe. */
 final class UnknownFields {
   /** As in OpenSearch. A mapping's JSON is twice as deep, and must be readable again. */
-  private static final int MAX_DEPTH = 20;
+  static final int MAX_DEPTH = 20;
 
   private final Map<String, Dynamic> rules;
   private final FieldGuesser guesser;
@@ -126,6 +126,10 @@ final class UnknownFields {
 
     /** The first value decides, unless it is a whole number and a later one has a fraction. */
     private void scalar(Parent parent, String path) throws IOException {
+      if (isKnown(path)) {
+        throw new ApiException(
+            400, "mapper_parsing_exception", "field [" + path + "] takes an object, not a value");
+      }
       if (!found.has(path)) {
         requireDepth(parent, path);
         add(path, guesser.ofValue(path, json));

@@ -32,6 +32,9 @@ class PutValidatorTest {
           {'dynamic_templates':[{'t':{'match':'*_id','mapping':{'type':'keyword'}}}]} | {'a':{'b_id':1,'c':1}} | a.b_id:KEYWORD a.c:LONG
           {'dynamic_templates':[{'t':{'match_mapping_type':'object','mapping':{'enabled':false}}}]} | {'a':{'b':1},'c':1} | c:LONG
           {'dynamic_templates':[{'t':{'match_mapping_type':'object','mapping':{}}}]} | {'a':{'b':{'c':1}}} | a.b.c:LONG
+          {} | {'a':'90210 ','b':'１２３'} | a:TEXT a.keyword:KEYWORD b:TEXT b.keyword:KEYWORD
+          {'numeric_detection':true} | {'a':'1234567890123456789','b':'9223372036854775808','c':' 5'} | a:LONG b:DOUBLE c:LONG
+          {'dynamic_templates':[{'t':{'match':'a','mapping':{'store':true}}},{'u':{'match':'b','mapping':{'type':'{dynamic_type}','store':true}}}]} | {'a':{'x':1},'b.x':1} | a.x:LONG b.x:LONG
           {'dynamic_templates':[{'t':{'match':'s*','mapping':{'type':'object','enabled':false}}}]} | {'s1':{'b':1},'s2':[{'b':1}],'s3':1,'c':1} | c:LONG
           {'dynamic_templates':[{'t':{'match':'s*','mapping':{'enabled':false}}}]} | {'s1.b':1,'a.s2.b.c':1,'a':{'s3.b':[1],'d.s4':{'b':1}},'c':1} | c:LONG
           {'dynamic_templates':[{'t':{'match':'a','mapping':{'properties':{'v':{'type':'double'}}}}}]} | {'a.v':1,'a.w':1} | a.v:DOUBLE a.w:LONG
@@ -64,8 +67,10 @@ class PutValidatorTest {
           {} | {'a':[1,{'b':1}]} | takes a value
           {} | {'a':[{'b':1},1]} | clashes
           {'properties':{'a':{'type':'text'}}} | {'a.b':1} | clashes
-          {'dynamic_templates':[{'t':{'mapping':{'type':'object'}}}]} | {'a':1} | cannot be mapped
+          {'dynamic_templates':[{'t':{'mapping':{'type':'object'}}}]} | {'a':1} | [a] takes an object
           {} | {'a.b.c.d.e.f.g.h.i.j.k.l.m.n.o.p.q.r.s.t.u':1} | depth [20]
+          {'dynamic':'strict','properties':{'a.b':{'enabled':false}}} | {'a':1} | takes an object
+          {'dynamic':false,'properties':{'a.b':{'dynamic':true}}} | {'a':[1]} | takes an object
           {'dynamic_templates':[{'t':{'match':'a','mapping':{'dynamic':'strict'}}}]} | {'a.b':1} | of [b] within [a]
           {'dynamic_templates':[{'t':{'match':'a','mapping':{'type':'text','index':false}}}]} | {'a':{'b':'x'}} | takes a value
           {'dynamic_templates':[{'t':{'match':'a','mapping':{'type':'text','index':false}}}]} | {'a.b':'x'} | clashes
@@ -104,6 +109,29 @@ class PutValidatorTest {
     Mapping mapping = mapping("{'properties':{'a':{'type':'text'},'b':{'type':'text'}}}");
     var addition = Options.parse("mapping", bytes("{'properties':{'a':{" + definition + "}}}"));
     assertThatThrownBy(() -> MappingJson.extend(mapping, addition)).hasMessageContaining("[a]");
+  }
+
+  @Test
+  void aDisabledObjectGainsNoProperties() {
+    Mapping mapping = mapping("{'properties':{'a':{'enabled':false}}}");
+    var addition =
+        Options.parse(
+            "mapping", bytes("{'properties':{'a':{'properties':{'b':{'type':'text'}}}}}"));
+    assertThatThrownBy(() -> MappingJson.extend(mapping, addition))
+        .hasMessageContaining("[a] is not enabled");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "query.parse.allow_unmapped_fields, false",
+    "mapping.total_fields.limit, 10",
+    "mapping.depth.limit, 2",
+    "mapping.field_name_length.limit, 50"
+  })
+  void aGuardThatPutsWouldEscapeIsRefused(String setting, String value) {
+    String json = "{'settings':{'" + setting + "':" + value + "},'mappings':{'dynamic':#}}";
+    assertThatThrownBy(() -> mapping(json.replace("#", "true"))).hasMessageContaining(setting);
+    assertThat(mapping(json.replace("#", "false")).ignores("a")).isFalse();
   }
 
   private static Mapping mapping(String json) {
