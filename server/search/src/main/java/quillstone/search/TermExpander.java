@@ -58,12 +58,13 @@ final class TermExpander implements SteppedTask {
     this.shards = shards;
     this.account = account;
     segments = HolderCounter.of(snapshot, shards);
+    Query among = task.among();
     filter =
-        task.among() instanceof Query among
-            ? new WindowFilter.Factory(
+        among == null
+            ? null
+            : new WindowFilter.Factory(
                     collection, snapshot.views(), snapshot::documents, shards, account)
-                .of(among)
-            : null;
+                .of(among);
   }
 
   @Override

@@ -77,10 +77,12 @@ public final class BulkApi {
     return items.stream()
         .map(
             item ->
-                item instanceof Invalid bad
-                        && IndexNames.mayBeOutdated(bad.error())
-                        && refusals.get(bad.index()) instanceof ApiException refusal
-                    ? new Invalid(bad.action(), bad.index(), bad.id(), refusal)
+                item instanceof Invalid bad && IndexNames.mayBeOutdated(bad.error())
+                    ? new Invalid(
+                        bad.action(),
+                        bad.index(),
+                        bad.id(),
+                        refusals.getOrDefault(bad.index(), bad.error()))
                     : item)
         .toList();
   }

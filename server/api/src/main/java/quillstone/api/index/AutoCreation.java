@@ -38,11 +38,6 @@ public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
 
   private static final int AT_ONCE = 32;
   private static final String NOT_CREATED = "process_cluster_event_timeout_exception";
-  private static final ApiException OUT_OF_TIME =
-      new ApiException(
-          503,
-          NOT_CREATED,
-          "the request named more new indices than there was time to create: send this part again");
 
   /** The setting is true, false or a list of patterns, of which the first that fits decides. */
   boolean allows(String name) {
@@ -72,7 +67,12 @@ public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
     var refusals = new HashMap<String, ApiException>();
     for (List<String> some : names.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
       if (request.clock().nanos() - startNanos > PATIENCE_NANOS) {
-        some.forEach(name -> refusals.put(name, OUT_OF_TIME));
+        var late =
+            new ApiException(
+                503,
+                NOT_CREATED,
+                "the request named more new indices than there was time to create: send this part again");
+        some.forEach(name -> refusals.put(name, late));
         continue;
       }
       var begun = new LinkedHashMap<String, CompletableFuture<Boolean>>();

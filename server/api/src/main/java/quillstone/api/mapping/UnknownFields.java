@@ -116,7 +116,8 @@ final class UnknownFields {
           json.skipChildren();
         }
       } else if (token == JsonToken.START_OBJECT) {
-        if (enter(parent, path) instanceof Parent inner) {
+        Parent inner = enter(parent, path);
+        if (inner != null) {
           members(inner);
         }
       } else if (token != JsonToken.VALUE_NULL) {

@@ -1,6 +1,7 @@
 package quillstone.api.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
@@ -38,10 +39,10 @@ public final class AliasFilters {
     Mapping probe = withNewNumbersAsKeywords(before, after);
     aliases.forEach(
         (name, alias) -> {
+          ApiException probed = faultOf(probe, alias.filter());
           ApiException fault =
-              faultOf(probe, alias.filter()) instanceof ApiException found
-                      && found.type().equals(MISTYPED)
-                  ? found
+              probed != null && probed.type().equals(MISTYPED)
+                  ? probed
                   : faultOf(after, alias.filter());
           if (fault != null && faultOf(before, alias.filter()) == null) {
             throw ApiException.badRequest(
@@ -105,7 +106,8 @@ public final class AliasFilters {
       case Query.DisMax best -> best.clauses().forEach(clause -> checkRanges(clause, mapping));
       case Query.Boost boost -> checkRanges(boost.query(), mapping);
       case Query.ConstantScore constant -> checkRanges(constant.query(), mapping);
-      case Query.TermRange range when mapping.field(range.field()) instanceof Field field -> {
+      case Query.TermRange range -> {
+        Field field = requireNonNull(mapping.field(range.field()));
         checkBound(field, range.from());
         checkBound(field, range.to());
       }

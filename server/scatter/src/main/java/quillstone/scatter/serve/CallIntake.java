@@ -5,7 +5,6 @@ import java.util.List;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.search.Finding;
-import quillstone.model.search.Query;
 import quillstone.model.search.SearchWeight;
 import quillstone.model.search.Task;
 import quillstone.model.wire.MalformedException;
@@ -77,9 +76,8 @@ final class CallIntake {
       case Task.Rank rank -> SearchWeight.of(rank.search());
       case Task.Read read -> SearchWeight.of(read.query());
       case Task.Measure measure -> SearchWeight.of(measure.terms());
-      case Task.Expand expand ->
-          Finding.ITEM_BYTES * expand.patterns().size()
-              + (expand.among() instanceof Query filter ? SearchWeight.of(filter) : 0);
+      case Task.Expand(var patterns, var among) ->
+          Finding.ITEM_BYTES * patterns.size() + (among == null ? 0 : SearchWeight.of(among));
       case Task.ListWords _, Task.CountWords _ -> 0;
     };
   }
