@@ -1,11 +1,12 @@
 package quillstone.api.aggregation;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.UnmappedFields;
-import quillstone.api.query.DateMath;
 import quillstone.api.query.QueryParser;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping;
@@ -17,6 +18,7 @@ import quillstone.model.search.Query;
  *
  * @param facets all of the search's so far, which its scopes share
  * @param fields all that those read, shared too
+ * @param dates the milliseconds of each date that they name, shared too
  */
 record AggregationScope(
     Mapping mapping,
@@ -25,6 +27,7 @@ record AggregationScope(
     boolean typedKeys,
     List<Facet> facets,
     Set<String> fields,
+    List<Double> dates,
     List<Query> filters,
     List<Facet> buckets) {
   private static final int MAX_FACETS = 128;
@@ -40,12 +43,28 @@ record AggregationScope(
     return filter instanceof Query.MatchAll
         ? this
         : new AggregationScope(
-            mapping, queries, nowMillis, typedKeys, facets, fields, with(filters, filter), buckets);
+            mapping,
+            queries,
+            nowMillis,
+            typedKeys,
+            facets,
+            fields,
+            dates,
+            with(filters, filter),
+            buckets);
   }
 
   AggregationScope within(Facet outer) {
     return new AggregationScope(
-        mapping, queries, nowMillis, typedKeys, facets, fields, filters, with(buckets, outer));
+        mapping,
+        queries,
+        nowMillis,
+        typedKeys,
+        facets,
+        fields,
+        dates,
+        filters,
+        with(buckets, outer));
   }
 
   /** Has the shards count a facet here, and returns its place in the search. */
@@ -66,7 +85,10 @@ record AggregationScope(
     return facets.size() - 1;
   }
 
-  /** The field that the options name. One that the mapping lacks has no values, and this type. */
+  /**
+   * The field that the options name. One that the mapping lacks has no values, and this type unless
+   * another of the indices has it.
+   */
   Mapping.Field field(Options options, Mapping.Type ifUnmapped) {
     String name = options.required("field");
     Mapping.Field field = mapping.field(name);
@@ -80,7 +102,7 @@ record AggregationScope(
     }
     if (field == null) {
       UnmappedFields.requireIgnored(mapping, name);
-      return Mapping.Field.of(name, ifUnmapped);
+      return requireNonNullElse(queries.searched().field(name), Mapping.Field.of(name, ifUnmapped));
     }
     if (ifUnmapped.isDate()
         ? !field.type().isDate()
@@ -91,12 +113,6 @@ record AggregationScope(
     }
     fields.add(name);
     return field;
-  }
-
-  /** Reads the {@code format} and the {@code time_zone} of an aggregation of dates. */
-  DateMath dates(Options options, Mapping.Field field) {
-    return DateMath.of(
-        DateMath.format(options.text("format"), field), options.text("time_zone"), nowMillis);
   }
 
   private static <T> List<T> with(List<T> list, T last) {

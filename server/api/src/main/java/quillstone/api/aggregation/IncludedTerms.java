@@ -10,13 +10,11 @@ import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
-import quillstone.api.query.DateMath;
 import quillstone.http.ApiException;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Numbers;
 import quillstone.model.search.FacetCounts;
-import quillstone.model.search.NumberSummary;
 import quillstone.model.search.Value;
 
 /** Reads the {@code include} and {@code exclude} of {@code terms}, as a test of a bucket's key. */
@@ -51,7 +49,7 @@ final class IncludedTerms {
               + " takes an array of values, or for a keyword a regular expression");
     }
     var keys = new HashSet<BytesRef>();
-    DateMath dates = field.type().isDate() ? scope.dates(options, field) : null;
+    KeyFormat dates = field.type().isDate() ? KeyFormat.parse(scope, options, field) : null;
     try {
       for (String text : options.texts(key)) {
         keys.add(new BytesRef(FacetCounts.keyOf(valueOf(text, field, dates))));
@@ -62,17 +60,13 @@ final class IncludedTerms {
     return keys::contains;
   }
 
-  private static Value valueOf(String text, Mapping.Field field, @Nullable DateMath dates) {
+  private static Value valueOf(String text, Mapping.Field field, @Nullable KeyFormat dates) {
     return switch (field.type()) {
       case TEXT, KEYWORD -> new Value.Text(text);
       case LONG -> new Value.Numeric(Numbers.whole(text));
       case DOUBLE -> new Value.Numeric(Numbers.sortable(text));
       case BOOLEAN -> new Value.Numeric(Numbers.truth(text));
-      case DATE, DATE_NANOS ->
-          new Value.Numeric(
-              (long)
-                  NumberSummary.realOf(
-                      field.type(), requireNonNull(dates).parse(field, text, false)));
+      case DATE, DATE_NANOS -> new Value.Numeric((long) requireNonNull(dates).millisOf(text));
     };
   }
 }

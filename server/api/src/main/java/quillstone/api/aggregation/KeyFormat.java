@@ -1,6 +1,7 @@
 package quillstone.api.aggregation;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -15,25 +16,47 @@ import quillstone.model.search.NumberSummary;
 import quillstone.model.search.Value;
 
 /** How an aggregation reads and writes the values of its field. A date is its millisecond. */
-record KeyFormat(Mapping.Field field, DateFormat dates, ZoneId zone, long nowMillis) {
+record KeyFormat(Mapping.Field field, DateFormat dates, ZoneId zone, AggregationScope scope) {
   static KeyFormat parse(AggregationScope scope, Options options, Mapping.Field field) {
     boolean isDate = field.type().isDate() || scope.mapping().field(field.name()) == null;
-    DateMath math = scope.dates(isDate ? options : Options.empty(options.name()), field);
-    return new KeyFormat(field, math.format(), math.zone().normalized(), math.nowMillis());
+    Options given = isDate ? options : Options.empty(options.name());
+    var math =
+        DateMath.of(
+            DateMath.format(given.text("format"), field),
+            given.text("time_zone"),
+            scope.nowMillis());
+    return new KeyFormat(field, math.format(), math.zone().normalized(), scope);
   }
 
-  /** Reads a date or a number, which is NaN if it is absent. */
+  /** Reads a date or a number, which is NaN if it is absent. A JSON number is as a bucket's key. */
   double read(Options options, String key) {
+    JsonNode node = options.node(key);
+    return node != null && node.isNumber()
+        ? SignedOptions.real(options, key, Double.NaN)
+        : readFormatted(options, key);
+  }
+
+  /**
+   * The same, where a JSON number too is a date in the format, as only {@code date_range} has it.
+   */
+  double readFormatted(Options options, String key) {
     String text = options.text(key);
     if (text == null || !field.type().isDate()) {
       return SignedOptions.real(options, key, Double.NaN);
     }
     try {
-      return NumberSummary.realOf(
-          field.type(), new DateMath(dates, zone, nowMillis, false).parse(field, text, false));
+      return millisOf(text);
     } catch (InvalidValueException e) {
       throw ApiException.badRequest(options.describe(key) + ": " + e.getMessage());
     }
+  }
+
+  /** Throws {@link InvalidValueException} for what is no date. */
+  double millisOf(String date) {
+    var math = new DateMath(dates, zone, scope.nowMillis(), false);
+    double millis = NumberSummary.realOf(field.type(), math.parse(field, date, false));
+    scope.dates().add(millis);
+    return millis;
   }
 
   String print(double number) {

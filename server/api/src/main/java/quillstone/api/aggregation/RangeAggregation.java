@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleBiFunction;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
@@ -25,15 +26,15 @@ record RangeAggregation(
 
   static RangeAggregation parse(
       AggregationScope scope, String name, Options options, @Nullable JsonNode inner) {
-    Mapping.Field field =
-        scope.field(
-            options, options.name().equals("range") ? Mapping.Type.DOUBLE : Mapping.Type.DATE);
+    boolean plain = options.name().equals("range");
+    Mapping.Field field = scope.field(options, plain ? Mapping.Type.DOUBLE : Mapping.Type.DATE);
     var format = KeyFormat.parse(scope, options, field);
+    ToDoubleBiFunction<Options, String> read = plain ? format::read : format::readFormatted;
     var ranges = new ArrayList<Range>();
     for (JsonNode node : options.nodes("ranges")) {
       Options range = Options.of("ranges", node);
-      double from = end(format.read(range, "from"), Double.NEGATIVE_INFINITY);
-      double to = end(format.read(range, "to"), Double.POSITIVE_INFINITY);
+      double from = end(read.applyAsDouble(range, "from"), Double.NEGATIVE_INFINITY);
+      double to = end(read.applyAsDouble(range, "to"), Double.POSITIVE_INFINITY);
       String key = range.text("key", printed(format, from) + "-" + printed(format, to));
       range.finish();
       ranges.add(

@@ -16,7 +16,7 @@ import quillstone.model.search.FacetCounts;
 /** All the aggregations of one search. */
 public final class SearchAggregations {
   public static final SearchAggregations NONE =
-      new SearchAggregations(Siblings.NONE, List.of(), Set.of());
+      new SearchAggregations(Siblings.NONE, List.of(), Set.of(), List.of());
 
   /** What will be written of them, and about how long that is. */
   public record Chosen(Response.JsonWriter fields, long bytes) {}
@@ -24,11 +24,14 @@ public final class SearchAggregations {
   private final Siblings outermost;
   private final List<Facet> facets;
   private final Set<String> fields;
+  private final List<Double> dates;
 
-  private SearchAggregations(Siblings outermost, List<Facet> facets, Set<String> fields) {
+  private SearchAggregations(
+      Siblings outermost, List<Facet> facets, Set<String> fields, List<Double> dates) {
     this.outermost = outermost;
     this.facets = facets;
     this.fields = fields;
+    this.dates = dates;
   }
 
   /** Whatever the mapping, one body has the same number of facets, in the same order. */
@@ -46,9 +49,11 @@ public final class SearchAggregations {
             typedKeys,
             new ArrayList<>(),
             new LinkedHashSet<>(),
+            new ArrayList<>(),
             List.of(),
             List.of());
-    return new SearchAggregations(Siblings.parse(scope, all), scope.facets(), scope.fields());
+    return new SearchAggregations(
+        Siblings.parse(scope, all), scope.facets(), scope.fields(), scope.dates());
   }
 
   /** What the shards must count. */
@@ -59,6 +64,11 @@ public final class SearchAggregations {
   /** The mapped fields whose values they read. */
   public Set<String> fields() {
     return fields;
+  }
+
+  /** The milliseconds of each date that they name, as this mapping reads it. */
+  public List<Double> dates() {
+    return dates;
   }
 
   /** Null if the search has no aggregations. Throws if the buckets are too many. */

@@ -43,6 +43,7 @@ public final class QueryParser {
 
   private @Nullable Rescoring rescoring;
   private boolean provisional;
+  private Mapping searched;
 
   /** Starts on a request for which {@code now} is this time. */
   public QueryParser(Mapping mapping, long nowMillis) {
@@ -61,9 +62,21 @@ public final class QueryParser {
       RegularExpressions regexps,
       @Nullable LikenessSource likenesses) {
     this.likenesses = likenesses;
+    this.searched = mapping;
     this.context = new Context(mapping, nowMillis, regexps);
     this.matches = new MatchClauses(context);
     this.values = new ValueClauses(context);
+  }
+
+  /** Tells it that the request names several indices, which have these fields between them. */
+  public QueryParser among(Mapping all) {
+    searched = all;
+    return this;
+  }
+
+  /** The fields of all the indices that the request names. */
+  public Mapping searched() {
+    return searched;
   }
 
   public Query parse(JsonNode query) {
@@ -195,7 +208,7 @@ public final class QueryParser {
       case "query_string" -> finished(body, QueryString.fromClause(context, body));
       case "simple_query_string" -> finished(body, SimpleQueryString.fromClause(context, body));
       case "search_box" ->
-          finished(body, SearchBox.fromClause(context, body, this::refuseIfNoMatch));
+          finished(body, SearchBox.fromClause(context, searched, body, this::refuseIfNoMatch));
       case "bool" -> finished(body, bool(body));
       case "dis_max" ->
           finished(

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
@@ -96,6 +97,10 @@ final class SearchBox {
   private static final float ID_BOOST = 1000;
 
   private final Mapping mapping;
+
+  /** What is a field in any index of the request is one in all of them. */
+  private final Mapping searched;
+
   private final String text;
 
   /** No range starts after this, which saves looking for its end at every bracket. */
@@ -119,9 +124,10 @@ final class SearchBox {
   private int at;
   private MatchResult taken;
 
-  private SearchBox(Mapping mapping, String text, boolean hasConnectors) {
+  private SearchBox(Mapping mapping, Mapping searched, String text, boolean hasConnectors) {
     connectors = hasConnectors ? new ConnectorReader(text) : null;
     this.mapping = mapping;
+    this.searched = searched;
     this.text = text;
     lastRangeEnd = Math.max(text.lastIndexOf(']'), text.lastIndexOf('}'));
     taken = FIELD.matcher(text);
@@ -132,13 +138,17 @@ final class SearchBox {
   }
 
   /** Tells {@code ifNoMatch} what the user is to hear in place of an empty result. */
-  static Query fromClause(Context context, Options options, Consumer<ApiException> ifNoMatch) {
+  static Query fromClause(
+      Context context, Mapping searched, Options options, Consumer<ApiException> ifNoMatch) {
     String typed = QueryLimits.checkedText(options.required("query"), "(");
     // Connectors give lawyers /5, /s and neglig!. They are off by default so that "Yahoo!" and
     // "+1 555" stay text: turn them on for legal research (journal/proximity.md).
     var box =
         new SearchBox(
-            context.mapping(), CurlyQuotes.straighten(typed), options.flag("connectors", false));
+            context.mapping(),
+            searched,
+            CurlyQuotes.straighten(typed),
+            options.flag("connectors", false));
     String text = box.queryString();
     if (box.strangeName != null) {
       var refusal =
@@ -236,7 +246,7 @@ final class SearchBox {
   private String textWithColon(String nameAndColon) {
     String name = nameAndColon.substring(0, nameAndColon.length() - 1);
     if (name.startsWith("_")
-        || mapping.fields().stream()
+        || Stream.concat(mapping.fields().stream(), searched.fields().stream())
             .anyMatch(field -> (field.name() + ".").startsWith(name + "."))) {
       return "";
     }

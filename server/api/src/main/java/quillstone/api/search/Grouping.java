@@ -55,7 +55,7 @@ record Grouping(Mapping.Field field, List<InnerHits> innerHits) {
   /** In any other order, a later page would show a group again by its later hits. */
   void requirePageable(Sorting sorting, boolean scrolls) {
     boolean byGroup =
-        sorting.keys().size() == 1 && sorting.keys().getFirst().field().equals(field.name());
+        sorting.keys().size() == 1 && sorting.keys().getFirst().name().equals(field.name());
     if (scrolls || (sorting.after() != null && !byGroup)) {
       throw ApiException.badRequest(
           "[collapse] takes no [scroll], and [search_after] only if its field is the whole [sort]");

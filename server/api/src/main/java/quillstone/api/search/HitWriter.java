@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.WriteResult;
 import quillstone.http.Response;
@@ -13,9 +14,14 @@ import quillstone.model.search.Hit;
 /**
  * Writes the hits of a page, or the inner hits of one group.
  *
- * @param suffix what ends each hit's {@code sort}
+ * @param suffixes what ends the {@code sort} of the hit at each place
  */
-record HitWriter(SearchPlan plan, Sorting sorting, @Nullable HitFields fields, String suffix) {
+record HitWriter(
+    SearchPlan plan,
+    Sorting sorting,
+    @Nullable HitFields fields,
+    boolean showsVersions,
+    IntFunction<String> suffixes) {
   // Encoded once, since they are written for every hit.
   private static final SerializableString INDEX = new SerializedString("_index");
   private static final SerializableString ID = new SerializedString("_id");
@@ -43,7 +49,7 @@ record HitWriter(SearchPlan plan, Sorting sorting, @Nullable HitFields fields, S
     json.writeArrayFieldStart("hits");
     for (int i = from; i < best.size(); i++) {
       json.writeStartObject();
-      writeFields(json, best.get(i));
+      writeFields(json, best.get(i), suffixes.apply(i));
       if (extra != null) {
         extra.write(json, best.get(i));
       }
@@ -52,15 +58,17 @@ record HitWriter(SearchPlan plan, Sorting sorting, @Nullable HitFields fields, S
     json.writeEndArray();
   }
 
-  private void writeFields(JsonGenerator json, Hit hit) throws IOException {
+  private void writeFields(JsonGenerator json, Hit hit, String suffix) throws IOException {
     json.writeFieldName(INDEX);
     json.writeString(plan.nameOf(hit.shard()));
     json.writeFieldName(ID);
     json.writeString(hit.id());
     json.writeFieldName(SHARD);
     json.writeString(Integer.toString(hit.shard()));
-    json.writeFieldName(VERSION);
-    json.writeNumber(hit.version());
+    if (showsVersions) {
+      json.writeFieldName(VERSION);
+      json.writeNumber(hit.version());
+    }
     if (hit.revision() != null) {
       WriteResult.writeSeqNo(json, hit.revision().seqNo(), hit.revision().primaryTerm());
     }

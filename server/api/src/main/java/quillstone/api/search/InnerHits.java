@@ -26,7 +26,13 @@ import quillstone.model.search.Value;
 
 /** One of a collapse's {@code inner_hits}: which hits to show of each group, and how. */
 record InnerHits(
-    String name, int from, int size, Sorting sorting, @Nullable HitFields fields, Fetch fetch) {
+    String name,
+    int from,
+    int size,
+    Sorting sorting,
+    @Nullable HitFields fields,
+    Fetch fetch,
+    boolean showsVersions) {
   private static final int DEFAULT_SIZE = 3;
   private static final int MAX_WINDOW = 100;
   private static final Parameters NO_URL = new Parameters(Map.of());
@@ -53,8 +59,8 @@ record InnerHits(
             Sorting.parse(mapping, NO_URL, options),
             fields,
             SearchParser.fetch(
-                mapping, queries, fields == null ? source : fields.fetched(), options));
-    var _ = options.flag("version", true);
+                mapping, queries, fields == null ? source : fields.fetched(), options),
+            options.flag("version", true));
     options.finish();
     return inner;
   }
@@ -84,7 +90,7 @@ record InnerHits(
     FacetCounts sizes = found.facets().getFirst();
     Map<Value, Long> totals = sizes.toMap();
     totals.put(new Value.Missing(), found.total() - Arrays.stream(sizes.counts()).sum());
-    var writer = new HitWriter(plan, sorting, fields, "");
+    var writer = new HitWriter(plan, sorting, fields, showsVersions, _ -> "");
     return group ->
         json -> {
           json.writeObjectFieldStart(name);

@@ -44,7 +44,7 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
   }
 
   private Answer join(Search whole, List<Answer> answers) {
-    var task = new Task.Rank(whole, Statistics.NONE, 0);
+    var task = new Task.Rank(SharedIds.lookingAhead(whole), Statistics.NONE, 0);
     Finding all = Finding.empty(task);
     var coverage = new Coverage(0, ShardSet.EMPTY);
     long cutTerms = 0;

@@ -4,8 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Function;
 import quillstone.http.ApiException;
 import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Query;
@@ -52,14 +54,36 @@ final class ScoreCursor {
 
   /** The search, scored on the statistics that the cursor holds. */
   static Search resume(Search search, String cursor) {
+    return open(
+        cursor, in -> search.limit() == 0 ? search : search.scoredOn(read(in, terms(search))));
+  }
+
+  /**
+   * How many of the fields that the index has gained came before the first that has given the
+   * search a term since the cursor was written.
+   */
+  static int fieldsKnownTo(String cursor, Search search, List<String> added) {
+    long hash = open(cursor, WireReader::number);
+    var terms = new ArrayList<>(terms(search));
+    var fields = new HashSet<>(fields(terms));
+    int known = added.size();
+    for (int newest = known - 1; newest >= 0; newest--) {
+      String field = added.get(newest);
+      if (fields.contains(field) && hash(terms) != hash) {
+        terms.removeIf(term -> term.field().equals(field));
+        known = newest;
+      }
+    }
+    return known;
+  }
+
+  private static <T> T open(String cursor, Function<WireReader, T> read) {
     if (!cursor.startsWith(PREFIX)) {
       throw ApiException.badRequest("[search_after] needs one value for each key of the [sort]");
     }
     try {
       byte[] bytes = Base64.getUrlDecoder().decode(cursor.substring(PREFIX.length()));
-      return search.limit() == 0
-          ? search
-          : search.scoredOn(read(new WireReader(ByteBuffer.wrap(bytes)), terms(search)));
+      return read.apply(new WireReader(ByteBuffer.wrap(bytes)));
     } catch (IllegalArgumentException | MalformedException e) {
       throw ApiException.badRequest(
           "the last value of [search_after] is damaged: send a hit's [sort] unchanged");

@@ -26,10 +26,15 @@ import quillstone.model.search.Slice;
 /**
  * Reads a search's body and URL. Where both give an option, the URL wins.
  *
+ * @param searched has the fields of all the indices that the request names
  * @param filter the JSON of a query that every hit must match too, or empty
  */
 record SearchParser(
-    Mapping declared, String filter, RegularExpressions regexps, LikenessSource likenesses) {
+    Mapping declared,
+    Mapping searched,
+    String filter,
+    RegularExpressions regexps,
+    LikenessSource likenesses) {
   /** What {@link SearchPolicy} reads, and options that cannot change an answer. */
   static final String POLICY_PARAMETERS =
       "timeout search_type allow_partial_search_results preference routing request_cache"
@@ -58,9 +63,15 @@ record SearchParser(
   private static final int MAX_SLICES = 1024;
   private static final String STORED = "stored_fields";
 
+  /** For a search of one index. */
+  SearchParser(
+      Mapping declared, String filter, RegularExpressions regexps, LikenessSource likenesses) {
+    this(declared, declared, filter, regexps, likenesses);
+  }
+
   /** The same for one of a request's several searches. */
   SearchParser sharing(RegularExpressions ofRequest) {
-    return new SearchParser(declared, filter, ofRequest, likenesses);
+    return new SearchParser(declared, searched, filter, ofRequest, likenesses);
   }
 
   /** Reads a search, or one page of the scroll whose search it is. */
@@ -80,7 +91,7 @@ record SearchParser(
     PitId pit = PitId.of(body);
     long nowMillis = pit == null ? System.currentTimeMillis() : pit.nowMillis();
     nowMillis = scroll == null ? nowMillis : scroll.nowMillis();
-    var parser = new QueryParser(mapping, nowMillis, regexps, likenesses);
+    var parser = new QueryParser(mapping, nowMillis, regexps, likenesses).among(searched);
     var aggregations =
         SearchAggregations.parse(mapping, parser, nowMillis, url.flag("typed_keys", false), body);
     long countUpTo = countUpTo(url, countUpTo(body, scroll == null ? DEFAULT_COUNT : COUNT_ALL));
@@ -122,10 +133,10 @@ record SearchParser(
             .refinedBy(refinement(parser, body, grouping))
             .within(slice(body, isWalk));
     if (!sorting.scoreCursor().isEmpty() && !parser.isProvisional()) {
-      search = ScoreCursor.resume(search, sorting.scoreCursor());
+      search = scoredAsBefore(search, sorting.scoreCursor(), url, body, nowMillis);
     }
-    // Every hit shows its version, asked for or not.
-    var _ = body.flag("version", true);
+    // Helpers give the hits of an export to _bulk, where a version would be a condition.
+    boolean showsVersions = url.flag("version", body.flag("version", !isWalk));
     var _ = body.choice("explain", "false");
     SearchPolicy policy = forPage(given.timedBy(body).timedBy(url), sorting, size, isWalk);
     body.finish();
@@ -133,6 +144,7 @@ record SearchParser(
         search,
         from,
         showTotal,
+        showsVersions,
         sorting,
         aggregations,
         policy,
@@ -141,6 +153,27 @@ record SearchParser(
         scroll,
         pit,
         grouping);
+  }
+
+  /**
+   * A later page matches by today's fields, and is scored by those that the first page knew. Even a
+   * clause that matches nothing changes the order in which the others' scores are rounded.
+   */
+  private Search scoredAsBefore(
+      Search search, String cursor, Parameters url, Options body, long nowMillis) {
+    int known = ScoreCursor.fieldsKnownTo(cursor, search, declared.added());
+    if (known == declared.added().size()) {
+      return ScoreCursor.resume(search, cursor);
+    }
+    var parser =
+        new QueryParser(declared.asOf(known).allowingUnmapped(), nowMillis, regexps, likenesses)
+            .among(searched);
+    Query first = limited(query(parser, url, body));
+    return parser.isProvisional()
+        ? search
+        : ScoreCursor.resume(search.matching(first), cursor)
+            .matching(
+                new Query.Bool(List.of(), List.of(first), List.of(search.query()), List.of(), 0));
   }
 
   private static @Nullable Refinement refinement(
@@ -215,7 +248,8 @@ record SearchParser(
   /** A search that counts every match and returns none. */
   SearchRequest count(Parameters url, Options body, SearchPolicy policy) {
     var parser =
-        new QueryParser(mappingFor(url, body), System.currentTimeMillis(), regexps, likenesses);
+        new QueryParser(mappingFor(url, body), System.currentTimeMillis(), regexps, likenesses)
+            .among(searched);
     Query query = limited(query(parser, url, body));
     body.finish();
     var search = new Search(query, 0, List.of(), null, COUNT_ALL, List.of(), Fetch.NOTHING);

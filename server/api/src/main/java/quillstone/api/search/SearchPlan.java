@@ -7,7 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import quillstone.api.index.Index;
 import quillstone.api.query.LikenessSource;
 import quillstone.api.query.RegularExpressions;
@@ -16,6 +18,7 @@ import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Collapse;
 import quillstone.model.search.Gate;
+import quillstone.model.search.Search;
 import quillstone.model.search.SearchWeight;
 import quillstone.model.search.Searches;
 import quillstone.model.search.SortKey;
@@ -72,11 +75,13 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
           parse.apply(
               new SearchParser(
                   index.spec().mapping().allowingUnmapped(),
+                  all,
                   index.filter(),
                   regexps,
                   likenesses.apply(index)));
       requireComparable(whole, all, own, index);
-      parts.add(new JoinedSearches.Part(index, own.search().shownFrom(0)));
+      Search search = SharedIds.resume(own.search(), index.name(), own.sorting().placeCursor());
+      parts.add(new JoinedSearches.Part(index, search.shownFrom(0)));
       bytes += SearchWeight.of(own.search());
       if (bytes > MAX_QUERY_BYTES) {
         throw ApiException.badRequest("the query is too large for so many indices: name fewer");
@@ -151,7 +156,9 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
 
   private static void requireComparable(
       SearchRequest whole, Mapping all, SearchRequest own, Index index) {
-    if (!own.sorting().keys().equals(whole.sorting().keys())) {
+    List<SortedField> keys = whole.sorting().keys();
+    if (!IntStream.range(0, keys.size())
+        .allMatch(i -> keys.get(i).comparesWith(own.sorting().keys().get(i)))) {
       throw ApiException.badRequest(
           "[%s] lacks a field of the [sort], or has it with another type than the other indices"
               .formatted(index.name()));
@@ -167,6 +174,16 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
             "cannot aggregate or collapse [%s]: [%s] has it with another type than the other indices"
                 .formatted(field, index.name()));
       }
+    }
+    if (!Objects.equals(own.sorting().after(), whole.sorting().after())) {
+      throw ApiException.badRequest(
+          "[%s] reads a date of [search_after] in another format than the other indices: send a number"
+              .formatted(index.name()));
+    }
+    if (!own.aggregations().dates().equals(whole.aggregations().dates())) {
+      throw ApiException.badRequest(
+          "[%s] reads an aggregation's dates in another format than the other indices: give it a [format]"
+              .formatted(index.name()));
     }
   }
 }

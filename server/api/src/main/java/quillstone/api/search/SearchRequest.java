@@ -15,6 +15,7 @@ record SearchRequest(
     Search search,
     int from,
     boolean showTotal,
+    boolean showsVersions,
     Sorting sorting,
     SearchAggregations aggregations,
     SearchPolicy policy,
@@ -31,6 +32,7 @@ record SearchRequest(
         search,
         0,
         true,
+        true,
         Sorting.NONE,
         SearchAggregations.NONE,
         policy,
@@ -39,6 +41,11 @@ record SearchRequest(
         null,
         null,
         null);
+  }
+
+  /** Whether it shows that its client means to page. */
+  boolean isWalk() {
+    return pit != null || sorting.endsWithId() || sorting.after() != null;
   }
 
   /** Throws if the answer shows that the query was not read as it was meant. */

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.aggregation.SearchAggregations;
@@ -51,27 +52,48 @@ record SearchResult(
 
   Result toResult() {
     long bytes = aggregations == null ? 0 : aggregations.bytes();
-    String scores =
-        plan.indices().size() == 1 ? ScoreCursor.write(request.search(), found.statistics()) : "";
+    String scores = request.sorting().scoreCursor();
+    if (scores.isEmpty() && plan.indices().size() == 1) {
+      scores = ScoreCursor.write(request.search(), found.statistics());
+    }
     String cursor = TermsCursor.write(request, found, !scores.isEmpty()) + scores;
-    String suffix = found.coverage().partial() ? Sorting.PARTIAL + cursor : cursor;
+    IntFunction<String> suffixes = suffixes(cursor, /* throughClient= */ true);
     for (Hit hit : page()) {
-      bytes += HIT_FRAME_BYTES + hit.id().length() + hit.textBytes() + suffix.length();
+      bytes += HIT_FRAME_BYTES + hit.id().length() + hit.textBytes() + cursor.length();
       bytes += request.fields() == null ? 0 : hit.source().length;
     }
     for (Finding.Ranked inner : InnerHitSearches.findingsOf(plan)) {
       bytes += inner.heapBytes() + (long) HIT_FRAME_BYTES * page().size();
     }
-    String scrollId = request.scroll() == null ? "" : nextScrollId(request.scroll(), suffix);
-    return new Result(200, bytes + scrollId.length(), json -> write(json, suffix, scrollId));
+    String scrollId = request.scroll() == null ? "" : nextScrollId(request.scroll(), cursor);
+    return new Result(200, bytes + scrollId.length(), json -> write(json, suffixes, scrollId));
   }
 
-  private String nextScrollId(ScrollId scroll, String suffix) {
-    byte[] position = page().isEmpty() ? scroll.position() : lastPosition(suffix);
+  /** Gives what ends the {@code sort} of the hit at each place. */
+  private IntFunction<String> suffixes(String cursor, boolean throughClient) {
+    String mark = found.coverage().partial() ? Sorting.PARTIAL : "";
+    if (!request.isWalk()) {
+      String same = mark + cursor;
+      return _ -> same;
+    }
+    List<Hit> hits = found.ranked().hits();
+    var exact = request.sorting().exactTexts(throughClient);
+    return place -> {
+      Hit hit = hits.get(place);
+      boolean tied = place + 1 < hits.size() && SharedIds.tie(hit, hits.get(place + 1));
+      var own =
+          new PlaceCursor(tied ? plan.nameOf(hit.shard()) : "", exact.apply(hit.sortValues()));
+      return mark + own.text() + cursor;
+    };
+  }
+
+  private String nextScrollId(ScrollId scroll, String cursor) {
+    byte[] position = page().isEmpty() ? scroll.position() : lastPosition(cursor);
     return scroll.next(position, total(), isTotalExact(), request.search().limit());
   }
 
-  private byte[] lastPosition(String suffix) {
+  private byte[] lastPosition(String cursor) {
+    String suffix = suffixes(cursor, /* throughClient= */ false).apply(best().size() - 1);
     Sorting sorting = request.sorting();
     var position = new ByteArrayOutputStream();
     try (JsonGenerator json = Json.FACTORY.createGenerator(position)) {
@@ -84,12 +106,19 @@ record SearchResult(
     return position.toByteArray();
   }
 
-  private List<Hit> page() {
+  /** Without the hit that {@link SharedIds#lookingAhead} adds. */
+  private List<Hit> best() {
     List<Hit> hits = found.ranked().hits();
+    return hits.subList(0, Math.min(request.search().limit(), hits.size()));
+  }
+
+  private List<Hit> page() {
+    List<Hit> hits = best();
     return hits.subList(Math.min(request.from(), hits.size()), hits.size());
   }
 
-  private void write(JsonGenerator json, String suffix, String scrollId) throws IOException {
+  private void write(JsonGenerator json, IntFunction<String> suffixes, String scrollId)
+      throws IOException {
     if (!scrollId.isEmpty()) {
       json.writeStringField("_scroll_id", scrollId);
     }
@@ -101,8 +130,8 @@ record SearchResult(
     if (request.showTotal()) {
       HitWriter.writeTotal(json, total(), isTotalExact());
     }
-    new HitWriter(plan, request.sorting(), request.fields(), suffix)
-        .writeAll(json, found.ranked().hits(), request.from(), groupWriter());
+    new HitWriter(plan, request.sorting(), request.fields(), request.showsVersions(), suffixes)
+        .writeAll(json, best(), request.from(), groupWriter());
     json.writeEndObject();
     if (aggregations != null) {
       json.writeObjectFieldStart("aggregations");

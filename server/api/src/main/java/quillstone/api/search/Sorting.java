@@ -4,61 +4,43 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
-import java.math.BigInteger;
-import java.time.Instant;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
-import quillstone.model.schema.Dates;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
-import quillstone.model.schema.Numbers;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Value;
 
 /**
- * A search's {@code sort} and {@code search_after}, and the form that sort values take in JSON. As
- * in OpenSearch, a missing number is shown as the one that would sort last. A long that really is
- * that one is shown as a string with a fraction, so that a later page can tell the two apart.
+ * A search's {@code sort} and {@code search_after}.
  *
  * @param keys as the client gave them, with any that are not indexed
  * @param shown how many of them a hit shows: a scroll adds its own
  * @param after a value for each key that is indexed
  * @param suffix what follows the values of {@code search_after}: {@link #PARTIAL}, a {@link
- *     TermsCursor} and a {@link ScoreCursor}, each of which may be absent
+ *     PlaceCursor}, a {@link TermsCursor} and a {@link ScoreCursor}, each of which may be absent
  */
-record Sorting(List<Key> keys, int shown, @Nullable List<Value> after, String suffix) {
+record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, String suffix) {
   /** Marks the hits of a partial page, so that no walk goes on from it unawares. */
   static final String PARTIAL = "partial.";
 
   static final Sorting NONE = new Sorting(List.of(), 0, null, "");
 
   private static final int MAX_KEYS = 8;
-  private static final Key BY_ID = new Key(SortKey.ID, false, Mapping.Type.KEYWORD, true);
-
-  /** OpenSearch's names for its cheapest order. Here that is by id, which no edit changes. */
-  private static final List<String> ANY_ORDER = List.of("_doc", "_shard_doc");
-
-  private static final List<Key> BY_SCORE =
-      List.of(new Key(SortKey.SCORE, true, Mapping.Type.DOUBLE, true));
-
-  /** One key. If it is not indexed, every document lacks it, and the shards are not told of it. */
-  record Key(String field, boolean descending, Mapping.Type type, boolean indexed) {
-    /** What the shards call it. */
-    String indexedField() {
-      return ANY_ORDER.contains(field) ? SortKey.ID : field;
-    }
-  }
+  private static final SortedField BY_ID = SortedField.builtIn(SortKey.ID, false);
+  private static final List<SortedField> BY_SCORE =
+      List.of(SortedField.builtIn(SortKey.SCORE, true));
 
   static Sorting parse(Mapping mapping, Parameters url, Options body) {
-    var keys = new ArrayList<Key>();
+    var keys = new ArrayList<SortedField>();
     for (JsonNode node : body.nodes("sort")) {
       if (node.isTextual()) {
         keys.add(key(mapping, node.asText(), Options.empty("sort")));
@@ -79,7 +61,7 @@ record Sorting(List<Key> keys, int shown, @Nullable List<Value> after, String su
     }
     if (body.flag("track_scores", false)
         && !keys.isEmpty()
-        && keys.stream().noneMatch(key -> key.field().equals(SortKey.SCORE))) {
+        && keys.stream().noneMatch(key -> key.name().equals(SortKey.SCORE))) {
       throw ApiException.badRequest("[track_scores] is not supported: add [_score] to the sort");
     }
     if (body.node("search_after") == null) {
@@ -101,9 +83,9 @@ record Sorting(List<Key> keys, int shown, @Nullable List<Value> after, String su
   /** What the shards sort by. */
   List<SortKey> indexedKeys() {
     var indexed = new ArrayList<SortKey>(keys.size());
-    for (Key key : keys) {
-      if (key.indexed) {
-        indexed.add(new SortKey(key.indexedField(), key.descending));
+    for (SortedField key : keys) {
+      if (key.indexed()) {
+        indexed.add(new SortKey(key.indexedName(), key.descending()));
       }
     }
     return indexed.isEmpty() && !keys.isEmpty() ? List.of(new SortKey(SortKey.ID, false)) : indexed;
@@ -123,23 +105,46 @@ record Sorting(List<Key> keys, int shown, @Nullable List<Value> after, String su
     return TermsCursor.atStartOf(cursors());
   }
 
+  /** That of the last hit of the page before. */
+  PlaceCursor placeCursor() {
+    return suffix.isEmpty() ? PlaceCursor.NONE : PlaceCursor.atStartOf(unmarked(suffix));
+  }
+
   private String cursors() {
-    return followsPartial() ? suffix.substring(PARTIAL.length()) : suffix;
+    return PlaceCursor.restOf(unmarked(suffix));
+  }
+
+  private static String unmarked(String suffix) {
+    return suffix.startsWith(PARTIAL) ? suffix.substring(PARTIAL.length()) : suffix;
   }
 
   /** Ties go by id anyway, so only a client that means to page names it. */
   boolean endsWithId() {
-    return !keys.isEmpty() && keys.getLast().indexedField().equals(SortKey.ID);
+    return !keys.isEmpty() && keys.getLast().indexedName().equals(SortKey.ID);
   }
 
   /** Whether it names no order that a reader would want, as only an export does. */
   boolean isAnyOrder() {
-    return !keys.isEmpty() && ANY_ORDER.contains(keys.getFirst().field());
+    return !keys.isEmpty() && SortedField.ANY_ORDER.contains(keys.getFirst().name());
   }
 
   /** Whether the first hit has the highest score. */
   boolean bestFirst() {
     return keys.isEmpty() || keys.getFirst().equals(BY_SCORE.getFirst());
+  }
+
+  /** Gives {@link PlaceCursor#exact} for a hit's values. See {@link SortedField#exactTexts}. */
+  Function<List<Value>, List<String>> exactTexts(boolean throughClient) {
+    List<Function<Value, String>> byKey =
+        keys.stream().map(key -> key.exactTexts(throughClient)).toList();
+    return values -> {
+      var texts = new ArrayList<String>(keys.size());
+      Iterator<Value> found = values.iterator();
+      for (int i = 0; i < keys.size(); i++) {
+        texts.add(keys.get(i).indexed() ? byKey.get(i).apply(found.next()) : "");
+      }
+      return texts.stream().allMatch(String::isEmpty) ? List.of() : texts;
+    };
   }
 
   /** Writes a hit's {@code sort} field, if it has one. */
@@ -155,17 +160,8 @@ record Sorting(List<Key> keys, int shown, @Nullable List<Value> after, String su
       throws IOException {
     json.writeStartArray();
     Iterator<Value> found = values.iterator();
-    for (Key key : keys.subList(0, count)) {
-      Mapping.Type type = key.type();
-      switch (key.indexed ? found.next() : new Value.Missing()) {
-        case Value.Score(float score) -> json.writeNumber(score);
-        case Value.Text(String text) -> json.writeString(text);
-        case Value.Numeric(long number) when number == lastNumber(key) ->
-            json.writeString(spelledLast(key));
-        case Value.Numeric(long number) -> writeNumber(json, type, number);
-        case Value.Missing _ when type == Mapping.Type.KEYWORD -> json.writeNull();
-        case Value.Missing _ -> writeNumber(json, type, lastNumber(key));
-      }
+    for (SortedField key : keys.subList(0, count)) {
+      key.write(json, key.indexed() ? found.next() : new Value.Missing());
     }
     if (!nextSuffix.isEmpty()) {
       json.writeString(nextSuffix);
@@ -186,7 +182,7 @@ record Sorting(List<Key> keys, int shown, @Nullable List<Value> after, String su
     return Options.ofShorthand("sort", node, "order");
   }
 
-  private static Key key(Mapping mapping, String name, Options options) {
+  private static SortedField key(Mapping mapping, String name, Options options) {
     boolean score = name.equals(SortKey.SCORE);
     boolean descending =
         options.text("order") == null
@@ -197,8 +193,8 @@ record Sorting(List<Key> keys, int shown, @Nullable List<Value> after, String su
     String unmappedType = options.text("unmapped_type");
     options.finish();
     Mapping.Field field = mapping.field(name);
-    if (score || name.equals(SortKey.ID) || ANY_ORDER.contains(name)) {
-      return new Key(name, descending, score ? Mapping.Type.DOUBLE : Mapping.Type.KEYWORD, true);
+    if (score || name.equals(SortKey.ID) || SortedField.ANY_ORDER.contains(name)) {
+      return SortedField.builtIn(name, descending);
     }
     if (name.startsWith("_") || (field != null && field.type() == Mapping.Type.TEXT)) {
       throw ApiException.badRequest(
@@ -206,10 +202,7 @@ record Sorting(List<Key> keys, int shown, @Nullable List<Value> after, String su
               + name
               + "]: use a keyword, date or number field, _score, _id or _doc");
     }
-    if (field != null) {
-      return new Key(name, descending, field.type(), true);
-    }
-    if (unmappedType == null) {
+    if (field == null && unmappedType == null) {
       UnmappedFields.requireIgnored(mapping, name);
     }
     Mapping.Type type =
@@ -218,9 +211,15 @@ record Sorting(List<Key> keys, int shown, @Nullable List<Value> after, String su
           case "date", "date_nanos", "long", "integer", "short", "byte", "boolean" ->
               Mapping.Type.LONG;
           case "double", "float" -> Mapping.Type.DOUBLE;
-          default -> throw options.invalid("unmapped_type", "keyword, date or a number's type");
+          default -> {
+            if (field == null) {
+              throw options.invalid("unmapped_type", "keyword, date or a number's type");
+            }
+            yield Mapping.Type.KEYWORD;
+          }
         };
-    return new Key(name, descending, type, false);
+    return new SortedField(
+        field == null ? Mapping.Field.of(name, type) : field, descending, type, field != null);
   }
 
   private Sorting startingAfter(List<JsonNode> nodes) {
@@ -228,75 +227,25 @@ record Sorting(List<Key> keys, int shown, @Nullable List<Value> after, String su
     if (keys.isEmpty() || (nodes.size() != keys.size() && !hasCursor)) {
       throw ApiException.badRequest("[search_after] needs a [sort], and one value for each key");
     }
-    if (keys.stream().noneMatch(Key::indexed)) {
+    if (keys.stream().noneMatch(SortedField::indexed)) {
       throw ApiException.badRequest("[search_after] needs a [sort] by something that is indexed");
     }
+    String given = hasCursor ? nodes.getLast().asText() : "";
+    PlaceCursor place = PlaceCursor.atStartOf(unmarked(given));
     var values = new ArrayList<Value>();
     for (int i = 0; i < keys.size(); i++) {
       try {
-        Value value = valueOf(keys.get(i), nodes.get(i));
-        if (keys.get(i).indexed) {
+        Value value = keys.get(i).read(nodes.get(i), place.exactAt(i));
+        if (keys.get(i).indexed()) {
           values.add(value);
         } else if (!(value instanceof Value.Missing)) {
           throw new InvalidValueException("no document has a value there");
         }
       } catch (InvalidValueException e) {
         throw ApiException.badRequest(
-            "[search_after] for [" + keys.get(i).field() + "]: " + e.getMessage());
+            "[search_after] for [" + keys.get(i).name() + "]: " + e.getMessage());
       }
     }
-    return new Sorting(keys, shown, values, hasCursor ? nodes.getLast().asText() : "");
-  }
-
-  private static Value valueOf(Key key, JsonNode node) {
-    if (node.isContainerNode()) {
-      throw new InvalidValueException("a value cannot be an object or an array");
-    }
-    String text = node.asText();
-    if (key.field().equals(SortKey.SCORE)) {
-      return new Value.Score(Numbers.decimal(text).floatValue());
-    }
-    if (node.isNull()) {
-      return new Value.Missing();
-    }
-    Mapping.Type type = key.type();
-    if (type == Mapping.Type.KEYWORD) {
-      return new Value.Text(text);
-    }
-    long number;
-    if (type == Mapping.Type.DOUBLE) {
-      number =
-          text.matches("-?Infinity")
-              ? NumericUtils.doubleToSortableLong(Double.parseDouble(text))
-              : Numbers.sortable(text);
-    } else if (type.isDate() && !node.isNumber() && !text.matches("-?\\d{5,}")) {
-      Instant moment = Dates.parse(text, ZoneOffset.UTC, false);
-      number = type == Mapping.Type.DATE ? moment.toEpochMilli() : Dates.nanosOf(moment);
-    } else if (type == Mapping.Type.BOOLEAN && text.matches("true|false")) {
-      number = Numbers.truth(text);
-    } else {
-      number = saturated(text);
-    }
-    return number == lastNumber(key) && !text.equals(spelledLast(key))
-        ? new Value.Missing()
-        : new Value.Numeric(number);
-  }
-
-  /** JavaScript rounds the long that stands for a missing value to one just out of range. */
-  private static long saturated(String text) {
-    BigInteger whole = Numbers.decimal(text).toBigInteger();
-    return whole.bitLength() < Long.SIZE ? whole.longValue() : (long) whole.doubleValue();
-  }
-
-  private static String spelledLast(Key key) {
-    return lastNumber(key) + ".0";
-  }
-
-  private static long lastNumber(Key key) {
-    if (key.type() == Mapping.Type.DOUBLE) {
-      return NumericUtils.doubleToSortableLong(
-          key.descending() ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
-    }
-    return key.descending() ? Long.MIN_VALUE : Long.MAX_VALUE;
+    return new Sorting(keys, shown, values, given);
   }
 }

@@ -29,8 +29,7 @@ final class TermsCursor {
     if (request.search().after() != null) {
       return request.sorting().termsCursor();
     }
-    boolean walks = hasScoreCursor || request.pit() != null || request.sorting().endsWithId();
-    return walks ? of(found) : "";
+    return hasScoreCursor || request.isWalk() ? of(found) : "";
   }
 
   /** A partial page chose among fewer terms, and its client has agreed to miss hits. */

@@ -11,7 +11,9 @@ public record HitOrder(List<SortKey> sort) implements Comparator<Hit> {
         sort.isEmpty()
             ? Float.compare(b.score(), a.score())
             : compareValues(a.sortValues(), b.sortValues());
-    return order != 0 ? order : compareText(a.id(), b.id());
+    order = order != 0 ? order : compareText(a.id(), b.id());
+    // Only hits of several indices can share an id.
+    return order != 0 ? order : Integer.compare(a.shard(), b.shard());
   }
 
   /** Compares two hits' sort values, without the tie break. */

@@ -61,6 +61,13 @@ public record Search(
     return copy.build();
   }
 
+  public Search paged(@Nullable List<Value> last, int hits) {
+    var copy = new Draft(this);
+    copy.after = last;
+    copy.limit = hits;
+    return copy.build();
+  }
+
   public Search matching(Query other) {
     var copy = new Draft(this);
     copy.query = other;
@@ -180,7 +187,7 @@ public record Search(
     Query query;
     int limit;
     final List<SortKey> sort;
-    final @Nullable List<Value> after;
+    @Nullable List<Value> after;
     long countUpTo;
     List<Facet> facets;
     Fetch fetch;

@@ -1,0 +1,366 @@
+package quillstone.system;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.system.harness.JsonCalls.json;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.JsonCalls;
+import quillstone.system.harness.RunningCluster;
+
+/** Pages add up to the whole, and a value that an answer gives can be sent back. */
+class PagesTest {
+  private record Kind(String definition, List<String> values) {
+    Kind(String type, String format, String values) {
+      this(
+          "{'type': '" + type + (format.isEmpty() ? "'}" : "', 'format': '" + format + "'}"),
+          List.of(values.split(" ")));
+    }
+  }
+
+  private static final List<Kind> KINDS =
+      List.of(
+          new Kind("keyword", "", "'' 'a' 'Infinity' '-Infinity' '9223372036854775807'"),
+          new Kind(
+              "long",
+              "",
+              "0 9007199254740993 9223372036854775806 9223372036854775807 -9223372036854775808"),
+          new Kind("double", "", "0 1.5 9223372036854775808 -9223372036854775808 1e300"),
+          new Kind("boolean", "", "true false"),
+          new Kind("date", "", "0 '1920-01-05' '2020-01-03T10:00:00Z'"),
+          new Kind("date", "yyyyMMdd", "'19200105' '19700101' '20200103'"),
+          new Kind("date", "dd/MM/yyyy", "'05/01/1920' '01/02/2020' '02/01/2020'"),
+          new Kind("date", "epoch_second", "0 172800 1600041600 1600300000"),
+          new Kind(
+              "date_nanos",
+              "",
+              "'2024-03-01T09:30:00.123456789Z' '2024-03-01T09:30:00.123456790Z' '1999-01-01'"));
+
+  private static final List<String> IDS =
+      List.of("1", "10", "2", "a", "a\\u0000", "\\ue000", "\\ud7ff", "😀");
+
+  /** A value as it was shown, as JavaScript sends it back, and as a string. */
+  private static final List<Function<JsonNode, String>> CLIENTS =
+      List.of(
+          JsonNode::toString,
+          value ->
+              value.isIntegralNumber()
+                  ? BigDecimal.valueOf(value.asDouble()).toBigInteger().toString()
+                  : value.toString(),
+          value -> value.isNumber() ? "'" + value + "'" : value.toString());
+
+  @TempDir static Path folder;
+  private static RunningCluster cluster;
+  private static JsonCalls calls;
+
+  @BeforeAll
+  static void start() {
+    cluster = new RunningCluster(folder, 3, 1, "--heap", "512m");
+    calls = new JsonCalls(cluster.http("n1"));
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", KINDS.size()));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void pagesOfSeveralIndicesAddUpToTheWhole(int seed) {
+    var random = new Random(seed);
+    Kind kind = KINDS.get(seed % KINDS.size());
+    for (int i = 0; i < 3; i++) {
+      create("several-" + seed + "-" + i, "'f': " + kind.definition());
+      fill(
+          "several-" + seed + "-" + i,
+          IDS,
+          _ -> random.nextInt(4) == 0 ? "{}" : "{'f': " + pick(random, kind.values()) + "}");
+    }
+    String all = "several-" + seed + "-*";
+    for (var client : CLIENTS) {
+      for (String first : List.of("", "{'f': 'asc'}, ", "{'f': 'desc'}, ")) {
+        String sort =
+            "'sort': [%s{'_id': '%s'}]".formatted(first, pick(random, List.of("asc", "desc")));
+        List<String> whole = namesIn(search(all, "'size': 99, " + sort));
+
+        assertThat(walk(all, "'size': " + random.nextInt(2, 6) + ", " + sort, null, client))
+            .as(sort)
+            .hasSize(3 * IDS.size())
+            .isEqualTo(whole);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("KINDS")
+  void aWalkOutlastsTheMappingOfItsSortField(Kind kind) {
+    String index = "late-" + KINDS.indexOf(kind);
+    create(index, "");
+    fill(index, IDS.subList(0, 2), _ -> "{}");
+    var bodies = new ArrayList<String>();
+    for (String type : List.of("keyword", "long", "double")) {
+      for (String order : List.of("asc", "desc")) {
+        bodies.add(
+            "'sort': [{'f': {'order': '%s', 'unmapped_type': '%s'}}, '_id']"
+                .formatted(order, type));
+      }
+    }
+    List<JsonNode> firsts = bodies.stream().map(body -> open(index, "'size': 1, " + body)).toList();
+    calls.ok("PUT /" + index + "/_mapping", "{'properties': {'f': " + kind.definition() + "}}");
+    fill(
+        index,
+        IntStream.range(100, 100 + kind.values().size()).mapToObj(Integer::toString).toList(),
+        id -> "{'f': " + kind.values().get(Integer.parseInt(id) - 100) + "}");
+
+    for (int i = 0; i < bodies.size(); i++) {
+      String body = "'size': 1, " + bodies.get(i);
+      List<String> whole = namesIn(search(index, "'size': 99, " + bodies.get(i)));
+      List<String> old = whole.subList(kind.values().size(), whole.size());
+      assertThat(scroll(firsts.get(i))).as(body).isEqualTo(old);
+      assertThat(scroll(open(index, body))).as(body).isEqualTo(whole);
+      for (var client : CLIENTS) {
+        assertThat(walk(index, body, firsts.get(i), client)).as(body).isEqualTo(old);
+        assertThat(walk(index, body, null, client)).as(body).isEqualTo(whole);
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aScrollByScoreOutlastsNewFields(int seed) {
+    var random = new Random(seed);
+    String index = "growing-" + seed;
+    List<String> words = List.of("seal", "order", "court", "filing", "tax");
+    Function<String, String> text =
+        _ ->
+            IntStream.range(0, random.nextInt(3, 12))
+                .mapToObj(_ -> pick(random, words))
+                .collect(joining(" "));
+    create(
+        index, "'body': {'type': 'text'}" + (seed % 2 == 0 ? "" : ", 'title': {'type': 'text'}"));
+    fill(
+        index,
+        IntStream.range(0, 20).mapToObj(Integer::toString).toList(),
+        id ->
+            "{'body': '"
+                + text.apply(id)
+                + (seed % 2 == 0 ? "" : "', 'title': '" + text.apply(id))
+                + "'}");
+    List<String> queries =
+        List.of(
+            "{'query_string': {'query': 'seal OR order-court OR (tax filing)^1.3 OR seal'}}",
+            "{'simple_query_string': {'query': 'seal order-court tax filin~1'}}",
+            "{'multi_match': {'query': 'seal order tax', 'type': 'cross_fields'}}",
+            "{'bool': {'should': [{'multi_match': {'query': 'seal order tax'}}, {'match': {'body': 'court seal'}}]}}",
+            "{'search_box': {'query': 'seal order-court OR tax'}}");
+    List<List<String>> wholes =
+        queries.stream()
+            .map(query -> namesIn(open(index, "'size': 99, 'query': " + query)))
+            .toList();
+    var firsts = new ArrayList<JsonNode>();
+    for (int size = 5; size < 8; size++) {
+      for (String query : queries) {
+        firsts.add(open(index, "'size': " + size + ", 'query': " + query));
+      }
+    }
+
+    calls.ok(
+        "PUT /" + index + "/_doc/other",
+        seed % 3 == 0 ? "{'n': 1}" : "{'a': 'unrelated', 'note': 'unrelated', 'n': 1}");
+
+    for (int i = 0; i < firsts.size(); i++) {
+      assertThat(scroll(firsts.get(i)))
+          .as(queries.get(i % queries.size()))
+          .isEqualTo(wholes.get(i % queries.size()));
+    }
+  }
+
+  @Test
+  void aWalkRemembersToIgnoreWhatIsUnavailable() {
+    calls.ok("PUT /behind", "{'aliases': {'front': {}}}");
+    fill("behind", IDS, _ -> "{}");
+    String search = "POST /front,absent/_search";
+
+    assertThat(scroll(calls.ok(search + "?scroll=1m&ignore_unavailable=true", "{'size': 3}")))
+        .hasSameSizeAs(IDS);
+    JsonNode pit =
+        calls.http().post("/front,absent/_search/point_in_time?ignore_unavailable=true", "").json();
+    assertThat(
+            namesIn(calls.ok("POST /_search", "{'pit': {'id': " + pit.required("pit_id") + "}}")))
+        .hasSameSizeAs(IDS);
+  }
+
+  @Test
+  void anExportShowsVersionsOnlyIfAsked() {
+    create("versions", "");
+    fill("versions", List.of("1"), _ -> "{}");
+
+    assertThat(open("versions", "").findValues("_version")).isEmpty();
+    assertThat(open("versions", "'version': true").findValues("_version")).hasSize(1);
+    assertThat(search("versions", "'version': false").findValues("_version")).isEmpty();
+    assertThat(search("versions", "").findValues("_version")).hasSize(1);
+  }
+
+  static List<Kind> dates() {
+    return KINDS.stream().filter(kind -> kind.definition().contains("date")).toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("dates")
+  void aBucketsKeyCanBeSentBack(Kind kind) {
+    String index = "keys-" + KINDS.indexOf(kind);
+    create(index, "'f': " + kind.definition());
+    create("an-empty-" + index, "");
+    fill(
+        index,
+        IntStream.range(0, kind.values().size()).mapToObj(Integer::toString).toList(),
+        id -> "{'f': " + kind.values().get(Integer.parseInt(id)) + "}");
+    String days = "'date_histogram': {'field': 'f', 'calendar_interval': 'day', 'min_doc_count': 1";
+    JsonNode buckets =
+        search(index, "'aggs': {'a': {" + days + "}}}").at("/aggregations/a/buckets");
+
+    int left = kind.values().size();
+    for (JsonNode bucket : buckets) {
+      for (String names : List.of(index, "*" + index)) {
+        for (JsonNode key : List.of(bucket.get("key"), bucket.get("key_as_string"))) {
+          assertThat(count(names, days + ", 'hard_bounds': {'min': " + key + "}}")).isEqualTo(left);
+          assertThat(count(names, "'range': {'field': 'f', 'ranges': [{'from': " + key + "}]}"))
+              .isEqualTo(left);
+        }
+        assertThat(
+                count(
+                    names,
+                    "'date_range': {'field': 'f', 'ranges': [{'from': "
+                        + bucket.get("key_as_string")
+                        + "}]}"))
+            .isEqualTo(left);
+      }
+      assertThat(
+              namesIn(
+                  search(
+                      index,
+                      "'sort': {'f': 'desc'}, 'search_after': ["
+                          + bucket.get("key_as_string")
+                          + "]")))
+          .hasSize(kind.values().size() - left);
+      left -= bucket.get("doc_count").asInt();
+    }
+    assertThat(left).isZero();
+  }
+
+  @Test
+  void aDateThatTwoIndicesReadDifferentlyIsRefused() {
+    create("formats-1", "'f': {'type': 'date', 'format': 'dd/MM/yyyy'}");
+    create("formats-2", "'f': {'type': 'date', 'format': 'MM/dd/yyyy'}");
+    fill("formats-1", List.of("1"), _ -> "{'f': '15/01/2020'}");
+    fill("formats-2", List.of("1"), _ -> "{'f': '01/15/2020'}");
+    String range = "'date_range': {'field': 'f', 'ranges': [{'to': '01/02/2020'}]";
+
+    for (String body :
+        List.of(
+            "{'aggs': {'a': {" + range + "}}}}", "{'sort': 'f', 'search_after': ['01/02/2020']}")) {
+      Http.Reply reply = calls.send("POST /formats-*/_search", body);
+      assertThat(reply.status()).isEqualTo(400);
+      assertThat(reply.text()).contains("[formats-2] reads");
+    }
+    assertThat(count("formats-*", range + ", 'format': 'dd/MM/yyyy'}")).isEqualTo(2);
+  }
+
+  private static int count(String index, String aggregation) {
+    return search(index, "'aggs': {'a': {" + aggregation + "}}").findValues("doc_count").stream()
+        .mapToInt(JsonNode::asInt)
+        .sum();
+  }
+
+  /** The hits of a first page, which is asked for if it is null, and of all that follow it. */
+  private static List<String> walk(
+      String index, String body, JsonNode first, Function<JsonNode, String> client) {
+    return readOn(
+        first == null ? search(index, body) : first,
+        page ->
+            search(
+                index,
+                body
+                    + page.findValues("sort")
+                        .getLast()
+                        .valueStream()
+                        .map(client)
+                        .collect(joining(", ", ", 'search_after': [", "]"))));
+  }
+
+  private static List<String> scroll(JsonNode first) {
+    return readOn(
+        first,
+        page ->
+            calls
+                .http()
+                .post("/_search/scroll", json("{'scroll_id': " + page.required("_scroll_id") + "}"))
+                .json());
+  }
+
+  private static List<String> readOn(JsonNode first, Function<JsonNode, JsonNode> next) {
+    var seen = new ArrayList<String>();
+    for (JsonNode page = first;
+        !namesIn(page).isEmpty() && seen.size() < 99;
+        page = next.apply(page)) {
+      seen.addAll(namesIn(page));
+    }
+    return seen;
+  }
+
+  private static List<String> namesIn(JsonNode page) {
+    assertThat(page.has("hits")).as("%s", page).isTrue();
+    return page.at("/hits/hits")
+        .valueStream()
+        .map(hit -> hit.get("_index").asText() + "/" + hit.get("_id").asText())
+        .toList();
+  }
+
+  private static JsonNode open(String index, String body) {
+    return calls.ok(
+        "POST /" + index + "/_search?scroll=1m&search_type=dfs_query_then_fetch", "{" + body + "}");
+  }
+
+  private static JsonNode search(String index, String body) {
+    return calls.ok(
+        "POST /" + index + "/_search?allow_partial_search_results=false", "{" + body + "}");
+  }
+
+  private static void create(String index, String fields) {
+    calls.ok(
+        "PUT /" + index,
+        "{'settings': {'number_of_shards': 2}, 'mappings': {'properties': {" + fields + "}}}");
+  }
+
+  private static void fill(String index, List<String> ids, Function<String, String> source) {
+    String lines =
+        ids.stream()
+            .map(id -> "{'index': {'_id': '" + id + "'}}\n" + source.apply(id) + "\n")
+            .collect(joining());
+    assertThat(calls.ok("POST /" + index + "/_bulk", lines).findValues("error")).isEmpty();
+  }
+
+  private static <T> T pick(Random random, List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
