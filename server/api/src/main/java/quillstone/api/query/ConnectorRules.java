@@ -116,7 +116,7 @@ record ConnectorRules(Context context, Fields searched, Field field) {
     }
     if (parts.isEmpty()) {
       // Where another field has the same text with its stop words, that one decides.
-      return searched.mayOmit(text) ? null : ProximityRules.nothing(field);
+      return searched.omits(field.path(), text) ? null : ProximityRules.nothing(field);
     }
     return ProximityRules.near(parts, Order.ORDERED, 0);
   }

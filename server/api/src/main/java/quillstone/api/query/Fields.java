@@ -1,7 +1,6 @@
 package quillstone.api.query;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,6 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
-import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
@@ -69,20 +67,12 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
     return new Fields(expansion, suffixed, lenient);
   }
 
-  /**
-   * Whether some of the searched text is indexed without this word, as with a sign or a stop word.
-   * A document could then hold the word and not be found by it.
-   */
-  boolean mayOmit(String word) {
+  /** Whether none of them indexes this word, such as a stop word, of the text at this path. */
+  boolean omits(String path, String word) {
     expansion.count(boosts.size(), word.length());
-    var keptAt = new HashMap<String, Boolean>();
-    for (Field field : boosts.keySet()) {
-      if (field.type() == Mapping.Type.TEXT) {
-        boolean kept = !TextQueries.tokens(field, Analyzers.ofQueries(field), word, 1).isEmpty();
-        keptAt.merge(field.path(), kept, Boolean::logicalOr);
-      }
-    }
-    return keptAt.containsValue(false);
+    return boosts.keySet().stream()
+        .filter(field -> field.type() == Mapping.Type.TEXT && field.path().equals(path))
+        .noneMatch(field -> Omissions.keeps(field, word));
   }
 
   /**

@@ -44,7 +44,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   private final Context context;
   private final Fields defaultFields;
-  private final WordMode mode;
+
+  /** Whether each word may be in another field: see {@link LooseWords}. */
+  private final boolean loose;
 
   /** Whether it comes from a {@link SearchBox}, whose user has no options to set. */
   private final boolean typed;
@@ -74,11 +76,11 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
       @Nullable String defaultField,
       List<String> specs,
       Values options,
-      WordMode mode,
+      boolean loose,
       @Nullable List<ConnectorChain> ofBox) {
     super(defaultField, null);
     this.context = context;
-    this.mode = mode;
+    this.loose = loose;
     this.typed = ofBox != null;
     this.chains = ofBox == null ? List.of() : ofBox;
     this.defaultFields =
@@ -96,7 +98,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
         DateMath.of(DateFormat.DEFAULT, options.text("time_zone"), context.dates().nowMillis());
     this.dates = typed ? plain.withPeriods() : plain;
     setDefaultOperator(all ? Operator.AND : Operator.OR);
-    setSplitOnWhitespace(mode != WordMode.STANDARD);
+    setSplitOnWhitespace(loose);
     setPhraseSlop(options.count("phrase_slop", 0, Context.MAX_SLOP));
     this.unquoted =
         new MatchMode(
@@ -135,16 +137,15 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     var _ = options.choice("enable_position_increments", "true");
     String field = defaultField == null && specs.isEmpty() ? "*" : defaultField;
     return withMinimum(
-        WordMode.parse(
-            options,
-            mode -> new QueryString(context, field, specs, options, mode, ofBox).read(text)),
+        new QueryString(context, field, specs, options, LooseWords.areWanted(options), ofBox)
+            .read(options, text),
         Queries.minimumOf(options));
   }
 
   static quillstone.model.search.Query fromUrl(Context context, Parameters url) {
     return new QueryString(
-            context, url.text("df", "*"), List.of(), url, WordMode.STANDARD, /* ofBox= */ null)
-        .read(CurlyQuotes.straighten(QueryLimits.checkedText(url.required("q"), "(")));
+            context, url.text("df", "*"), List.of(), url, /* loose= */ false, /* ofBox= */ null)
+        .read(url, CurlyQuotes.straighten(QueryLimits.checkedText(url.required("q"), "(")));
   }
 
   /** Here alone, OpenSearch looks inside boosts for the clauses that the minimum counts. */
@@ -155,9 +156,14 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
         : Queries.withMinimum(query, spec);
   }
 
-  private quillstone.model.search.Query read(String text) {
+  private quillstone.model.search.Query read(Values options, String text) {
     try {
-      return text.isBlank() ? Queries.NONE : QueryLimits.checkedParse(parse(text));
+      if (text.isBlank()) {
+        return Queries.NONE;
+      }
+      Query parsed = parse(text);
+      return QueryLimits.checkedParse(
+          loose ? LooseWords.resolve(context, options, parsed) : parsed);
     } catch (ParseException | IllegalArgumentException e) {
       if (e.getCause() instanceof IndexSearcher.TooManyClauses tooMany) {
         throw tooMany;
@@ -183,11 +189,12 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
           : getRangeQuery(name, null, value, true, included);
     }
     Fields fields = fieldsOf(name);
-    if (mode.skips(text, fields)) {
-      return null;
-    }
-    if (typed && name == null) {
-      return typedWord(text);
+    if (loose) {
+      return new LooseWord(
+          context,
+          text,
+          fields,
+          typed && name == null ? typedWord(text) : unquoted.search(fields, text));
     }
     Query words = embed(unquoted.search(fields, text));
     run = text.contains(" ") ? words : null;
@@ -210,7 +217,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   /** A word of a search box, in any field. If it could be a code, it is an id too. */
-  private @Nullable Query typedWord(String text) {
+  private quillstone.model.search.@Nullable Query typedWord(String text) {
     var words =
         defaultFields.best(
             tieBreaker,
@@ -219,10 +226,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
                 isNoDateThere(null, each, text)
                     ? Queries.NONE
                     : context.text().words(each, text, all, dates));
-    return embed(
-        words == null || !CODE.matcher(text).matches()
-            ? words
-            : Queries.joined(List.of(words, ValueQueries.ids(List.of(text))), false));
+    return words == null || !CODE.matcher(text).matches()
+        ? words
+        : Queries.joined(List.of(words, ValueQueries.ids(List.of(text))), false);
   }
 
   /** Whoever types {@code § 1983} does not mean all that was published in that year. */
@@ -265,17 +271,27 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
       }
       Matcher prefix = PREFIX_AND_SIGNS.matcher(pattern);
       boolean isPrefix = typed && prefix.matches();
-      return best(
-          fieldsOf(name),
-          pattern.length(),
-          each ->
-              !typed || each.type() != Mapping.Type.TEXT
-                  ? TextQueries.wildcard(each, pattern)
-                  : isPrefix
-                      ? context
-                          .text()
-                          .typedPrefix(each, prefix.group(1).replaceAll("\\\\(.)", "$1"))
-                      : context.text().typedPattern(each, pattern));
+      var fitting =
+          fieldsOf(name)
+              .best(
+                  tieBreaker,
+                  pattern.length(),
+                  each ->
+                      !typed || each.type() != Mapping.Type.TEXT
+                          ? TextQueries.wildcard(each, pattern)
+                          : isPrefix
+                              ? context
+                                  .text()
+                                  .typedPrefix(each, prefix.group(1).replaceAll("\\\\(.)", "$1"))
+                              : context.text().typedPattern(each, pattern));
+      if (fitting == null || !typed || name != null || !pattern.startsWith("*")) {
+        return embed(fitting);
+      }
+      // Pasted text has such stars for emphasis.
+      String plain = pattern.replace("*", "");
+      var word = new LooseWord(context, plain, defaultFields, typedWord(plain));
+      word.alsoFoundBy(fitting);
+      return word;
     }
     if (name == null) {
       return best(defaultFields, 0, each -> ValueQueries.exists(context, each.name()));
@@ -333,7 +349,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   private boolean groupsAlternatives() {
-    return all && mode != WordMode.STANDARD;
+    return all && loose;
   }
 
   private @Nullable Query exists(String name) {

@@ -85,6 +85,10 @@ final class SearchBox {
               + AFTER_PREFIX
               + "*+");
 
+  /** Before a number, a star marks a page. */
+  private static final Pattern ENDING =
+      pattern("(\\*\\p{L}[\\p{L}\\p{M}]++\\*?)" + AFTER_PREFIX + "*+");
+
   private static final Pattern SMALL_LETTERS = pattern("[\\P{Alnum}\\p{Ll}]*+");
   private static final Pattern WORD_AHEAD = pattern("(?=\\p{L})");
   private static final Pattern TEXT_AHEAD = pattern("(?=[\\p{N}\"'‘])");
@@ -329,6 +333,10 @@ final class SearchBox {
     }
     if (FUZZY.matcher(word).matches()) {
       return word;
+    }
+    Matcher ending = ENDING.matcher(word);
+    if (ending.matches()) {
+      return ending.group(1);
     }
     Matcher wildcard = WILDCARD.matcher(word);
     if (wildcard.matches()) {

@@ -13,17 +13,17 @@ import quillstone.api.input.Options;
 /** {@code simple_query_string}: Lucene's grammar, with leaves built as OpenSearch builds them. */
 final class SimpleQueryString extends SimpleQueryParser {
   private final Context context;
-  private final WordMode mode;
+  private final boolean loose;
   private final Fields fields;
   private final Fields quotedFields;
   private final boolean all;
   private final boolean analyzeWildcard;
   private final Fuzziness fuzziness;
 
-  private SimpleQueryString(Context context, Options options, WordMode mode) {
+  private SimpleQueryString(Context context, Options options) {
     super(null, Map.of(), flags(options));
     this.context = context;
-    this.mode = mode;
+    this.loose = LooseWords.areWanted(options);
     this.fields = context.queryStringFields(options.texts("fields"), options);
     this.quotedFields = fields.withSuffix(context.mapping(), Context.quoteSuffix(options));
     this.all = Context.isAnd(options, "default_operator");
@@ -36,23 +36,20 @@ final class SimpleQueryString extends SimpleQueryParser {
     context.beginWords(options);
     String text = QueryLimits.checkedText(options.required("query"), "(|+");
     String plain = (flags(options) & PHRASE_OPERATOR) == 0 ? text : CurlyQuotes.straighten(text);
+    var parser = new SimpleQueryString(context, options);
+    Query parsed = parser.parse(plain);
     return Queries.withMinimum(
-        WordMode.parse(
-            options,
-            mode ->
-                QueryLimits.checkedParse(
-                    new SimpleQueryString(context, options, mode).parse(plain))),
+        QueryLimits.checkedParse(
+            parser.loose ? LooseWords.resolve(context, options, parsed) : parsed),
         Queries.minimumOf(options));
   }
 
   @Override
   protected @Nullable Query newDefaultQuery(String text) {
-    if (mode.skips(text, fields)) {
-      return null;
-    }
-    return embed(
+    var words =
         fields.best(
-            1, text.length(), field -> context.text().words(field, text, all, context.dates())));
+            1, text.length(), field -> context.text().words(field, text, all, context.dates()));
+    return loose ? new LooseWord(context, text, fields, words) : embed(words);
   }
 
   @Override

@@ -3,10 +3,7 @@ package quillstone.api.search;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -14,7 +11,6 @@ import quillstone.api.index.Index;
 import quillstone.api.query.LikenessSource;
 import quillstone.api.query.RegularExpressions;
 import quillstone.http.ApiException;
-import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Collapse;
 import quillstone.model.search.Gate;
@@ -56,7 +52,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
     }
     // A field that one of them maps matches nothing in the others. Any other must pass the rule of
     // each, so that a lenient index never hides a mistyped name from a strict one.
-    List<Mapping> unions = unionsOf(indices);
+    List<Mapping> unions = MappingUnions.of(indices);
     List<SearchRequest> checked =
         unions.stream()
             .map(union -> parse.apply(new SearchParser(union, "", regexps, LikenessSource.NOTHING)))
@@ -107,51 +103,6 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
       left -= indices.get(place).spec().shardCount();
     }
     return indices.get(place).name();
-  }
-
-  /** Which names an index lets a search use, though it does not index them. */
-  private record Leniency(boolean allowsUnmapped, FieldRules rules, List<Mapping.Field> unindexed) {
-    static final Leniency ANY = new Leniency(true, FieldRules.NONE, List.of());
-
-    static Leniency of(Mapping mapping) {
-      return mapping.allowsUnmapped()
-          ? ANY
-          : new Leniency(false, mapping.rules(), mapping.unindexed());
-    }
-
-    Mapping over(Map<String, Mapping.Field> fields, List<String> disabled) {
-      var indexed = new LinkedHashMap<>(fields);
-      unindexed.forEach(field -> indexed.remove(field.name()));
-      return new Mapping(
-          List.copyOf(indexed.values()),
-          Mapping.DEFAULT.k1(),
-          Mapping.DEFAULT.b(),
-          disabled,
-          allowsUnmapped,
-          unindexed,
-          "",
-          List.of(),
-          rules);
-    }
-  }
-
-  /** The fields of all the indices, under each of their rules. The first has every field. */
-  private static List<Mapping> unionsOf(List<Index> indices) {
-    var fields = new LinkedHashMap<String, Mapping.Field>();
-    var disabled = new LinkedHashSet<String>();
-    var leniencies = new LinkedHashSet<Leniency>();
-    for (Index index : indices) {
-      Mapping mapping = index.spec().mapping();
-      mapping.fields().forEach(field -> fields.putIfAbsent(field.name(), field));
-      disabled.addAll(mapping.disabled());
-      leniencies.add(Leniency.of(mapping));
-    }
-    if (leniencies.isEmpty()
-        || leniencies.getFirst().unindexed().stream()
-            .anyMatch(field -> fields.containsKey(field.name()))) {
-      leniencies.addFirst(Leniency.ANY);
-    }
-    return leniencies.stream().map(each -> each.over(fields, List.copyOf(disabled))).toList();
   }
 
   private static void requireComparable(

@@ -119,7 +119,8 @@ record SortedField(Field field, boolean descending, Type ifUnmapped, boolean ind
 
   /** Whether a page showed this number for a missing value, before the field was mapped. */
   private boolean wasMissing(double number) {
-    return ifUnmapped == Type.LONG && number == (double) lastOf(Type.LONG);
+    boolean showsAnother = field.type() == Type.DOUBLE || field.type() == Type.KEYWORD;
+    return showsAnother && ifUnmapped == Type.LONG && number == (double) lastOf(Type.LONG);
   }
 
   private boolean wasMissing(String text) {

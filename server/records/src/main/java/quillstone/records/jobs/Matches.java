@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Index;
 import quillstone.api.query.QueryParser;
+import quillstone.api.search.MappingUnions;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
@@ -50,11 +51,12 @@ public final class Matches {
   /** Reads a query for each index by its own mapping, within the filter of its alias. */
   public static List<Matches> in(List<IndexBinding> indices, Function<QueryParser, Query> read) {
     long nowMillis = System.currentTimeMillis();
+    Mapping all = MappingUnions.of(indices.stream().map(IndexBinding::first).toList()).getFirst();
     Function<Index, Query> parse =
         index -> {
           Mapping mapping = index.spec().mapping();
           try {
-            Query query = read.apply(new QueryParser(mapping, nowMillis));
+            Query query = read.apply(new QueryParser(mapping, nowMillis).among(all));
             return new QueryParser(mapping, nowMillis).limited(query, index.filter());
           } catch (ApiException refusal) {
             throw indices.size() == 1

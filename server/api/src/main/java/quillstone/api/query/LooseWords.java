@@ -1,0 +1,178 @@
+package quillstone.api.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.Values;
+import quillstone.model.search.LuceneRewrite;
+
+/**
+ * Finishes a query string with {@code words_in_any_field}. Its parser leaves a {@link LooseWord}
+ * for each plain word, because what that matches depends on the words around it.
+ *
+ * <p>Invariant: whether a document matches depends only on the fields that it has, and a group in
+ * parentheses matches the same documents whether it is wanted or excluded.
+ */
+final class LooseWords {
+  private final Context context;
+  private final boolean all;
+
+  /** The words in a row, for the same fields, that were met last. */
+  private final List<LooseWord> row = new ArrayList<>();
+
+  private LooseWords(Context context, boolean all) {
+    this.context = context;
+    this.all = all;
+  }
+
+  static boolean areWanted(Values options) {
+    return options.flag("words_in_any_field", false);
+  }
+
+  /** The query, with no {@link LooseWord} left in it. */
+  static Query resolve(Context context, Values options, Query parsed) {
+    var words = new LooseWords(context, Context.isAnd(options, "default_operator"));
+    words.findRows(parsed);
+    words.endRow();
+    return resolved(parsed, Queries.minimumOf(options) != null);
+  }
+
+  private void findRows(Query query) {
+    switch (query) {
+      case LooseWord word -> {
+        if (!row.isEmpty() && !row.getLast().fields().equals(word.fields())) {
+          endRow();
+        }
+        row.add(word);
+      }
+      case BoostQuery boosted -> findRows(boosted.getQuery());
+      case BooleanQuery group -> {
+        for (int i = 0; i < group.clauses().size(); i++) {
+          BooleanClause clause = group.clauses().get(i);
+          boolean followsOr = all && i > 0 && !clause.isRequired();
+          if (followsOr || clause.isProhibited()) {
+            endRow();
+          }
+          findRows(clause.query());
+          if (clause.isProhibited()) {
+            endRow();
+          }
+        }
+      }
+      default -> endRow();
+    }
+  }
+
+  private void endRow() {
+    JointWords.offer(context, row, all);
+    row.clear();
+  }
+
+  /**
+   * Builds one part of the query.
+   *
+   * @param counted whether a hit needs some number of its optional clauses
+   */
+  private static Query resolved(Query query, boolean counted) {
+    return switch (query) {
+      case LooseWord word -> LuceneRewrite.embed(word.found());
+      case BoostQuery boosted ->
+          new BoostQuery(resolved(boosted.getQuery(), counted), boosted.getBoost());
+      case BooleanQuery group when hasWords(group) -> {
+        List<BooleanClause> clauses = counted ? group.clauses() : flattened(group);
+        var built = new BooleanQuery.Builder();
+        for (Occur occur : Occur.values()) {
+          List<Query> peers =
+              clauses.stream()
+                  .filter(clause -> clause.occur() == occur)
+                  .map(BooleanClause::query)
+                  .toList();
+          if (occur == Occur.MUST || (counted && occur == Occur.SHOULD)) {
+            addNeeded(peers, occur, built);
+          } else {
+            peers.forEach(peer -> built.add(resolved(peer, false), occur));
+          }
+        }
+        yield built.build();
+      }
+      default -> query;
+    };
+  }
+
+  /**
+   * A document may hold a word in a field that does not index it, so it need not be found by that
+   * word. It must still be found by one of the clauses.
+   */
+  private static void addNeeded(List<Query> peers, Occur occur, BooleanQuery.Builder built) {
+    List<Query> wanted = peers.stream().filter(peer -> !onlyExcludes(peer)).toList();
+    var words = new ArrayList<LooseWord>();
+    for (Query peer : wanted) {
+      if (wordOf(peer) instanceof LooseWord word) {
+        words.add(word);
+      }
+    }
+    var omissions = new Omissions(words, /* besideOthers= */ words.size() < wanted.size());
+    int excused = 0;
+    for (Query peer : peers) {
+      var excuse =
+          wanted.size() > 1 && wordOf(peer) instanceof LooseWord word
+              ? omissions.mayHold(word)
+              : null;
+      Query found = resolved(peer, false);
+      built.add(excuse == null ? found : anyOf(List.of(found, LuceneRewrite.embed(excuse))), occur);
+      excused += excuse == null ? 0 : 1;
+    }
+    if (excused > 0 && (excused == wanted.size() || occur == Occur.SHOULD)) {
+      built.add(anyOf(wanted.stream().map(peer -> resolved(peer, false)).toList()), Occur.FILTER);
+    }
+  }
+
+  /** Its clauses, without the parentheses around those that are all required. */
+  private static List<BooleanClause> flattened(BooleanQuery group) {
+    var clauses = new ArrayList<BooleanClause>();
+    for (BooleanClause clause : group) {
+      if (clause.occur() == Occur.MUST
+          && clause.query() instanceof BooleanQuery inner
+          && inner.getClauses(Occur.SHOULD).isEmpty()
+          && hasWords(inner)) {
+        clauses.addAll(flattened(inner));
+      } else {
+        clauses.add(clause);
+      }
+    }
+    return clauses;
+  }
+
+  private static boolean hasWords(Query query) {
+    return switch (query) {
+      case BoostQuery boosted -> hasWords(boosted.getQuery());
+      case BooleanQuery group -> group.clauses().stream().anyMatch(each -> hasWords(each.query()));
+      default -> query instanceof LooseWord;
+    };
+  }
+
+  private static boolean onlyExcludes(Query query) {
+    return query instanceof MatchAllDocsQuery
+        || (query instanceof BooleanQuery group
+            && group.clauses().stream()
+                .allMatch(each -> each.isProhibited() || onlyExcludes(each.query())));
+  }
+
+  private static @Nullable LooseWord wordOf(Query query) {
+    return query instanceof BoostQuery boosted
+        ? wordOf(boosted.getQuery())
+        : query instanceof LooseWord word ? word : null;
+  }
+
+  private static Query anyOf(List<Query> queries) {
+    var any = new BooleanQuery.Builder();
+    queries.forEach(query -> any.add(query, Occur.SHOULD));
+    return any.build();
+  }
+}

@@ -1,0 +1,59 @@
+package quillstone.api.search;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import quillstone.api.index.Index;
+import quillstone.model.schema.FieldRules;
+import quillstone.model.schema.Mapping;
+
+/** The mappings by which a request to several indices is checked. */
+public final class MappingUnions {
+  private MappingUnions() {}
+
+  /** Which names an index lets a search use, though it does not index them. */
+  private record Leniency(boolean allowsUnmapped, FieldRules rules, List<Mapping.Field> unindexed) {
+    static final Leniency ANY = new Leniency(true, FieldRules.NONE, List.of());
+
+    static Leniency of(Mapping mapping) {
+      return mapping.allowsUnmapped()
+          ? ANY
+          : new Leniency(false, mapping.rules(), mapping.unindexed());
+    }
+
+    Mapping over(Map<String, Mapping.Field> fields, List<String> disabled) {
+      var indexed = new LinkedHashMap<>(fields);
+      unindexed.forEach(field -> indexed.remove(field.name()));
+      return new Mapping(
+          List.copyOf(indexed.values()),
+          Mapping.DEFAULT.k1(),
+          Mapping.DEFAULT.b(),
+          disabled,
+          allowsUnmapped,
+          unindexed,
+          "",
+          List.of(),
+          rules);
+    }
+  }
+
+  /** The fields of all the indices, under each of their rules. The first has every field. */
+  public static List<Mapping> of(List<Index> indices) {
+    var fields = new LinkedHashMap<String, Mapping.Field>();
+    var disabled = new LinkedHashSet<String>();
+    var leniencies = new LinkedHashSet<Leniency>();
+    for (Index index : indices) {
+      Mapping mapping = index.spec().mapping();
+      mapping.fields().forEach(field -> fields.putIfAbsent(field.name(), field));
+      disabled.addAll(mapping.disabled());
+      leniencies.add(Leniency.of(mapping));
+    }
+    if (leniencies.isEmpty()
+        || leniencies.getFirst().unindexed().stream()
+            .anyMatch(field -> fields.containsKey(field.name()))) {
+      leniencies.addFirst(Leniency.ANY);
+    }
+    return leniencies.stream().map(each -> each.over(fields, List.copyOf(disabled))).toList();
+  }
+}
