@@ -11,6 +11,6 @@ Three of the four counters of buckets already joined neighbours, for histograms.
 
 **Documents of earlier releases.** A rewrite went by the old columns, and so kept the fault for good. Now any rewrite of a segment of version 4 first counts the copies in its sources (`LostRepeats`):
 the background migration, a merge and an erasure alike. It only adds copies of numbers that the column has, so no other answer can change. Analyzing the documents afresh would have cost as much as loading them.
-A sum is short until the migration has reached its segments. No earlier release had sums.
+Until the migration had reached a segment, its sums were short in a complete answer. Now `SummaryCounter` refuses a metric that meets a value in such a segment. To parse each match's source instead would miss the deadline on just the indices whose migration is slow. No release that wrote such segments had sums.
 
 **Tests.** `RepeatedNumbersTest`, with a segment that `6880e6d3` wrote. Brute force counts each copy again.

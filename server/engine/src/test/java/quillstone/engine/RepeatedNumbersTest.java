@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Collapse;
@@ -23,6 +25,8 @@ import quillstone.model.search.NumberSummary;
 import quillstone.model.search.Query;
 import quillstone.model.search.Refinement;
 import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
 import quillstone.model.search.Value;
 
 /** A number that one document has several times. */
@@ -58,16 +62,32 @@ class RepeatedNumbersTest {
   /** 6880e6d3 made the sample, whose one document is {@code {"fees":[5,5,7]}}. */
   @Test
   void isSummedEachTimeInADocumentOfAnEarlierRelease() throws IOException {
-    try (var files = Files.newDirectoryStream(Path.of("src/test/resources/6880e6d3-repeats"))) {
+    Path sample = Path.of("src/test/resources/6880e6d3-repeats");
+    try (var files = Files.newDirectoryStream(sample)) {
       for (Path file : files) {
         Files.copy(file, folder.resolve(file.getFileName()));
       }
     }
+    var rewrites = new CompletableFuture<Void>();
+    DiskGate gate =
+        () -> {
+          if (Thread.currentThread().getName().contains("merge")) {
+            rewrites.join();
+          }
+        };
     try (var index =
-        new TestIndex(folder, new CollectionSpec("archive", 1, FEES), TestIndex.ROOMY)) {
-      await(index.node.tidy());
+        new TestIndex(
+            folder,
+            new CollectionSpec("archive", 1, FEES),
+            TestIndex.settings(8, TestIndex.ROOMY),
+            gate)) {
       List<Facet> sum = List.of(new Facet.Summary("fees", Mapping.Type.LONG));
       var search = new Search(new Query.MatchAll(), 0, List.of(), null, 0, sum, Fetch.NOTHING);
+      Finding early = index.run(new Task.Rank(search, Statistics.NONE, 0), index.all);
+      rewrites.complete(null);
+      await(index.node.tidy());
+
+      assertThat(early).isInstanceOf(Finding.Rejected.class);
 
       assertThat(index.search(search).facets().getFirst().details())
           .containsExactly(new NumberSummary(3, 5, 7, 17, 0));

@@ -2,11 +2,13 @@ package quillstone.search.facet;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.format.WrittenSegment;
 import quillstone.index.segment.Column;
 import quillstone.index.segment.Segment;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
 import quillstone.model.search.NumberSummary;
+import quillstone.search.account.TooMuchWorkException;
 
 /** Counts a {@link Facet.Summary}. */
 final class SummaryCounter implements SlotCounter {
@@ -22,6 +24,9 @@ final class SummaryCounter implements SlotCounter {
   private final CountContext context;
   private double[] cells = new double[0];
   private @Nullable Column column;
+
+  /** Whether that has only once each number that a document repeats. */
+  private boolean lacksRepeats;
 
   SummaryCounter(Facet.Summary facet, CountContext context) {
     this.facet = facet;
@@ -39,6 +44,7 @@ final class SummaryCounter implements SlotCounter {
   @Override
   public void startSegment(Segment segment) {
     column = context.columnOf(segment, facet.field());
+    lacksRepeats = segment instanceof WrittenSegment written && written.isOutdated();
   }
 
   @Override
@@ -49,6 +55,12 @@ final class SummaryCounter implements SlotCounter {
       int first = CELLS * slots[i];
       int start = values.start(docs[i]);
       int end = values.start(docs[i] + 1);
+      if (lacksRepeats && end > start) {
+        throw new TooMuchWorkException(
+            "metrics of ["
+                + facet.field()
+                + "] could be short until the nodes have rewritten the data of an earlier release, which they are doing: ask again later");
+      }
       context.account.poll(end - start);
       all[first + COUNT] += end - start;
       for (int at = start; at < end; at++) {
