@@ -2,6 +2,7 @@ package quillstone.api.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -111,19 +112,13 @@ final class LooseWords {
    */
   private static void addNeeded(List<Query> peers, Occur occur, BooleanQuery.Builder built) {
     List<Query> wanted = peers.stream().filter(peer -> !onlyExcludes(peer)).toList();
-    var words = new ArrayList<LooseWord>();
-    for (Query peer : wanted) {
-      if (wordOf(peer) instanceof LooseWord word) {
-        words.add(word);
-      }
-    }
+    List<LooseWord> words =
+        wanted.stream().map(LooseWords::wordOf).filter(Objects::nonNull).toList();
     var omissions = new Omissions(words, /* besideOthers= */ words.size() < wanted.size());
     int excused = 0;
     for (Query peer : peers) {
-      var excuse =
-          wanted.size() > 1 && wordOf(peer) instanceof LooseWord word
-              ? omissions.mayHold(word)
-              : null;
+      LooseWord word = wordOf(peer);
+      var excuse = wanted.size() > 1 && word != null ? omissions.mayHold(word) : null;
       Query found = resolved(peer, false);
       built.add(excuse == null ? found : anyOf(List.of(found, LuceneRewrite.embed(excuse))), occur);
       excused += excuse == null ? 0 : 1;

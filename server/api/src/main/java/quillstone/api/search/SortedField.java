@@ -10,8 +10,8 @@ import org.apache.lucene.util.NumericUtils;
 import quillstone.api.query.DateMath;
 import quillstone.model.schema.DateFormat;
 import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
-import quillstone.model.schema.Mapping.Type;
 import quillstone.model.schema.Numbers;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Value;
@@ -24,7 +24,7 @@ import quillstone.model.search.Value;
  * @param ifUnmapped its type until it is mapped, which may happen between two pages
  * @param indexed if not, every document lacks it, and the shards are not told of it
  */
-record SortedField(Field field, boolean descending, Type ifUnmapped, boolean indexed) {
+record SortedField(Field field, boolean descending, Mapping.Type ifUnmapped, boolean indexed) {
   /** OpenSearch's names for its cheapest order. Here that is by id, which no edit changes. */
   static final List<String> ANY_ORDER = List.of("_doc", "_shard_doc");
 
@@ -35,8 +35,8 @@ record SortedField(Field field, boolean descending, Type ifUnmapped, boolean ind
 
   /** The score, or one of the names of the id. */
   static SortedField builtIn(String name, boolean descending) {
-    Type type = name.equals(SortKey.SCORE) ? Type.DOUBLE : Type.KEYWORD;
-    return new SortedField(Field.of(name, type), descending, Type.KEYWORD, true);
+    Mapping.Type type = name.equals(SortKey.SCORE) ? Mapping.Type.DOUBLE : Mapping.Type.KEYWORD;
+    return new SortedField(Field.of(name, type), descending, Mapping.Type.KEYWORD, true);
   }
 
   String name() {
@@ -54,14 +54,14 @@ record SortedField(Field field, boolean descending, Type ifUnmapped, boolean ind
   }
 
   void write(JsonGenerator json, Value value) throws IOException {
-    Type type = field.type();
+    Mapping.Type type = field.type();
     switch (value) {
       case Value.Score(float score) -> json.writeNumber(score);
       case Value.Text(String text) -> json.writeString(text);
       case Value.Numeric(long number) when number == lastOf(type) ->
           json.writeString(spelledLast());
       case Value.Numeric(long number) -> Sorting.writeNumber(json, type, number);
-      case Value.Missing _ when type == Type.KEYWORD -> json.writeNull();
+      case Value.Missing _ when type == Mapping.Type.KEYWORD -> json.writeNull();
       case Value.Missing _ -> Sorting.writeNumber(json, type, lastOf(type));
     }
   }
@@ -77,7 +77,7 @@ record SortedField(Field field, boolean descending, Type ifUnmapped, boolean ind
     return value ->
         switch (value) {
           case Value.Text(String text) when wasMissing(text) -> text;
-          case Value.Numeric(long number) when field.type() == Type.DOUBLE -> {
+          case Value.Numeric(long number) when field.type() == Mapping.Type.DOUBLE -> {
             double real = NumericUtils.sortableLongToDouble(number);
             yield wasMissing(real) ? Double.toString(real) : "";
           }
@@ -104,13 +104,13 @@ record SortedField(Field field, boolean descending, Type ifUnmapped, boolean ind
     if (node.isNull() || (wasMissing && exact.isEmpty())) {
       return new Value.Missing();
     }
-    if (field.type() == Type.KEYWORD) {
+    if (field.type() == Mapping.Type.KEYWORD) {
       return new Value.Text(text);
     }
     if (!exact.isEmpty() && Numbers.decimal(exact).doubleValue() == node.asDouble(Double.NaN)) {
       return new Value.Numeric(numberOf(exact));
     }
-    if (field.type() != Type.DOUBLE && text.equals(spelledLast())) {
+    if (field.type() != Mapping.Type.DOUBLE && text.equals(spelledLast())) {
       return new Value.Numeric(lastOf(field.type()));
     }
     long number = field.type().isDate() && !node.isNumber() ? dateOf(text) : numberOf(text);
@@ -119,14 +119,17 @@ record SortedField(Field field, boolean descending, Type ifUnmapped, boolean ind
 
   /** Whether a page showed this number for a missing value, before the field was mapped. */
   private boolean wasMissing(double number) {
-    boolean showsAnother = field.type() == Type.DOUBLE || field.type() == Type.KEYWORD;
-    return showsAnother && ifUnmapped == Type.LONG && number == (double) lastOf(Type.LONG);
+    boolean showsAnother =
+        field.type() == Mapping.Type.DOUBLE || field.type() == Mapping.Type.KEYWORD;
+    return showsAnother
+        && ifUnmapped == Mapping.Type.LONG
+        && number == (double) lastOf(Mapping.Type.LONG);
   }
 
   private boolean wasMissing(String text) {
-    return ifUnmapped == Type.DOUBLE
+    return ifUnmapped == Mapping.Type.DOUBLE
         ? text.equals(descending ? "-Infinity" : "Infinity")
-        : ifUnmapped == Type.LONG && text.equals(Long.toString(lastOf(Type.LONG)));
+        : ifUnmapped == Mapping.Type.LONG && text.equals(Long.toString(lastOf(Mapping.Type.LONG)));
   }
 
   /** Some clients send each number of a hit's {@code sort} back as a string. */
@@ -147,12 +150,12 @@ record SortedField(Field field, boolean descending, Type ifUnmapped, boolean ind
   }
 
   private long numberOf(String text) {
-    if (field.type() == Type.DOUBLE) {
+    if (field.type() == Mapping.Type.DOUBLE) {
       return text.matches("-?Infinity")
           ? NumericUtils.doubleToSortableLong(Double.parseDouble(text))
           : Numbers.sortable(text);
     }
-    if (field.type() == Type.BOOLEAN && text.matches("true|false")) {
+    if (field.type() == Mapping.Type.BOOLEAN && text.matches("true|false")) {
       return Numbers.truth(text);
     }
     // JavaScript rounds the long that stands for a missing value to one just out of range.
@@ -164,8 +167,8 @@ record SortedField(Field field, boolean descending, Type ifUnmapped, boolean ind
     return lastOf(field.type()) + ".0";
   }
 
-  private long lastOf(Type type) {
-    if (type == Type.DOUBLE) {
+  private long lastOf(Mapping.Type type) {
+    if (type == Mapping.Type.DOUBLE) {
       return NumericUtils.doubleToSortableLong(
           descending ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
     }
