@@ -43,7 +43,23 @@ class ImpliedJoinsTest {
 
       calls.ok("POST /live,other/_lineage", "");
       assertThat(calls.ids("live", "")).isEmpty();
+
+      aSeparateCopyKeepsADocumentOfItsOwn(calls);
     }
+  }
+
+  private static void aSeparateCopyKeepsADocumentOfItsOwn(JsonCalls calls) {
+    calls.ok("PUT /a", "{'aliases':{'either':{}}}");
+    calls.ok("POST /a/_takedown/1", "");
+    calls.ok("PUT /b", "");
+    calls.ok("PUT /b/_doc/1", "{}");
+    calls.ok("POST /_reindex?lineage=separate", "{'source':{'index':'a'},'dest':{'index':'b'}}");
+
+    refused(
+        calls.send(
+            "POST /_aliases",
+            "{'actions':[{'remove':{'index':'a','alias':'either'}},{'add':{'index':'b','alias':'either'}}]}"));
+    assertThat(calls.ids("b", "")).containsExactly("1");
   }
 
   private static void refused(Http.Reply reply) {

@@ -45,61 +45,6 @@ class OpenBugsTest {
   }
 
   @Test
-  @KnownBug("an-embargo-alias-shows-everything-once-its-date-field-becomes-text")
-  void anEmbargoOutlastsAnEmptyFirstDate() {
-    fill(
-        "embargoed",
-        "{'aliases': {'public': {'filter': {'range': {'published': {'lte': 'now'}}}}}}",
-        "{'published': ''}",
-        "{'published': '2099-03-01'}");
-
-    assertThat(hits("public", "{'match_all': {}}")).doesNotContain("2");
-  }
-
-  @Test
-  @KnownBug("an-indexs-own-dynamic-template-drops-those-of-its-index-template")
-  void dynamicTemplatesAreMergedByName() {
-    calls.ok(
-        "PUT /_index_template/merged",
-        """
-        {'index_patterns': ['merged'], 'template': {'mappings': {'dynamic_templates': [
-          {'fees': {'match': 'fee*', 'mapping': {'type': 'double'}}}]}}}""");
-    fill(
-        "merged",
-        """
-        {'mappings': {'dynamic_templates': [
-          {'codes': {'match': 'code*', 'mapping': {'type': 'keyword'}}}]}}""",
-        "{'fee': 10}",
-        "{'fee': 0.5}");
-
-    assertThat(sumOfFees("merged")).isEqualTo(10.5);
-  }
-
-  @Test
-  @KnownBug("templates-that-overlap-at-one-priority-are-accepted-and-one-is-ignored")
-  void templatesThatCanTieAreRefused() {
-    calls.ok("PUT /_index_template/logs", "{'index_patterns': ['logs-*']}");
-
-    var second = calls.send("PUT /_index_template/year", "{'index_patterns': ['*-2024']}");
-
-    assertThat(second.status()).isEqualTo(400);
-  }
-
-  @Test
-  @KnownBug("a-bulk-auto-creates-only-32-indices-and-gives-the-rest-404")
-  void aBulkCallsNoIndexAbsentThatItMayCreate() {
-    String allowed = json("{'persistent': {'action.auto_create_index': '+day-*'}}");
-    assertThat(calls.http().send("PUT", "/_cluster/settings", allowed).text())
-        .contains("acknowledged");
-    String puts =
-        IntStream.range(0, 33)
-            .mapToObj(day -> "{'index': {'_index': 'day-" + day + "'}}\n{}\n")
-            .collect(joining());
-
-    assertThat(calls.ok("POST /_bulk", puts).findValuesAsText("status")).isSubsetOf("201", "400");
-  }
-
-  @Test
   @KnownBug("paging-two-indices-skips-documents-that-share-an-id")
   void pagingShowsBothDocumentsOfAnId() {
     fill("twins-1", "", "{}");

@@ -190,12 +190,7 @@ public record Ledger(
     }
     after = after.with(LineageIdentities.in(this).carryInto(after.catalog()));
     after = after.with(after.catalog().withRemains(UnpurgedShards.carry(this, after)));
-    int firstNew = catalog().nextShard();
-    for (CollectionEntry entry : after.catalog().entries()) {
-      if (entry.id() >= firstNew) {
-        after = after.with(LineageIdentities.in(after).reviving(entry));
-      }
-    }
+    after = after.with(LineageIdentities.in(after).reviving(catalog(), change));
     return new Applied(after, applied.outcome);
   }
 

@@ -113,16 +113,47 @@ public record LineageIdentities(
     return next.with(Collections.unmodifiableMap(stored), List.copyOf(ended));
   }
 
-  /** The catalog in which a new collection continues the lineage that ended under its name. */
-  CollectionCatalog reviving(CollectionEntry created) {
-    return catalog.ended().reversed().stream()
-        .filter(ended -> ended.names().contains(created.name()))
-        .findFirst()
-        // One that is to be restored is of its backup's lineage.
-        .filter(
-            _ -> created.lineage() == created.id() && !restorations.apply(created.id()).running())
-        .map(ended -> adding(created.lineage(), ended.identity()))
-        .orElse(catalog);
+  /**
+   * The catalog in which each name that a command has brought back continues the lineage that ended
+   * under it, just as it would have joined one that a takedown had kept.
+   */
+  CollectionCatalog reviving(CollectionCatalog before, CollectionCommand command) {
+    if (catalog.ended().isEmpty()
+        || (command instanceof CollectionCommand.Rename rename && rename.separate())) {
+      return catalog;
+    }
+    Map<String, Integer> returned = lineagesByName(catalog);
+    returned.keySet().removeAll(before.byName().keySet());
+    returned.keySet().removeAll(before.formerNames().keySet());
+    // One that is to be restored is of its backup's lineage.
+    returned.values().removeIf(lineage -> of(lineage).isEmpty());
+    CollectionCatalog revived = catalog;
+    for (EndedLineage ended : catalog.ended().reversed()) {
+      for (String name : ended.names()) {
+        Integer heir = returned.remove(name);
+        if (heir != null) {
+          revived =
+              new LineageIdentities(cluster, founding, revived, restorations)
+                  .adding(heir, ended.identity());
+        }
+      }
+    }
+    return revived;
+  }
+
+  /** The names that lead, or last led, to just one lineage. */
+  private static Map<String, Integer> lineagesByName(CollectionCatalog catalog) {
+    var lineages = new TreeMap<>(catalog.formerNames());
+    catalog
+        .byName()
+        .forEach(
+            (name, entries) -> {
+              int first = entries.getFirst().lineage();
+              if (entries.stream().allMatch(entry -> entry.lineage() == first)) {
+                lineages.put(name, first);
+              }
+            });
+    return lineages;
   }
 
   private void end(int lineage, List<EndedLineage> ended) {

@@ -8,11 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.control.placement.CollectionPlacer;
 import quillstone.control.placement.Layout;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.model.cluster.ClusterIds;
 import quillstone.model.cluster.Member;
+import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
@@ -93,6 +96,19 @@ class RestorePlacementTest {
     assertThat(restore("copy", descent(backedUp, "dockets"))).isEmpty();
 
     assertThat(named("copy").lineage()).isEqualTo(named("dockets").lineage());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"opinions, false", "opinions-1, false", "opinions, true"})
+  void soDoesOneThatTakesAnyOfItsNamesAsAnAlias(String alias, boolean separate) {
+    giveAlias(create("opinions-1", false), "opinions", false);
+    LineageIdentity backedUp = identityOf("opinions-1");
+    delete("opinions-1", false);
+    giveAlias(create("opinions-2", false), alias, separate);
+
+    assertThat(restore("copy", descent(backedUp, "opinions-1"))).isEmpty();
+
+    assertThat(named("copy").lineage() != named("opinions-2").lineage()).isEqualTo(separate);
   }
 
   @Test
@@ -250,6 +266,11 @@ class RestorePlacementTest {
             List.of()),
         true);
     return named(name).id();
+  }
+
+  private void giveAlias(int id, String alias, boolean separate) {
+    change(
+        new CollectionCommand.Rename(List.of(new Alias.Add(id, alias, "", null)), separate), true);
   }
 
   private void join(String one, String other) {

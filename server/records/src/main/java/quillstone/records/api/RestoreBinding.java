@@ -45,7 +45,9 @@ public record RestoreBinding(ControlClient controllers, CollectionAdmin admin, J
                   new RestorePlacement(LineageIdentities.in(state), target, backup, descent);
               return joins
                   .requireHarmless(
-                      state.catalog(), placement.lineages(), each -> each.name().equals(target))
+                      state.catalog(),
+                      placement.lineages(),
+                      (each, _) -> each.name().equals(target))
                   .thenApply(_ -> placement.members());
             });
   }

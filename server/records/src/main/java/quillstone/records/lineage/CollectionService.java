@@ -29,6 +29,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
 import quillstone.model.document.Requester;
+import quillstone.model.document.Version;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Alias;
@@ -36,7 +37,6 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
 import quillstone.model.schema.CollectionSpec;
-import quillstone.model.schema.Copy;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
@@ -142,7 +142,6 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   public CompletableFuture<Boolean> create(CollectionSpec spec, Purpose purpose, Terms terms) {
     var call = new Call(terms);
     return call.requireNoneLeftBehind(spec.name())
-        .thenCompose(_ -> requireHarmless(spec.name(), purpose))
         .thenCompose(_ -> joinCheck().requireHarmlessCreation(catalog(), spec.name(), purpose))
         .thenCompose(_ -> call.orders.create(spec, purpose, means.clock.millis()))
         .thenCompose(
@@ -220,17 +219,6 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     }
   }
 
-  /** A new collection unites the lineages that its name and its aliases have had. */
-  private CompletableFuture<?> requireHarmless(String name, Purpose purpose) {
-    CollectionCatalog catalog = catalog();
-    return joinCheck()
-        .requireHarmless(
-            catalog,
-            Stream.concat(Stream.of(name), purpose.aliases().stream().map(Alias.Add::alias))
-                .flatMap(each -> Stream.ofNullable(catalog.formerNames().get(each)))
-                .toList());
-  }
-
   private boolean isUpgraded() {
     return means.controllers.state().featureVersion() >= FeatureVersion.PROVENANCE;
   }
@@ -288,7 +276,10 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
                 _ ->
                     joinCheck()
                         .requireHarmless(
-                            catalog, union, entry -> isCopyOfAnother(entry, union, catalog)));
+                            catalog,
+                            union,
+                            (entry, version) ->
+                                isCopyFromTheOther(entry, version, union, catalog)));
       }
       for (Set<Integer> union : unions) {
         List<Integer> ids =
@@ -413,18 +404,16 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       return steps;
     }
 
-    /** Whether all that it was filled from is one whole collection of another of the lineages. */
-    private static boolean isCopyOfAnother(
-        CollectionEntry entry, Set<Integer> lineages, CollectionCatalog catalog) {
-      List<Copy> edges = catalog.copies().into(entry.id());
-      CollectionEntry source =
-          edges.size() == 1 && edges.getFirst().whole()
-              ? catalog.ownerOf(edges.getFirst().source())
-              : null;
+    /** Whether a reindex brought this very document from the other of two lineages. */
+    private static boolean isCopyFromTheOther(
+        CollectionEntry holder, Version version, Set<Integer> lineages, CollectionCatalog catalog) {
       return lineages.size() == 2
-          && source != null
-          && source.lineage() != entry.lineage()
-          && lineages.contains(source.lineage());
+          && catalog.copies().into(holder.id()).stream()
+              .filter(edge -> version.isCopiedFrom(edge.source()))
+              .flatMap(edge -> Stream.ofNullable(catalog.ownerOf(edge.source())))
+              .anyMatch(
+                  source ->
+                      source.lineage() != holder.lineage() && lineages.contains(source.lineage()));
     }
 
     private static String refusalOf(AliasChange.Move move, CollectionEntry left) {

@@ -6,7 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +16,7 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
+import quillstone.model.document.Version;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -37,12 +38,14 @@ public record JoinCheck(CollectionService.Means means) {
    */
   public CompletableFuture<@Nullable Void> requireHarmless(
       CollectionCatalog catalog, Collection<Integer> lineages) {
-    return requireHarmless(catalog, lineages, _ -> false);
+    return requireHarmless(catalog, lineages, (_, _) -> false);
   }
 
-  /** The same, where some collections are known to be copies, and may lose documents. */
+  /** The same, where some documents of a collection are known to be copies, and may go. */
   public CompletableFuture<@Nullable Void> requireHarmless(
-      CollectionCatalog catalog, Collection<Integer> lineages, Predicate<CollectionEntry> isCopy) {
+      CollectionCatalog catalog,
+      Collection<Integer> lineages,
+      BiPredicate<CollectionEntry, Version> isCopy) {
     // One that has not opened has no document, and no takedown of its own.
     List<CollectionEntry> members =
         catalog.entries().stream()
@@ -54,10 +57,9 @@ public record JoinCheck(CollectionService.Means means) {
       List<CollectionEntry> exposed =
           members.stream()
               .filter(each -> each.isListed() && each.lineage() != source.lineage())
-              .filter(isCopy.negate())
               .toList();
       if (!exposed.isEmpty()) {
-        steps = steps.thenCompose(_ -> walk(source, new Key(source.id(), ""), exposed));
+        steps = steps.thenCompose(_ -> walk(source, new Key(source.id(), ""), exposed, isCopy));
       }
     }
     return steps;
@@ -78,7 +80,10 @@ public record JoinCheck(CollectionService.Means means) {
   }
 
   private CompletableFuture<@Nullable Void> walk(
-      CollectionEntry source, @Nullable Key after, List<CollectionEntry> exposed) {
+      CollectionEntry source,
+      @Nullable Key after,
+      List<CollectionEntry> exposed,
+      BiPredicate<CollectionEntry, Version> isCopy) {
     if (after == null) {
       return completedFuture(null);
     }
@@ -98,15 +103,18 @@ public record JoinCheck(CollectionService.Means means) {
                       .gather(Gatherers.windowFixed(IDS_PER_READ))
                       .toList()) {
                 for (CollectionEntry holder : exposed) {
-                  steps = steps.thenCompose(_ -> requireNoneLive(ids, source, holder));
+                  steps = steps.thenCompose(_ -> requireNoneLive(ids, source, holder, isCopy));
                 }
               }
-              return steps.thenCompose(_ -> walk(source, page.next(), exposed));
+              return steps.thenCompose(_ -> walk(source, page.next(), exposed, isCopy));
             });
   }
 
   private CompletableFuture<@Nullable Void> requireNoneLive(
-      List<String> ids, CollectionEntry source, CollectionEntry holder) {
+      List<String> ids,
+      CollectionEntry source,
+      CollectionEntry holder,
+      BiPredicate<CollectionEntry, Version> isCopy) {
     Restoration restoration = means.controllers().state().restorationOf(holder.id());
     boolean filling = restoration.running() && restoration.restore() != null;
     return means
@@ -119,7 +127,9 @@ public record JoinCheck(CollectionService.Means means) {
                 if (!(outcome instanceof Outcome.Found(Change held))) {
                   throw unreadable(holder);
                 }
-                if (held.action() == Action.PUT || (filling && !held.version().takenDown())) {
+                if (held.action() == Action.PUT
+                    ? !isCopy.test(holder, held.version())
+                    : filling && !held.version().takenDown()) {
                   throw new IllegalArgumentException(
                       "this would join two lineages, and take down the document [%s] %s [%s] for good, since that id is taken down in %s. If an id means the same in both, join them first, with POST /A,B/_lineage. If they are unrelated, add ?lineage=separate, or to a restore --lineage separate"
                           .formatted(
