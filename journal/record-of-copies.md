@@ -12,6 +12,7 @@ Coordinators guessed from names whether a move was a swap, and accepted what the
 | `CopyRecord` | In the catalog: an edge for each source and target, families, and each name's *homes*, the indices that have its writes. |
 | `CopyRules` | `BeginCopy` checks, joins and records in one command, on every run. |
 | `NameGate` | A name passes from a home to a relative only along an edge that has just caught up. |
+| `StaleCopies` | Who *trails* each index, by any chain of copies and moves. When a name goes on from a home, all that trail it are *stale* for the name. They are not reindexed into its homes, and get the name only after a comparison of everything. |
 | `Comparison` | Decides for one id which of two versions stands, or that nobody can tell. |
 | `Vouching` | While an edge is watched, carries an id over before any answer shows it. If the copy cannot take it, the swap ends and the answer goes out. |
 | `HandoverGate` | Holds back writes through a moved name until its last index is fenced. |
@@ -26,6 +27,10 @@ Coordinators guessed from names whether a move was a swap, and accepted what the
 | `DELETE` of a source | Check its copies for half of the `timeout`, and record those that lack nothing. | Carrying: a snapshot would get the deletes that it was kept against. Not checking: "reindex, delete, add the alias" would always need the flag. |
 | Writes with old stamps that spread late | Each replica pulls from both peers before a walk. If one cannot in 2 s, the next catch-up compares everything. | Always comparing everything. Going by marks and seats, which was built first: a paused replica has no mark until it misses a write. |
 | A reindex into an index in service | Refuse it if the source has been filled or retired since it last led. Otherwise a newer document is a conflict. | Ancestry as a graph, which must keep deleted indices. |
+| Stale documents that come by a rollover, or to an index that was created again | `StaleCopies`, in sets of shards, so that a series of indices takes a few bytes. | Never forgetting a home, which refuses every swap after a backfill. Going by families, which refuses "delete the trial, and reindex again". |
+| A write whose coordinator stalls across a walk | It takes a new stamp before it is sent in a later view than a copy's. | Relying on that coordinator to tell, which may die. Comparing everything at every swap. |
+| An update by query in a retired or reused index | Refuse the swap where the documents differ. | Keeping the write id, as a noop does: `if_seq_no` would miss the job, and an `_update` does the same harm. |
+| A guest that loses the name | The coordinator looks only for what clients have written to it meanwhile. | A pass to the home, built first. Old versions in the guest refused it, so that neither holder could be removed. |
 | Old catalogs | A lineage is a family. | Trusting the origins, which leave out every partial copy. |
 
 ## Wrong guesses
@@ -38,13 +43,19 @@ Coordinators guessed from names whether a move was a swap, and accepted what the
 - *Only clients' writes need guarding.* A carried write is a client's too.
 - *Two homes can both be carried into one index.* The second undid the first.
 
+Later, 50,000 seeds with external versions and updates by query, each failure cut down to the steps that it needs, found more.
+
+- *A higher external version is the later write.* A write with no version inherits one.
+- *A copy needs no deletion record without a version.* An older relative can still bring the document.
+- *Two sources of one archive are not related.* Letting a name pass between them lost writes in five of the first seven failures, so that was undone.
+
 For a while no replica ever levelled, since `Replica` did not forward the call. Every test of safety passed, on the slow path. Two testers saw that partial copies could no longer be swapped in.
 
 ## Costs and limits
 
 - With a replica away, a reindex and a swap each wait 2 s (a partial reindex 10 s), and the swap reads every document of both indices. After an override every swap does.
-- After a rollover, a reindex from a copy of the earlier index counts as unrelated, and can bring back an id that was deleted since. Beyond its 4,000 seeds, `RandomOperatorTest` meets that.
+- While another index trails the source, a whole reindex copies every deletion record. A partial one reads every id once more, for those with a version.
+- A delete that got 404 leaves the document in an earlier index of the same alias, which still shows it. A reindex from there keeps it. Beyond its 4,000 seeds, `RandomOperatorTest` counts that as a loss about once in 25,000.
 - Moves between editions of one source need `catch_up=false`.
 - A copy that raises an external version checks its condition in its first round only, as any versioned write does.
-- A write is still missed if its coordinator stalls from before the reindex until after the walk, stores it, and dies before telling anyone. It was never acknowledged, but a read can show it.
-- An index that gets a name's writes as it is created, or by `catch_up=false`, waits for no fence.
+- An index that gets a name's writes takes none while a shard of the last one has no majority, even with `catch_up=false`.

@@ -139,6 +139,17 @@ class SwapsTest {
   }
 
   @Test
+  void aPartialCopyKeepsTheVersionsOfDeletes() {
+    create("d");
+    load("d", "a", 2);
+    two.ok("DELETE /d/_doc/a0?version=5&version_type=external", "");
+    two.ok("POST /_reindex", "{'max_docs':1,'source':{'index':'d'},'dest':{'index':'d-2'}}");
+
+    assertThat(two.send("PUT /d-2/_doc/a0?version=3&version_type=external", "{}").status())
+        .isEqualTo(409);
+  }
+
+  @Test
   void anIndexIsNotCreatedWithoutItsAliases() {
     String definition = "{'aliases':{'news':{},'latest':{'is_write_index':true}}}";
     two.ok("PUT /news-1", definition);

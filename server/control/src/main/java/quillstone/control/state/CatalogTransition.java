@@ -146,6 +146,7 @@ final class CatalogTransition {
     put(CollectionEntry.opening(spec, lineage, create.createdMillis()));
     closeKeepers(lineage);
     unsettle(lineage);
+    new CopyRules(before).create(entry(spec.firstShard()), copies);
     if (!create.aliases().isEmpty()) {
       giveFirstAliases(spec.firstShard(), create.aliases());
     }
@@ -167,6 +168,8 @@ final class CatalogTransition {
     }
     List<AliasChange.Move> moves = change.moves();
     if (moves.stream().allMatch(AliasChange.Move::plain)) {
+      var _ =
+          new NameGate(catalog(), actions).record(new Rename(actions, false), nextView(), copies);
       change.updateFormerNames(formerNames, leftBehind);
       renew(change.affected());
       Stream<Integer> left =

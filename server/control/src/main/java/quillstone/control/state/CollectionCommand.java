@@ -114,6 +114,7 @@ public sealed interface CollectionCommand {
    * @param content the most that the target was seen to have, apart from takedowns
    * @param separate whether nothing is to be joined
    * @param seen as in {@link JoinAsSeen}
+   * @param forced whether a source may be stale for one of the target's names
    */
   @Tag(9)
   record BeginCopy(
@@ -123,7 +124,8 @@ public sealed interface CollectionCommand {
       boolean trims,
       Content content,
       boolean separate,
-      Map<Integer, Long> seen)
+      Map<Integer, Long> seen,
+      @Added(1) boolean forced)
       implements CollectionCommand {
     /** What a collection has. */
     public enum Content {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Copy;
 import quillstone.model.schema.CopyRecord;
@@ -25,6 +26,7 @@ final class CopyRecordDraft {
   private final TreeMap<Integer, Relative> relatives;
   private final TreeMap<String, List<Integer>> left;
   private final TreeMap<String, List<Integer>> guests;
+  private final StaleCopies staleCopies;
 
   CopyRecordDraft(CopyRecord before) {
     this.before = before;
@@ -33,6 +35,11 @@ final class CopyRecordDraft {
     handovers = new ArrayList<>(before.handovers());
     left = new TreeMap<>(before.left());
     guests = new TreeMap<>(before.guests());
+    staleCopies = new StaleCopies(before);
+  }
+
+  StaleCopies staleCopies() {
+    return staleCopies;
   }
 
   void put(Copy edge) {
@@ -69,7 +76,7 @@ final class CopyRecordDraft {
     }
   }
 
-  private static void mix(Copy.Draft edge) {
+  static void mix(Copy.Draft edge) {
     if (edge.scope != Copy.Scope.MIXED) {
       edge.scope = Copy.Scope.MIXED;
       edge.unwatch();
@@ -138,12 +145,17 @@ final class CopyRecordDraft {
     edges.values().removeIf(e -> !kept.contains(e.source()) || !entries.containsKey(e.target()));
     handovers.removeIf(
         each -> !entries.containsKey(each.from()) || !entries.containsKey(each.to()));
+    ShardSet listed =
+        ShardSet.unionOf(
+            entries.values(), each -> each.isListed() ? each.shards() : ShardSet.EMPTY);
     return new CopyRecord(
         List.copyOf(edges.values()),
         Collections.unmodifiableMap(new TreeMap<>(relatives)),
         Collections.unmodifiableMap(new TreeMap<>(left)),
         Collections.unmodifiableMap(new TreeMap<>(guests)),
-        List.copyOf(handovers));
+        List.copyOf(handovers),
+        staleCopies.trailing(kept::contains, listed),
+        staleCopies.stale(name -> holding.containsKey(name) || left.containsKey(name), listed));
   }
 
   private Relative relative(int id) {

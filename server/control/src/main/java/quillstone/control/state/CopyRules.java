@@ -12,6 +12,7 @@ import quillstone.control.shards.Group;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.control.state.CollectionCommand.BeginCopy;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Copy;
@@ -56,6 +57,16 @@ final class CopyRules {
         return "[%s] is being restored: reindex it once that has ended"
             .formatted(entry(source).name());
       }
+      String outdated =
+          homes
+              .outdatedIn(source, target.id())
+              .filter(name -> !makesGuest(begin, name, homes))
+              .findFirst()
+              .orElse(null);
+      if (outdated != null && !begin.forced()) {
+        return "[%s] may lack writes that were made to [%s] in an earlier index, and [%s] has that name now: to serve its documents all the same, add ?catch_up=false"
+            .formatted(entry(source).name(), outdated, target.name());
+      }
       if (homes.isInService(target.id())
           && mayLagBehind(source, target.id())
           && !isOnlyFed(target.id(), source)) {
@@ -67,10 +78,10 @@ final class CopyRules {
   }
 
   @Nullable String objectionTo(AdvanceCopy advance) {
-    if (advance.step() != Step.FOLLOW && advance.step() != Step.CHECK) {
+    if (!beginsWatch(advance)) {
       return null;
     }
-    Copy edge = copies.edge(advance.source(), advance.target());
+    Copy edge = edgeOf(advance);
     if (edge == null
         || edge.stage() == Stage.COPYING
         || (edge.revision() != advance.basis() && !edge.isWatched())
@@ -107,30 +118,50 @@ final class CopyRules {
               // An index that is in service is being added to, and must not get the source's
               // deletes.
               running.whole = known.whole() ? !begin.trims() : isWhole(begin) && !inService;
-              running.ownSince = guarded ? Math.min(known.ownSince(), known.since()) : view;
+              running.ownSince =
+                  guarded
+                      ? Math.min(known.ownSince(), known.since())
+                      : unseenSince(known, known.ownSince(), view);
             }
             running.unsure |= anyGroup(Stream.of(source), group -> !group.leftOut().isEmpty());
             running.unfinished = with(running.unfinished, begin.run());
+            running.trims |= begin.trims();
             running.stage = Stage.COPYING;
             running.begun = view;
             running.revision = view;
           });
       draft.mixInto(edge, 0);
+      draft.staleCopies().copy(source, entry(target), homes);
       copies.into(target).stream()
           .filter(other -> other.source() != source && catalog.isListed(other.source()))
           .filter(other -> homes.succeeds(other.source(), source))
           .forEach(other -> draft.edit(other, CopyRules::compareAll));
     }
-    if (begin.content() == BeginCopy.Content.NOTHING) {
-      makeGuest(begin, homes, draft);
+    for (String name : entry(target).aliases().keySet()) {
+      if (makesGuest(begin, name, homes)) {
+        draft.setGuests(
+            name,
+            NameHomes.idsOf(homes.holders(name)).stream()
+                .filter(id -> id == target || !homes.shows(name, id))
+                .toList());
+      }
     }
     draft.relate(target, was -> new Relative(was.family(), view, was.retired(), was.promoted()));
     draft.unite(begin.ids());
   }
 
+  /** The clients of an index that has been swapped out did not go by its own name. */
+  void create(CollectionEntry created, CopyRecordDraft draft) {
+    for (int last : copies.left().getOrDefault(created.name(), List.of())) {
+      if (!copies.relative(last).isRetired()) {
+        draft.staleCopies().succeed(created.name(), last, ShardSet.EMPTY, created);
+      }
+    }
+  }
+
   /** Gives whether the two collections must move to the view. */
   boolean advance(AdvanceCopy advance, long view, CopyRecordDraft draft) {
-    Copy edge = copies.edge(advance.source(), advance.target());
+    Copy edge = edgeOf(advance);
     if (advance.step() == Step.FENCED) {
       draft.end(new CopyRecord.Handover(advance.source(), advance.target(), advance.basis()));
     }
@@ -173,9 +204,24 @@ final class CopyRules {
     return false;
   }
 
+  private static boolean beginsWatch(AdvanceCopy advance) {
+    return advance.step() == Step.FOLLOW || advance.step() == Step.CHECK;
+  }
+
+  private @Nullable Copy edgeOf(AdvanceCopy advance) {
+    return beginsWatch(advance)
+        ? copies.edgeForTrade(advance.source(), advance.target())
+        : copies.edge(advance.source(), advance.target());
+  }
+
   private boolean watch(Copy edge, boolean carrying, long view, CopyRecordDraft draft) {
     boolean shared = edge.stage() == Stage.FOLLOWING || (edge.isWatched() && !carrying);
-    if (shared && isUndisturbed(edge)) {
+    var homes = new NameHomes(catalog);
+    Scope scope =
+        homes.outdatedIn(edge.target(), edge.source()).findAny().isEmpty()
+            ? edge.scope()
+            : Scope.MIXED;
+    if (shared && isUndisturbed(edge) && scope == edge.scope()) {
       return false;
     }
     // What an override left out comes back with its old stamps, and a disk may return at any time.
@@ -185,9 +231,13 @@ final class CopyRules {
         watched -> {
           watched.unsure |= anyGroup(edge, group -> group.epoch() > harmless);
           watched.stage = carrying ? Stage.FOLLOWING : Stage.CHECKING;
+          watched.scope = scope;
           watched.stopped = view;
           watched.revision = view;
         });
+    if (carrying) {
+      draft.staleCopies().copy(edge.source(), entry(edge.target()), homes);
+    }
     if (carrying || edge.scope() == Scope.MIXED) {
       draft.mixInto(edge, view);
     }
@@ -218,32 +268,50 @@ final class CopyRules {
     boolean kin = copies.areKin(source, target);
     boolean inService = homes.isInService(target);
     Copy back = copies.edge(target, source);
-    return Copy.of(source, target, view)
-        .with(
-            edge -> {
-              edge.whole = isWhole(begin) && (!inService || begin.targetEmpty());
-              if (kin
-                  || begin.sources().stream()
-                      .anyMatch(id -> id != source && copies.areKin(id, source))) {
-                edge.scope = Scope.MIXED;
-              } else if (begin.content() != BeginCopy.Content.NOTHING
-                  && (homes.succeeds(source, target)
-                      || ledger.restorationOf(target).restore() != null)) {
-                edge.scope = Scope.ALL;
-              }
-              if (kin ? inService || !homes.isInService(source) : homes.succeeds(target, source)) {
-                edge.ownSince = hasSeenAll(back) ? requireNonNull(back).since() : 0;
-              }
-            });
+    Copy plain = Copy.of(source, target, view);
+    return plain.with(
+        edge -> {
+          edge.whole = isWhole(begin) && (!inService || begin.targetEmpty());
+          if (kin
+              || begin.sources().stream()
+                  .anyMatch(id -> id != source && copies.areKin(id, source))) {
+            edge.scope = Scope.MIXED;
+          } else if (mayHaveDeleted(begin, source, homes)) {
+            edge.scope = Scope.ALL;
+          }
+          boolean guarded =
+              kin ? inService || !homes.isInService(source) : homes.succeeds(target, source);
+          long seen = back != null && back.lacksOnlyRecent() ? back.since() : 0;
+          edge.ownSince = guarded ? seen : unseenSince(plain, seen, view);
+        });
   }
 
-  /** Whether its target has all of the source's versions from before {@link Copy#since}. */
-  private static boolean hasSeenAll(@Nullable Copy edge) {
-    return edge != null
-        && edge.whole()
-        && edge.stage() != Stage.COPYING
-        && edge.scope() == Scope.RECENT
-        && !edge.unsure();
+  /** Whether the source may have deleted, long ago, what the target gets in another way. */
+  private boolean mayHaveDeleted(BeginCopy begin, int source, NameHomes homes) {
+    int target = begin.target();
+    boolean endsRollover =
+        begin.sources().size() > 1
+            && begin.sources().stream().allMatch(id -> id == source || copies.trails(id, source));
+    return endsRollover
+        || (begin.content() != BeginCopy.Content.NOTHING
+            && (homes.succeeds(source, target) || ledger.restorationOf(target).restore() != null));
+  }
+
+  /**
+   * For a target with no alias. Clients may use its own name, so what they have written stays safe
+   * from its own copies, except for what it had when it was retired.
+   *
+   * @param seen the view before which the source has all of the target's writes
+   */
+  private long unseenSince(Copy edge, long seen, long view) {
+    Relative target = copies.relative(edge.target());
+    if (!copies.trails(edge.source(), edge.target())) {
+      return view;
+    }
+    if (!target.isRetired()) {
+      return seen;
+    }
+    return Math.max(seen, target.filled() > edge.begun() ? target.superseded() : target.retired());
   }
 
   /**
@@ -276,18 +344,12 @@ final class CopyRules {
   /**
    * An unused target has none of the writes of an alias that it shares with the source's family.
    */
-  private void makeGuest(BeginCopy begin, NameHomes homes, CopyRecordDraft draft) {
-    int target = begin.target();
-    for (String name : entry(target).aliases().keySet()) {
-      List<Integer> holders = NameHomes.idsOf(homes.holders(name));
-      List<Integer> others =
-          homes.of(name).stream().filter(id -> id != target && holders.contains(id)).toList();
-      if (!NameHomes.takesWrites(target, name, homes.holders(name))
-          && begin.sources().stream()
-              .anyMatch(source -> others.stream().anyMatch(id -> copies.areKin(id, source)))) {
-        draft.setGuests(name, holders.stream().filter(id -> !others.contains(id)).toList());
-      }
-    }
+  private boolean makesGuest(BeginCopy begin, String name, NameHomes homes) {
+    return begin.content() == BeginCopy.Content.NOTHING
+        && !NameHomes.takesWrites(begin.target(), name, homes.holders(name))
+        && homes.of(name).stream()
+            .filter(id -> id != begin.target() && homes.shows(name, id))
+            .anyMatch(id -> begin.sources().stream().anyMatch(source -> copies.areKin(id, source)));
   }
 
   private boolean anyGroup(Copy edge, Predicate<Group> test) {

@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.CollectionCommand.Rename;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -40,11 +41,22 @@ public final class NameGate {
    */
   public record Pass(String name, int from, int to, boolean deliberate) {}
 
+  /**
+   * A guest that loses a name. Nothing passes, but the name has shown what clients wrote to the
+   * guest itself from this view on.
+   */
+  public record Departure(Copy toHome, long since) {}
+
+  /** A name's way from one of its homes to any other collection. */
+  private record Succession(String name, int from, int to) {}
+
   private final CollectionCatalog catalog;
   private final CopyRecord copies;
   private final NameHomes homes;
   private final AliasChange change;
   private final List<Pass> passes = new ArrayList<>();
+  private final List<Departure> departures = new ArrayList<>();
+  private final List<Succession> successions = new ArrayList<>();
   private final Map<Integer, Set<Integer>> predecessors = new TreeMap<>();
   private final Map<String, Set<Integer>> added = new TreeMap<>();
   private final Map<String, Set<Integer>> homesAfter = new TreeMap<>();
@@ -72,6 +84,10 @@ public final class NameGate {
     return List.copyOf(passes);
   }
 
+  public List<Departure> departures() {
+    return List.copyOf(departures);
+  }
+
   /** The finished copies of the collections that are to be deleted, if they stay themselves. */
   public List<Copy> orphans() {
     return change.deleted().stream()
@@ -94,7 +110,7 @@ public final class NameGate {
 
   /** The edge that must catch up for a pass with no obstacle, or null if none need. */
   public @Nullable Copy edgeFor(Pass pass) {
-    return catalog.isListed(pass.from) ? copies.edge(pass.from, pass.to) : null;
+    return catalog.isListed(pass.from) ? wayOf(pass) : null;
   }
 
   @Nullable String objectionTo(Rename rename) {
@@ -119,6 +135,9 @@ public final class NameGate {
       if (hasCaughtUp(edge, rename)) {
         draft.edit(edge, level -> endCatchUp(level, view));
         concerned.addAll(List.of(edge.source(), edge.target()));
+        if (change.deleted().contains(edge.source())) {
+          draft.staleCopies().outlive(edge.source(), entry(edge.target()));
+        }
       } else if (change.deleted().contains(edge.source())
           || change.deleted().contains(edge.target())) {
         draft.edit(edge, Copy.Draft::unwatch);
@@ -137,10 +156,12 @@ public final class NameGate {
         draft.edit(edge, Copy.Draft::unwatch);
       }
     }
-    if (!rename.forced()) {
-      predecessors.forEach(
-          (to, all) -> all.forEach(from -> draft.begin(new CopyRecord.Handover(from, to, view))));
+    for (Succession next : successions) {
+      ShardSet shards = catalog.isListed(next.from) ? entry(next.from).shards() : ShardSet.EMPTY;
+      draft.staleCopies().succeed(next.name, next.from, shards, entry(next.to));
     }
+    predecessors.forEach(
+        (to, all) -> all.forEach(from -> draft.begin(new CopyRecord.Handover(from, to, view))));
     homesAfter.forEach(
         (name, after) -> {
           List<Integer> holders = idsOf(change.holders(name));
@@ -167,10 +188,17 @@ public final class NameGate {
             .filter(from -> from != to)
             .forEach(from -> predecessors.computeIfAbsent(to, _ -> new TreeSet<>()).add(from));
       }
+      for (int from : oldHomes) {
+        boolean replaced = !have.contains(from) && (had.contains(from) || !had.contains(to));
+        if (from != to && (promoted || replaced)) {
+          successions.add(new Succession(name, from, to));
+        }
+      }
       for (int from : kin) {
         if (from != to && (promoted || !have.contains(from))) {
-          boolean deliberate = kin.size() == 1 && isChosen(name, from, to);
-          passes.add(new Pass(name, from, to, deliberate));
+          int giver = heirOf(from, to);
+          boolean deliberate = giver == from && kin.size() == 1 && isChosen(name, from, to);
+          passes.add(new Pass(name, giver, to, deliberate));
           newHomes.remove(from);
           newHomes.add(to);
         }
@@ -178,11 +206,11 @@ public final class NameGate {
       if (kin.isEmpty()) {
         strangers.add(to);
       }
-      // A guest has none of the name's writes, but the name has shown those made to it directly.
       for (Copy edge : oldHomes.contains(to) ? copies.into(to) : List.<Copy>of()) {
         int guest = edge.source();
         if (had.contains(guest) && !have.contains(guest) && !oldHomes.contains(guest)) {
-          passes.add(new Pass(name, guest, to, false));
+          long named = requireNonNull(entry(guest).aliases().get(name)).since();
+          departures.add(new Departure(edge, Math.max(named, copies.relative(guest).retired())));
         }
       }
     }
@@ -190,6 +218,26 @@ public final class NameGate {
         .filter(id -> takesWrites(id, name, after) || !followsAny(id, strangers))
         .forEach(newHomes::add);
     homesAfter.put(name, newHomes);
+  }
+
+  /** A deleted home's writes may also come by way of a copy that lacked none of them. */
+  private int heirOf(int home, int to) {
+    if (catalog.isListed(home) || copies.edge(home, to) != null) {
+      return home;
+    }
+    return copies.from(home).stream()
+        .filter(NameGate::lackedNothing)
+        .filter(
+            edge ->
+                copies.edge(edge.target(), to) instanceof Copy next
+                    && next.since() > edge.revision())
+        .map(Copy::target)
+        .findFirst()
+        .orElse(home);
+  }
+
+  private static boolean lackedNothing(Copy edge) {
+    return edge.stage() == Stage.CHECKED || edge.stage() == Stage.FOLLOWED;
   }
 
   /** Where a coordinator that has missed this change may still take the name to lead. */
@@ -222,11 +270,17 @@ public final class NameGate {
         || (edge != null && held != null && held.since() > edge.since());
   }
 
+  private @Nullable Copy wayOf(Pass pass) {
+    return passes.stream().anyMatch(other -> other.from == pass.to && other.to == pass.from)
+        ? copies.edgeForTrade(pass.from, pass.to)
+        : copies.edge(pass.from, pass.to);
+  }
+
   private @Nullable String obstacleTo(Pass pass) {
-    Copy edge = copies.edge(pass.from, pass.to);
+    Copy edge = wayOf(pass);
     String to = nameOf(pass.to);
     if (!catalog.isListed(pass.from)) {
-      return edge != null && (edge.stage() == Stage.CHECKED || edge.stage() == Stage.FOLLOWED)
+      return edge != null && lackedNothing(edge)
           ? null
           : "[%s] last stood for an index that has been deleted, and [%s] may lack its latest writes: restore that from a backup"
               .formatted(pass.name, to);
@@ -235,10 +289,19 @@ public final class NameGate {
       return "[%s] is no direct copy of [%s], and may lack its latest writes: reindex that into a new index"
           .formatted(to, nameOf(pass.from));
     }
-    return edge.stage() == Stage.COPYING
+    return copies.into(pass.to).stream().anyMatch(each -> holdsUp(each, edge))
         ? "the reindex into [%s] has not ended well: wait for it, or run it again, into a new index if it met newer documents"
             .formatted(to)
         : null;
+  }
+
+  /** After a rollover, the name's earlier writes come by a reindex of their own. */
+  private boolean holdsUp(Copy other, Copy edge) {
+    return other.stage() == Stage.COPYING
+        && (other.equals(edge)
+            || (edge.scope() == Scope.ALL
+                && edge.begun() > 0
+                && copies.trails(other.source(), edge.source())));
   }
 
   private static boolean hasCaughtUp(Copy edge, Rename rename) {
@@ -251,20 +314,21 @@ public final class NameGate {
     edge.revision = view;
   }
 
-  /**
-   * The old home lacks whatever the new one did not get from it, even before the swap. Nothing that
-   * it has handed over can be later than what the new one has.
-   */
+  /** Nothing that the old home has handed over can be later than what the new one has. */
   private void openWayBack(Copy edge, long view, CopyRecordDraft draft) {
     Copy known = copies.edge(edge.target(), edge.source());
     if (known == null) {
-      draft.put(Copy.of(edge.target(), edge.source(), view).with(back -> back.scope = Scope.ALL));
+      draft.put(edge.reversed(view));
     } else if (edge.whole()) {
       draft.edit(known, back -> back.ownSince = view);
     }
   }
 
   private String nameOf(int id) {
-    return requireNonNull(catalog.ownerOf(id)).name();
+    return entry(id).name();
+  }
+
+  private CollectionEntry entry(int id) {
+    return requireNonNull(catalog.ownerOf(id));
   }
 }

@@ -34,6 +34,22 @@ public final class NameHomes {
         .anyMatch(home -> home != later && copies.areKin(home, earlier));
   }
 
+  /** The names of the home for which the other is {@linkplain CopyRecord#stale stale}. */
+  Stream<String> outdatedIn(int other, int home) {
+    return copies.stale().entrySet().stream()
+        .filter(stale -> stale.getValue().contains(other))
+        .map(Map.Entry::getKey)
+        .filter(name -> !shows(name, other) && of(name).contains(home))
+        .sorted();
+  }
+
+  /**
+   * Whether it is a home that the name still leads to, so that a copy of it brings nothing back.
+   */
+  boolean shows(String name, int id) {
+    return idsOf(holders(name)).contains(id) && of(name).contains(id);
+  }
+
   List<Integer> of(String name) {
     List<Integer> guests = copies.guests().getOrDefault(name, List.of());
     return Stream.concat(

@@ -80,6 +80,11 @@ public record Version(
     return WriteIds.isCopyFrom(collection, writeId());
   }
 
+  /** Whether it has an external version that its write is not known to have inherited. */
+  public boolean isNumbered() {
+    return external != 0 && !WriteIds.isUnnumbered(writeId());
+  }
+
   /**
    * Its write began under this revision of the collection, or an earlier one. Its stamp may be
    * later, since a write that a new view interrupts, a read and a noop can each store it again.

@@ -3,8 +3,8 @@ package quillstone.model.document;
 /**
  * Makes and reads {@link Version#writeId}s, which tell a copier where a write came from at no cost
  * in any format. That of a copy between collections has a prefix of 12 bits, the low 18 of its
- * source's id, and 34 random ones. That of a client's write has a prefix of 6, the low 10 of the
- * collection's revision as the write began, and 48 random ones.
+ * source's id, and 34 random ones. That of a client's write has a prefix of 5, one bit if it named
+ * no version, the low 10 of the collection's revision as the write began, and 48 random ones.
  */
 public final class WriteIds {
   private static final int RANDOM_BITS = 34;
@@ -13,12 +13,12 @@ public final class WriteIds {
   private static final int CLIENT_RANDOM_BITS = 48;
   private static final int REVISION_BITS = 10;
   private static final long REVISION_MASK = (1 << REVISION_BITS) - 1;
-  private static final long CLIENT_PREFIX = 0x35L;
+  private static final long CLIENT_PREFIX = 0x1aL;
 
   private WriteIds() {}
 
-  public static long ofClient(long revision, long random) {
-    long mark = CLIENT_PREFIX << REVISION_BITS | (revision & REVISION_MASK);
+  public static long ofClient(long revision, boolean unnumbered, long random) {
+    long mark = kindOf(unnumbered) << REVISION_BITS | (revision & REVISION_MASK);
     long unsigned = random - Long.MIN_VALUE;
     return mark << CLIENT_RANDOM_BITS | unsigned >>> (Long.SIZE - CLIENT_RANDOM_BITS);
   }
@@ -39,7 +39,15 @@ public final class WriteIds {
   static long begunBy(long writeId, long view) {
     long mark = writeId >>> CLIENT_RANDOM_BITS;
     long revision = view - ((view - mark) & REVISION_MASK);
-    return mark >>> REVISION_BITS == CLIENT_PREFIX && revision >= 0 ? revision : view;
+    return mark >>> (REVISION_BITS + 1) == CLIENT_PREFIX && revision >= 0 ? revision : view;
+  }
+
+  static boolean isUnnumbered(long writeId) {
+    return writeId >>> (CLIENT_RANDOM_BITS + REVISION_BITS) == kindOf(true);
+  }
+
+  private static long kindOf(boolean unnumbered) {
+    return CLIENT_PREFIX << 1 | (unnumbered ? 1 : 0);
   }
 
   private static long markOf(int source) {

@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -29,6 +31,7 @@ public final class StoredOrigins {
             .collect(Collectors.groupingBy(CollectionEntry::lineage));
     var edges = new ArrayList<Copy>();
     var relatives = new TreeMap<Integer, CopyRecord.Relative>();
+    var trailing = new TreeMap<Integer, ShardSet>();
     var guests = new TreeMap<String, List<Integer>>();
     for (CollectionEntry entry : catalog.entries()) {
       List<CollectionEntry> members = lineages.getOrDefault(entry.lineage(), List.of());
@@ -40,6 +43,7 @@ public final class StoredOrigins {
       relatives.put(entry.id(), relativeOf(entry, family));
       if (origin != null) {
         edges.add(edgeOf(entry, origin));
+        trailing.merge(origin.source(), entry.shards(), ShardSet::union);
         relatives.putIfAbsent(origin.source(), new CopyRecord.Relative(family, 0, 0, 0));
         aliasesAsGuest(entry, catalog)
             .forEach(name -> guests.computeIfAbsent(name, _ -> new ArrayList<>()).add(entry.id()));
@@ -65,7 +69,9 @@ public final class StoredOrigins {
         Collections.unmodifiableMap(relatives),
         Collections.unmodifiableMap(left),
         Collections.unmodifiableMap(guests),
-        List.of());
+        List.of(),
+        Collections.unmodifiableMap(trailing),
+        Map.of());
   }
 
   /** Its source, if it still waits for its swap, and otherwise itself. */

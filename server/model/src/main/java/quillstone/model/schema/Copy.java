@@ -2,6 +2,7 @@ package quillstone.model.schema;
 
 import java.util.List;
 import java.util.function.Consumer;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /**
@@ -19,6 +20,7 @@ import quillstone.model.wire.Tag;
  * @param swapped when a name last passed from the source to the target with all its writes, or 0
  * @param revision the view that both were last moved to for the copy's sake
  * @param unfinished the reindexes that have not ended well, oldest first
+ * @param trims whether any of its reindexes has left out parts of documents
  */
 public record Copy(
     int source,
@@ -33,7 +35,8 @@ public record Copy(
     long stopped,
     long swapped,
     long revision,
-    List<Run> unfinished) {
+    List<Run> unfinished,
+    @Added(1) boolean trims) {
   /** How far the copy is. */
   public enum Stage {
     /** A reindex is unfinished, so the target may lack anything. */
@@ -93,7 +96,18 @@ public record Copy(
         0,
         0,
         view,
-        List.of());
+        List.of(),
+        false);
+  }
+
+  /** The source lacks whatever the target did not get from it, even before this view. */
+  public Copy reversed(long view) {
+    return of(target, source, view).with(back -> back.scope = Scope.ALL);
+  }
+
+  /** Whether the target has all of the source's versions from before {@code since}. */
+  public boolean lacksOnlyRecent() {
+    return whole && stage != Stage.COPYING && scope == Scope.RECENT && !unsure;
   }
 
   /** Whether answers from the source must first see to the target. */
@@ -125,7 +139,8 @@ public record Copy(
         draft.stopped,
         draft.swapped,
         draft.revision,
-        List.copyOf(draft.unfinished));
+        List.copyOf(draft.unfinished),
+        draft.trims);
   }
 
   /** A copy's components, while they are being changed. */
@@ -141,6 +156,7 @@ public record Copy(
     public long swapped;
     public long revision;
     public List<Run> unfinished;
+    public boolean trims;
 
     private Draft(Copy original) {
       whole = original.whole;
@@ -154,6 +170,7 @@ public record Copy(
       swapped = original.swapped;
       revision = original.revision;
       unfinished = original.unfinished;
+      trims = original.trims;
     }
 
     /** Takes back whatever a catch-up has shown, or is about to. */

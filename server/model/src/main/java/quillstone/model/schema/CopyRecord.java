@@ -3,6 +3,8 @@ package quillstone.model.schema;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.wire.Added;
 
 /**
  * The history of a cluster's copies. Collections that any chain of reindexes links are a
@@ -14,13 +16,19 @@ import org.jspecify.annotations.Nullable;
  * @param left for each name, the homes that it has left with no relative in their place
  * @param guests for each alias, the holders that got it beside a relative, and never its writes
  * @param handovers those that are not known to have ended
+ * @param trailing by id, the shards of the collections that may have older versions of its
+ *     documents: its copies, those that had a name before it, and their copies in turn
+ * @param stale for each name, the shards of the collections that trailed a home when the name went
+ *     on from there. No later home can tell which of their documents are out of date
  */
 public record CopyRecord(
     List<Copy> edges,
     Map<Integer, Relative> relatives,
     Map<String, List<Integer>> left,
     Map<String, List<Integer>> guests,
-    List<Handover> handovers) {
+    List<Handover> handovers,
+    @Added(1) Map<Integer, ShardSet> trailing,
+    @Added(2) Map<String, ShardSet> stale) {
   /**
    * A name's writes have gone to a collection in this view, which takes none until the other, a
    * relative or not, answers in no earlier one.
@@ -35,6 +43,10 @@ public record CopyRecord(
    * @param promoted the view in which they last came from one, or 0
    */
   public record Relative(int family, long filled, long retired, long promoted) {
+    public boolean isRetired() {
+      return retired > promoted;
+    }
+
     /** The last view from which another collection may have had newer versions, or 0. */
     public long superseded() {
       return Math.max(filled, retired);
@@ -46,6 +58,18 @@ public record CopyRecord(
         .filter(each -> each.source() == source && each.target() == target)
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * That edge, or else the way back that two collections need to trade their names, if the source
+   * is a plain copy of the target alone.
+   */
+  public @Nullable Copy edgeForTrade(int source, int target) {
+    Copy known = edge(source, target);
+    Copy there = edge(target, source);
+    return known == null && there != null && there.lacksOnlyRecent() && into(source).size() == 1
+        ? there.reversed(there.since()).with(unopened -> unopened.revision = 0)
+        : known;
   }
 
   public List<Copy> from(int source) {
@@ -64,6 +88,11 @@ public record CopyRecord(
   /** Whether they are of one family, as a collection is with itself. */
   public boolean areKin(int one, int other) {
     return relative(one).family() == relative(other).family();
+  }
+
+  /** See {@link #trailing}. */
+  public boolean trails(int id, int leader) {
+    return trailing.getOrDefault(leader, ShardSet.EMPTY).contains(id);
   }
 
   /** The last view in which a name or its writes passed between it and a relative, or 0. */

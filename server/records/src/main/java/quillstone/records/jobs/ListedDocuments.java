@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
@@ -29,6 +31,26 @@ public record ListedDocuments(Listings listings, IndexBinding source, JobProgres
                 String.valueOf(requireNonNull(e.getCause()).getMessage())));
       }
     }
+  }
+
+  /** Gives the pages of every shard, on several threads, while they are wanted. */
+  public static void eachPage(
+      Listings listings,
+      CollectionSpec spec,
+      Listings.Changes listed,
+      Supplier<Retries> retries,
+      BooleanSupplier wanted,
+      Consumer<List<Change>> action) {
+    JobProgress.inParallel(
+        spec.shardCount(),
+        shard -> {
+          for (Key after = new Key(spec.firstShard() + shard, "");
+              after != null && wanted.getAsBoolean(); ) {
+            Page page = read(listings, listed, after, retries.get());
+            action.accept(page.changes());
+            after = page.next();
+          }
+        });
   }
 
   /** Gives each id once, in batches, on several threads, for as long as the job goes on. */

@@ -225,7 +225,8 @@ public final class Lister implements Listings {
                       wanted.sinceView(),
                       onlyOpen,
                       wanted.notFrom() < 0 ? null : wanted.notFrom(),
-                      levelled >= 0)),
+                      levelled >= 0,
+                      wanted.numberedDeletions())),
           _ -> {});
       timer =
           loop.schedule(

@@ -1,6 +1,7 @@
 package quillstone.records.listing;
 
 import java.util.concurrent.CompletableFuture;
+import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.document.Version;
 
@@ -12,12 +13,21 @@ public interface Listings {
    * The versions that were stored in this view or a later one.
    *
    * @param notFrom the id of a collection whose copies are left out, or -1
+   * @param numberedDeletions whether only deletion records with an external version are wanted
    */
-  record Changes(long sinceView, int notFrom) {
+  record Changes(long sinceView, int notFrom, boolean numberedDeletions) {
     public static final Changes ALL = new Changes(0, -1);
+    public static final Changes NUMBERED_DELETIONS = new Changes(0, -1, true);
 
-    public boolean include(Version version) {
+    public Changes(long sinceView, int notFrom) {
+      this(sinceView, notFrom, false);
+    }
+
+    public boolean include(Head head) {
+      Version version = head.version();
       return version.latestStamp().view() >= sinceView
+          && (!numberedDeletions
+              || (!head.live() && !version.takenDown() && version.external() != 0))
           && (notFrom < 0 || !version.isCopiedFrom(notFrom));
     }
   }

@@ -20,9 +20,10 @@ final class Messages {
       @Added(1) long sinceView,
       @Added(2) boolean onlyOpen,
       @Added(3) @Nullable Integer notFrom,
-      @Added(4) boolean level) {
+      @Added(4) boolean level,
+      @Added(5) boolean numberedDeletions) {
     Listings.Changes changes() {
-      return new Listings.Changes(sinceView, notFrom == null ? -1 : notFrom);
+      return new Listings.Changes(sinceView, notFrom == null ? -1 : notFrom, numberedDeletions);
     }
   }
 

@@ -116,10 +116,7 @@ public final class PageReader {
     private void readBodies(List<Head> heads) {
       Predicate<Head> isKnown = ask.known().asTest();
       List<Head> wanted =
-          heads.stream()
-              .filter(head -> ask.changes().include(head.version()))
-              .filter(isKnown.negate())
-              .toList();
+          heads.stream().filter(ask.changes()::include).filter(isKnown.negate()).toList();
       if (!ask.changes().equals(Listings.Changes.ALL)
           && wanted.isEmpty()
           && heads.size() == PAGE_IDS

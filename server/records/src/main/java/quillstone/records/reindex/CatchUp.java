@@ -2,16 +2,15 @@ package quillstone.records.reindex;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import quillstone.api.index.Indices;
 import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.NameGate;
 import quillstone.http.ApiException;
-import quillstone.model.document.Key;
 import quillstone.model.document.Requester;
-import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Copy;
@@ -23,7 +22,6 @@ import quillstone.records.jobs.ListedDocuments;
 import quillstone.records.jobs.Retries;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.listing.Listings;
-import quillstone.records.listing.Page;
 
 /**
  * Gives a {@linkplain Copy#isWatched watched} copy all that its source had when the watch began, or
@@ -53,19 +51,37 @@ record CatchUp(
               .formatted(rule.source().name(), rule.target().name()));
     }
     boolean level = level(listings, rule.source().spec());
-    walk(edge, rule.source(), rule.target(), toList(edge), rule, rule);
+    walk(rule.source(), rule.target(), toList(edge), whileWatched(edge, rule), rule::explain);
     if (edge.scope() == Scope.MIXED) {
       DocumentCopier.Rule backwards =
           (held, original) -> {
             rule.requireNoLeftover(original, held);
             return null;
           };
-      walk(edge, rule.target(), rule.source(), Listings.Changes.ALL, backwards, rule);
+      walk(
+          rule.target(),
+          rule.source(),
+          Listings.Changes.ALL,
+          whileWatched(edge, backwards),
+          rule::explain);
     }
     if (level) {
       var _ =
           collections.give(AdvanceCopy.of(edge, AdvanceCopy.Step.LEVEL), Requester.INSIDE).join();
     }
+  }
+
+  /** Throws if the home lacks what a client has written to the guest itself. */
+  void check(NameGate.Departure departure) {
+    CatchUpRule rule = CatchUpRule.of(collections.catalog(), departure.toHome());
+    walk(
+        rule.source(),
+        rule.target(),
+        new Listings.Changes(departure.since(), rule.target().id()),
+        () -> rule.checkingClientsSince(departure.since()),
+        (id, _) ->
+            "[%s] has been written to [%s] itself, and [%s] may lack that: write it alike in both"
+                .formatted(id, rule.source().name(), rule.target().name()));
   }
 
   /** Unless this succeeds, one replica may have a write that spreads only after a walk. */
@@ -88,40 +104,45 @@ record CatchUp(
     return new Listings.Changes(edge.scope() == Scope.RECENT ? edge.since() : 0, edge.target());
   }
 
+  private Supplier<DocumentCopier.Rule> whileWatched(Copy edge, DocumentCopier.Rule choice) {
+    return () -> {
+      if (!CatchUpRule.of(collections.catalog(), edge).edge().continues(edge)) {
+        throw new IllegalArgumentException(CollectionCommand.OVERTAKEN);
+      }
+      return choice;
+    };
+  }
+
   private void walk(
-      Copy edge,
       CollectionEntry from,
       CollectionEntry to,
       Listings.Changes listed,
-      DocumentCopier.Rule choice,
-      CatchUpRule rule) {
-    Function<CollectionCatalog, DocumentCopier.Rule> whileWatched =
-        catalog -> {
-          if (!CatchUpRule.of(catalog, edge).edge().continues(edge)) {
-            throw new IllegalArgumentException(CollectionCommand.OVERTAKEN);
-          }
-          return choice;
-        };
-    JobProgress.inParallel(
-        from.spec().shardCount(),
-        shard -> {
-          for (Key after = new Key(from.id() + shard, ""); after != null; ) {
-            if (!wanted.getAsBoolean()) {
-              throw unavailable("the time is up");
-            }
-            Page page = ListedDocuments.read(listings, listed, after, retries());
+      Supplier<DocumentCopier.Rule> rules,
+      BiFunction<String, ApiException, String> explain) {
+    ListedDocuments.eachPage(
+        listings,
+        from.spec(),
+        listed,
+        this::retries,
+        this::requireWanted,
+        changes ->
             new DocumentCopier(
                     DocumentCopier.allOf(collections, from.id()),
                     IndexBinding.byIdentity(indices, to),
-                    () -> whileWatched.apply(collections.catalog()),
+                    rules,
                     (id, cause) -> {
-                      throw refusal(rule.explain(id, cause));
+                      throw refusal(explain.apply(id, cause));
                     },
                     retries())
-                .compare(page.changes().stream().map(change -> change.key().id()).toList());
-            after = page.next();
-          }
-        });
+                .compare(changes.stream().map(change -> change.key().id()).toList()));
+  }
+
+  /** A walk that ended early must not pass for a whole one. */
+  private boolean requireWanted() {
+    if (!wanted.getAsBoolean()) {
+      throw unavailable("the time is up");
+    }
+    return true;
   }
 
   private Retries retries() {

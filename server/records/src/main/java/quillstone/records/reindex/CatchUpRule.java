@@ -16,8 +16,11 @@ import quillstone.records.reindex.Comparison.Need;
 /**
  * Chooses the write that gives a copy's target one id, by one catalog. It throws an {@link
  * ApiException} if the target lacks something that it cannot be given.
+ *
+ * @param trimmed whether the source got only parts of the target's documents
  */
-record CatchUpRule(Copy edge, CollectionEntry source, CollectionEntry target, boolean inService)
+record CatchUpRule(
+    Copy edge, CollectionEntry source, CollectionEntry target, boolean inService, boolean trimmed)
     implements DocumentCopier.Rule {
   /** For the edge between the same two, as the catalog has it. */
   static CatchUpRule of(CollectionCatalog catalog, Copy earlier) {
@@ -28,7 +31,13 @@ record CatchUpRule(Copy edge, CollectionEntry source, CollectionEntry target, bo
       throw new ApiException(
           404, "index_not_found_exception", "an index has been deleted meanwhile");
     }
-    return new CatchUpRule(edge, source, target, new NameHomes(catalog).isInService(target.id()));
+    Copy there = catalog.copies().edge(target.id(), source.id());
+    return new CatchUpRule(
+        edge,
+        source,
+        target,
+        new NameHomes(catalog).isInService(target.id()),
+        there != null && there.trims());
   }
 
   @Override
@@ -39,7 +48,13 @@ record CatchUpRule(Copy edge, CollectionEntry source, CollectionEntry target, bo
   /** See {@link Comparison#toCatchUp}. */
   @Nullable Write choose(Change original, Change held, boolean late) {
     String id = original.key().id();
-    Need need = new Comparison(edge, original, held).toCatchUp(inService, late);
+    var both = new Comparison(edge, original, held);
+    Need need = both.toCatchUp(inService, late);
+    if (need == Need.COPY && trimmed && both.mayStrip()) {
+      throw lack(
+          "[%s] has been updated in [%s], which got only part of it, and would replace the whole document in [%s]: put it again with all its fields"
+              .formatted(id, source.name(), target.name()));
+    }
     if (need == Need.COPY && original.action() == Action.TAKEDOWN) {
       return forTakedown(original, held);
     }
@@ -52,6 +67,19 @@ record CatchUpRule(Copy edge, CollectionEntry source, CollectionEntry target, bo
               "[%s] has been written in both [%s] and [%s], and either may be the later: write it alike in both"
                   .formatted(id, source.name(), target.name()));
     };
+  }
+
+  /**
+   * One that carries nothing, and looks only at the writes that clients began from this view on.
+   */
+  DocumentCopier.Rule checkingClientsSince(long view) {
+    var checking =
+        new CatchUpRule(
+            edge.with(each -> each.stage = Stage.CHECKING), source, target, inService, trimmed);
+    return (original, held) ->
+        original.version().isCopied() || original.version().begunBy() < view
+            ? null
+            : checking.choose(original, held);
   }
 
   /** For a document of the target, which may have been deleted before the source was filled. */

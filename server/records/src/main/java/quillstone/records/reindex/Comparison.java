@@ -40,14 +40,14 @@ record Comparison(Copy edge, Change original, Change held) {
 
   /** For a reindex that would replace what the target has. */
   Need toReindex() {
-    if (!(isOwn() || isThirds()) || original.version().external() > held.version().external()) {
+    if (!(isOwn() || isThirds()) || isNumberedHigher()) {
       return Need.COPY;
     }
     if (viewOf(held) >= edge.begun()) {
       // A client's stands as if it had been written just after the copy.
       return isOwn() ? Need.NOTHING : Need.COPY;
     }
-    return viewOf(held) < edge.ownSince() ? Need.COPY : Need.DECISION;
+    return isUnseen() ? Need.DECISION : Need.COPY;
   }
 
   /**
@@ -63,12 +63,11 @@ record Comparison(Copy edge, Change original, Change held) {
     if (original.version().takenDown()) {
       return Need.COPY;
     }
-    boolean mayBeStale =
-        held.version().equals(Version.NONE) || (isThirds() && edge.scope() != Scope.RECENT);
+    boolean mayBeStale = held.version().equals(Version.NONE) || mayBeFromElsewhere();
     if (!mayBeStale && (original.version().isCopiedFrom(edge.target()) || isReplacedSinceSwap())) {
       return Need.NOTHING;
     }
-    return late || viewOf(original) >= edge.since() ? forRecent(inService) : forEarly();
+    return late || viewOf(original) >= edge.since() ? forRecent(inService) : forEarly(inService);
   }
 
   /**
@@ -77,12 +76,38 @@ record Comparison(Copy edge, Change original, Change held) {
   boolean isLeftover() {
     return held.action() == Action.PUT
         && original.version().equals(Version.NONE)
-        && (isThirds() || (isOwn() && !isNew()));
+        && (isThirds() || (isOwn() && !isEdit()));
   }
 
   /** Whether the target's has been written since a swap that the original came before. */
   boolean isReplacedSinceSwap() {
-    return !isSources() && viewOf(original) < edge.swapped() && viewOf(held) >= edge.swapped();
+    return !isSources()
+        && original.version().begunBy() < edge.swapped()
+        && viewOf(held) >= edge.swapped();
+  }
+
+  /** Whether the original may build on part of the target's document, which has the rest. */
+  boolean mayStrip() {
+    Version version = original.version();
+    boolean sentWhole = !version.isCopied() && (!version.hasBallot() || version.isNumbered());
+    return original.action() == Action.PUT
+        && held.action() == Action.PUT
+        && !isSources()
+        && !sentWhole;
+  }
+
+  /** A write with no number inherits one, which says nothing of when it was made. */
+  private boolean isNumberedHigher() {
+    return held.version().isNumbered() && original.version().external() > held.version().external();
+  }
+
+  /** What an index had from its own predecessor when it was retired is as good as its own. */
+  private boolean mayBeFromElsewhere() {
+    return switch (edge.scope()) {
+      case RECENT -> false;
+      case ALL -> isThirds() && (edge.begun() > 0 || viewOf(held) >= edge.since());
+      case MIXED -> isThirds() || mayRepeat();
+    };
   }
 
   private Need forRecent(boolean inService) {
@@ -93,7 +118,7 @@ record Comparison(Copy edge, Change original, Change held) {
         isOwn()
             && original.version().plainStamp().view() < edge.since()
             && original.version().hasBallot();
-    if ((inService || outranks || mayBeNoop) && !isSources() && isNew()) {
+    if ((mayBeNoop && isUnseen()) || ((inService || outranks) && !isSources() && isNew())) {
       return unlessSame(Need.DECISION);
     }
     if (isSame()) {
@@ -107,12 +132,13 @@ record Comparison(Copy edge, Change original, Change held) {
     return trimmedLater ? Need.NOTHING : Need.COPY;
   }
 
-  private Need forEarly() {
-    boolean stands = edge.scope() == Scope.RECENT ? isOwn() || isThirds() : isOwn() && isNew();
+  private Need forEarly(boolean inService) {
+    boolean stands =
+        edge.scope() == Scope.RECENT ? isOwn() || isThirds() : isEdit() && edge.begun() > 0;
     if (stands) {
       return Need.NOTHING;
     }
-    if (isOwn() && viewOf(held) >= edge.ownSince()) {
+    if ((isOwn() || (inService && isThirds())) && viewOf(held) >= edge.ownSince()) {
       return unlessSame(Need.DECISION);
     }
     boolean leftOut = !edge.whole() && (held.action() != Action.PUT || isSources());
@@ -121,7 +147,21 @@ record Comparison(Copy edge, Change original, Change held) {
 
   /** Whether the target's has been written since the copy began, and not reached the source. */
   private boolean isNew() {
-    return viewOf(held) >= edge.since() && held.version().begunBy() >= edge.ownSince();
+    return viewOf(held) >= edge.since() && isUnseen();
+  }
+
+  private boolean isUnseen() {
+    return held.version().begunBy() >= edge.ownSince();
+  }
+
+  /** Whether it is new, and a client chose all of it. */
+  private boolean isEdit() {
+    return isOwn() && isNew() && !mayRepeat();
+  }
+
+  /** Whether it may be an older document stored again, as by an update by query. */
+  private boolean mayRepeat() {
+    return isOwn() && held.action() == Action.PUT && held.version().hasBallot();
   }
 
   private Need unlessSame(Need need) {

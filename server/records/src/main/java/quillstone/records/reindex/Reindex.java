@@ -4,15 +4,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.BeginCopy;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
-import quillstone.model.document.Key;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Copy;
 import quillstone.model.store.CollectionAdmin;
@@ -25,7 +27,6 @@ import quillstone.records.jobs.Matches;
 import quillstone.records.jobs.Retries;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.listing.Listings;
-import quillstone.records.listing.Page;
 
 /** One reindex that is on the controllers' record. It blocks. */
 record Reindex(
@@ -59,7 +60,8 @@ record Reindex(
                   contentOf(asked.dest(), listings),
                   asked.separate(),
                   catalog.revisionsOf(
-                      asked.bindings().stream().map(each -> each.current().entry().id()).toList()));
+                      asked.bindings().stream().map(each -> each.current().entry().id()).toList()),
+                  asked.forced());
           if (!asked.separate()) {
             collections.joinCheck().requireHarmless(catalog, begin.seen().keySet()).join();
           }
@@ -73,17 +75,15 @@ record Reindex(
       return BeginCopy.Content.DOCUMENTS;
     }
     var deletions = new AtomicBoolean();
-    CollectionSpec spec = target.first().spec();
-    JobProgress.inParallel(
-        spec.shardCount(),
-        shard -> {
-          for (Key after = new Key(spec.firstShard() + shard, "");
-              after != null && !deletions.get(); ) {
-            Page page = ListedDocuments.read(listings, Listings.Changes.ALL, after, new Retries());
-            if (page.changes().stream().anyMatch(change -> change.action() != Action.TAKEDOWN)) {
-              deletions.set(true);
-            }
-            after = page.next();
+    ListedDocuments.eachPage(
+        listings,
+        target.first().spec(),
+        Listings.Changes.ALL,
+        Retries::new,
+        () -> !deletions.get(),
+        changes -> {
+          if (changes.stream().anyMatch(change -> change.action() != Action.TAKEDOWN)) {
+            deletions.set(true);
           }
         });
     return deletions.get() ? BeginCopy.Content.DELETIONS : BeginCopy.Content.NOTHING;
@@ -100,9 +100,10 @@ record Reindex(
           "a shard of [%s] or its source has no majority in reach"
               .formatted(asked.target().name()));
     }
-    // Of sources that share an id the last wins, so a rollover's go in the order of their service.
     asked.sources().stream()
-        .sorted(Comparator.comparing(Reindex::isWriteIndex).thenComparingInt(Reindex::idOf))
+        .sorted(
+            Comparator.comparing(
+                Reindex::idOf, inOrderOfService(collections.catalog(), begun.sources())))
         .forEach(source -> copy(source, job));
     for (int source : job.hasStopped() || leftAnyOut.get() ? List.<Integer>of() : begun.sources()) {
       var finish =
@@ -119,16 +120,32 @@ record Reindex(
               .give(AdvanceCopy.of(edgeFrom(source), AdvanceCopy.Step.DOUBT), Requester.INSIDE)
               .join();
     }
+    DocumentSource all = DocumentSource.of(() -> source.binding().current().documents());
     if (asked.selection() != Copy.Run.EVERYTHING) {
       source.walk(
           asked.batchSize(),
           job,
           ids -> copier(source, new MatchReader(source, job), job).copy(ids));
+      // In a separate lineage, a record could keep out an unrelated document of the same id.
+      if (!asked.separate() || begun.content() != BeginCopy.Content.DOCUMENTS) {
+        copyDeletions(source.index().spec(), () -> copier(source, all, job), job);
+      }
       return;
     }
-    DocumentSource all = DocumentSource.of(() -> source.binding().current().documents());
     new ListedDocuments(listings, source.binding(), job)
         .walk(asked.batchSize(), changes -> copier(source, all, job).copyListed(changes));
+  }
+
+  /** No search finds them, and no query can tell which of them it would have matched. */
+  private void copyDeletions(
+      CollectionSpec source, Supplier<DocumentCopier> copiers, JobProgress job) {
+    ListedDocuments.eachPage(
+        listings,
+        source,
+        Listings.Changes.NUMBERED_DELETIONS,
+        job::retries,
+        () -> !job.hasStopped(),
+        changes -> copiers.get().copyListed(changes));
   }
 
   private DocumentCopier copier(Matches source, DocumentSource reader, JobProgress job) {
@@ -149,7 +166,8 @@ record Reindex(
     return new DocumentCopier(
         reader,
         asked.dest(),
-        () -> asked.rule().along(edgeFrom(source), () -> leftAnyOut.set(true)),
+        () ->
+            asked.rule().along(collections.catalog(), edgeFrom(source), () -> leftAnyOut.set(true)),
         listener,
         job.retries());
   }
@@ -163,9 +181,20 @@ record Reindex(
     return edge;
   }
 
-  private static boolean isWriteIndex(Matches source) {
-    return source.index().entry().aliases().values().stream()
-        .anyMatch(alias -> Boolean.TRUE.equals(alias.writeIndex()));
+  /**
+   * Of sources that share an id the last wins, so a rollover's go in the order of their service.
+   */
+  static Comparator<Integer> inOrderOfService(CollectionCatalog catalog, List<Integer> sources) {
+    return Comparator.<Integer, Boolean>comparing(id -> isWriteIndex(catalog.ownerOf(id)))
+        .thenComparingLong(
+            id -> sources.stream().filter(other -> catalog.copies().trails(other, id)).count())
+        .thenComparing(Comparator.naturalOrder());
+  }
+
+  private static boolean isWriteIndex(@Nullable CollectionEntry source) {
+    return source != null
+        && source.aliases().values().stream()
+            .anyMatch(alias -> Boolean.TRUE.equals(alias.writeIndex()));
   }
 
   private static int idOf(Matches source) {

@@ -24,7 +24,7 @@ public record ReindexApi(
     return List.of(
         Route.of("POST", "/_reindex", Access.ADMIN, this::reindex)
             .taking(JobOptions.PARAMETERS)
-            .taking("lineage"));
+            .taking("lineage catch_up"));
   }
 
   private CompletableFuture<Response> reindex(Request request) {

@@ -24,6 +24,7 @@ import quillstone.records.jobs.Matches;
  *
  * @param selection see {@link Copy.Run}
  * @param separate whether no lineages are to be joined
+ * @param forced whether a source may lack writes that were made through a name of the target
  */
 record ReindexRequest(
     List<Matches> sources,
@@ -31,6 +32,7 @@ record ReindexRequest(
     ReindexRule rule,
     long selection,
     boolean separate,
+    boolean forced,
     int batchSize,
     JobOptions options) {
   Index target() {
@@ -94,6 +96,7 @@ record ReindexRequest(
             mode, unchanged ? null : new SourceFilter(kept.includes(), kept.excludes())),
         everything ? Copy.Run.EVERYTHING : digest,
         request.parameters().choice("lineage", "join", "separate").equals("separate"),
+        !request.parameters().flag("catch_up", true),
         batchSize,
         options);
   }

@@ -8,6 +8,8 @@ import quillstone.model.document.Condition;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Version;
 import quillstone.model.document.Write;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Copy;
 import quillstone.model.schema.SourceFilter;
 
@@ -30,17 +32,26 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
   }
 
   /** It calls {@code undecided} for a conflict that the request has not asked for. */
-  DocumentCopier.Rule along(Copy edge, Runnable undecided) {
+  DocumentCopier.Rule along(CollectionCatalog catalog, Copy edge, Runnable undecided) {
+    boolean allDeletions = hasOlderRelative(catalog, edge);
     return (original, held) ->
         switch (original.action()) {
           case PUT -> forPut(edge, trimmed(original), held, undecided);
           // A reindex deletes nothing, but a record that has a version keeps older puts out.
           case DELETE ->
-              original.version().external() != 0 && held.version().equals(Version.NONE)
+              (allDeletions || original.version().external() != 0)
+                      && held.version().equals(Version.NONE)
                   ? Comparison.replacing(edge.source(), original, held)
                   : null;
           case TAKEDOWN -> null; // The lineage carries it.
         };
+  }
+
+  /** A deletion record may then be all that keeps its document from coming back. */
+  private static boolean hasOlderRelative(CollectionCatalog catalog, Copy edge) {
+    return catalog.entries().stream()
+        .map(CollectionEntry::id)
+        .anyMatch(id -> id != edge.target() && catalog.copies().trails(id, edge.source()));
   }
 
   private @Nullable Write forPut(Copy edge, Change original, Change held, Runnable undecided) {

@@ -97,6 +97,7 @@ public record Swaps(CollectionService collections, Indices indices, Listings lis
         var catchUp =
             new CatchUp(collections, indices, listings, Retries.PATIENCE_NANOS, () -> true);
         watched.forEach(catchUp::run);
+        gate.departures().forEach(catchUp::check);
         caughtUp.addAll(watched);
         gate.orphans().stream().filter(edge -> !needed.containsKey(edge)).forEach(this::vouchFor);
         return collections.rename(new Rename(actions, separate, false, caughtUp), terms).join();

@@ -17,7 +17,6 @@ import quillstone.model.schema.Copy;
 import quillstone.model.schema.CopyOrigin;
 import quillstone.model.schema.CopyRecord.Handover;
 import quillstone.records.reindex.ReindexRule.Mode;
-import quillstone.testkit.KnownBug;
 
 class CopyHistoryTest {
   private static final Map<String, String> EDITED = Map.of("edited", "redacted");
@@ -313,7 +312,6 @@ class CopyHistoryTest {
   }
 
   @Test
-  @KnownBug("six-swaps-get-200-though-the-receiver-lacks-a-write")
   void aNameReachesNoStaleCopyByWayOfARollover() {
     cluster.reindex(a, b);
     edit(cluster, a);
@@ -327,23 +325,219 @@ class CopyHistoryTest {
   }
 
   @Test
-  @KnownBug("six-swaps-get-200-though-the-receiver-lacks-a-write")
   void indexingARetiredDocumentAgainMakesItNoNewer() {
     cluster.reindex(a, b);
     edit(cluster, b);
     swap(a, b);
+    cluster.updateByQuery(a);
+    assertRefused(() -> swap(b, a), "");
     fill(cluster, a);
+    assertRefused(() -> swap(b, a), "");
+
+    edit(cluster, a);
     swap(b, a);
     assertThat(cluster.texts(a)).isEqualTo(EDITED);
   }
 
   @Test
-  @KnownBug("six-swaps-get-200-though-the-receiver-lacks-a-write")
   void anIndexThatIsCreatedAgainIsNotFilledFromAStaleCopy() {
     cluster.reindex(a, b);
     edit(cluster, a);
     cluster.delete(a);
     assertRefused(() -> cluster.reindex(b, cluster.create("a", "live")), "");
+  }
+
+  @Test
+  void norFromACopyOfOneUnlessThatIsForced() {
+    cluster.reindex(a, b);
+    cluster.reindex(b, c);
+    cluster.delete(b);
+    edit(cluster, a);
+    cluster.delete(a);
+    int again = cluster.create("a");
+
+    assertRefused(() -> cluster.reindex(c, again), "catch_up=false");
+    cluster.give(cluster.beginning(List.of(c), again, 0, true));
+  }
+
+  @Test
+  void anIndexIsRebuiltInPlaceIfNothingWasWrittenMeanwhile() {
+    int index = a;
+    for (int turn = 0; turn < 3; turn++) {
+      int spare = cluster.create("spare");
+      cluster.reindex(index, spare);
+      cluster.delete(index);
+      index = cluster.create("a", "live");
+      cluster.reindex(spare, index);
+      cluster.delete(spare);
+      edit(cluster, index);
+    }
+    assertThat(cluster.texts(index)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void theNamesOfATrialAndOfARetiredIndexAreUsedAgain() {
+    cluster.reindex(a, b);
+    cluster.force(new Alias.RemoveIndex(b));
+    int green = cluster.create("b");
+    cluster.reindex(a, green);
+    swap(a, green);
+    cluster.force(new Alias.RemoveIndex(a));
+    int blue = cluster.create("a");
+    cluster.reindex(green, blue);
+    edit(cluster, green);
+    swap(green, blue);
+    assertThat(cluster.texts(blue)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void aBufferTakesTheWritesWhileItsPredecessorIsCopied() {
+    swap(a, c);
+    BeginCopy earlier = cluster.begin(List.of(a), b, 0);
+    cluster.finish(earlier, Mode.INTERNAL, false);
+    edit(cluster, c);
+    cluster.reindex(c, b);
+    BeginCopy again = cluster.begin(List.of(a), b, 0);
+    assertRefused(() -> swap(c, b), "has not ended well");
+
+    cluster.finish(again, Mode.CREATE, true);
+    swap(c, b);
+    assertThat(cluster.texts(b)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void whatWasDeletedAfterARolloverDoesNotComeBackAfterASwap() {
+    swap(a, b);
+    cluster.reindex(a, b);
+    edit(cluster, b);
+    cluster.reindex(b, c);
+    swap(b, c);
+    assertRefused(() -> cluster.begin(List.of(a), c, 0), "earlier index");
+  }
+
+  @Test
+  void aNameIsFencedAsWellIfItIsForcedOrComesWithANewIndex() {
+    cluster.force(remove(a), add(b));
+    cluster.change(remove(b));
+    int next = cluster.create("next", "live");
+
+    assertThat(cluster.catalog().copies().handovers())
+        .extracting(each -> List.of(each.from(), each.to()))
+        .containsExactly(List.of(a, b), List.of(b, next));
+  }
+
+  @Test
+  void anIndexThatIsRebuiltInPlaceGetsItsAliasAfterwards() {
+    cluster.reindex(a, b);
+    cluster.delete(a);
+    int again = cluster.create("a");
+    BeginCopy back = cluster.begin(List.of(b), again, 0);
+    assertRefused(() -> cluster.change(add(again)), "has not ended well");
+
+    cluster.finish(back, Mode.INTERNAL, false);
+    cluster.change(add(again));
+  }
+
+  @Test
+  void aFormerHomeThatIsAddedBesideThePresentOneCanBeRemovedAgain() {
+    cluster.reindex(a, c);
+    cluster.reindex(a, b);
+    cluster.write(a, "edited", "in a");
+    swap(a, b);
+    cluster.reindex(b, c);
+    swap(b, c);
+    edit(cluster, c);
+
+    cluster.change(add(a));
+    cluster.change(remove(a));
+    assertThat(cluster.texts(c)).isEqualTo(EDITED);
+
+    cluster.change(add(a));
+    cluster.write(a, "direct", "shown through the name");
+    assertRefused(() -> cluster.change(remove(a)), "[direct]");
+  }
+
+  @Test
+  void aSwapBackPutsNoTrimmedDocumentOverAWholeOne() {
+    cluster.reindex(a, b);
+    swap(a, b);
+    cluster.finish(cluster.begin(List.of(b), c, ModelCluster.TRIMMING), Mode.INTERNAL, false);
+    swap(b, c);
+    cluster.vouch(cluster.catchUp(cluster.edge(c, b), Step.FOLLOW), "edited");
+    cluster.update(c, "edited", "part");
+    assertRefused(() -> cluster.catchUp(cluster.edge(c, b), Step.FOLLOW), "only part");
+    assertThat(cluster.texts(b)).containsEntry("edited", "original");
+
+    edit(cluster, c);
+    swap(c, b);
+    assertThat(cluster.texts(b)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void anExternalVersionDoesNotOutrankALaterWriteWithNone() {
+    cluster.feed(a, "edited", "secret", 5);
+    cluster.feed(a, "deleted", "secret", 5);
+    swap(a, b);
+    edit(cluster, b);
+    cluster.finish(cluster.begin(List.of(a), b, 0), Mode.INTERNAL, true);
+    assertThat(cluster.texts(b)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void aCopyWithAnAliasUndoesNoWritesToASourceWithNone() {
+    fill(cluster, b);
+    cluster.change(new Alias.Add(c, "reports", "", null));
+    cluster.reindex(b, c);
+    edit(cluster, b);
+    assertRefused(() -> cluster.reindex(c, b), "may be newer");
+    assertRefused(() -> cluster.reindex(c, b), "may be newer");
+    assertThat(cluster.texts(b)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void anIndexAndItsCopyTradeTheirAliases() {
+    cluster.change(new Alias.Add(b, "staging", "", null));
+    cluster.reindex(a, b);
+    for (int[] turn : new int[][] {{a, b}, {b, a}, {a, b}, {b, a}}) {
+      cluster.update(turn[0], "edited", "live in " + turn[0]);
+      cluster.update(turn[1], "draft", "staged in " + turn[1]);
+      cluster.change(
+          remove(turn[0]),
+          add(turn[1]),
+          new Alias.Remove(turn[1], "staging"),
+          new Alias.Add(turn[0], "staging", "", null));
+      assertThat(cluster.texts(turn[1])).containsEntry("edited", "live in " + turn[0]);
+      assertThat(cluster.texts(turn[0])).containsEntry("draft", "staged in " + turn[1]);
+    }
+  }
+
+  @Test
+  void aMergeOfARolloverRevivesNoDeletedId() {
+    swap(a, b);
+    edit(cluster, b);
+    cluster.finish(cluster.begin(List.of(a, b), c, 0), Mode.INTERNAL, false);
+    assertRefused(() -> swap(b, c), "");
+
+    cluster.write(c, "deleted", null);
+    swap(b, c);
+    assertThat(cluster.texts(c)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void anAliasThatComesLaterFromAnOlderIndexRevivesNoDeletedId() {
+    cluster.change(new Alias.Add(a, "second", "", null));
+    cluster.reindex(a, c);
+    cluster.write(a, "brief", "text");
+    cluster.reindex(a, b);
+    swap(a, b);
+    cluster.write(b, "brief", null);
+    cluster.reindex(b, c);
+    swap(b, c);
+
+    assertRefused(
+        () -> cluster.change(new Alias.Remove(a, "second"), new Alias.Add(c, "second", "", null)),
+        "");
+    assertThat(cluster.texts(c)).doesNotContainKey("brief");
   }
 
   private void part(int source, int target) {

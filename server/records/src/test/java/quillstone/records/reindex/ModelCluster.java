@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ import quillstone.model.schema.Mapping;
  * thread. A refusal is an {@link ApiException}.
  */
 final class ModelCluster {
+  /** The selection of a run that is on record as leaving out fields. */
+  static final long TRIMMING = 9;
+
   private final Map<Integer, Map<String, Change>> stored = new TreeMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private Ledger ledger;
@@ -106,6 +110,10 @@ final class ModelCluster {
     store(index, new Write(text == null ? Action.DELETE : Action.PUT, id, 0, body));
   }
 
+  void feed(int index, String id, String text, long external) {
+    store(index, new Write(Action.PUT, id, external, text.getBytes(UTF_8)));
+  }
+
   /** The replica that was left out hands over a put with a stamp from before every copy. */
   void merge(int index, String id, String text) {
     var version = new Version(false, 0, new Stamp(1, 9, 1));
@@ -115,9 +123,15 @@ final class ModelCluster {
 
   /** As a write with a condition or a version does, which need not build on a plain one. */
   void update(int index, String id, String text) {
-    var first = new Stamp(0, 0, WriteIds.ofClient(viewOf(index), random.nextLong()));
-    Version version = new Version(false, 0, first).underBallot(new Stamp(viewOf(index), 1, 0));
+    var first = new Stamp(0, 0, WriteIds.ofClient(viewOf(index), true, random.nextLong()));
+    Version version =
+        new Version(false, read(index, id).version().external(), first)
+            .underBallot(new Stamp(viewOf(index), 1, 0));
     documents(index).put(id, new Change(new Key(index, id), version, text.getBytes(UTF_8)));
+  }
+
+  void updateByQuery(int index) {
+    texts(index).forEach((id, text) -> update(index, id, text));
   }
 
   /** As a noop does. */
@@ -136,16 +150,21 @@ final class ModelCluster {
   }
 
   BeginCopy beginning(List<Integer> sources, int target, long selection) {
+    return beginning(sources, target, selection, false);
+  }
+
+  BeginCopy beginning(List<Integer> sources, int target, long selection, boolean forced) {
     var noDocument =
         documents(target).isEmpty() ? BeginCopy.Content.NOTHING : BeginCopy.Content.DELETIONS;
     return new BeginCopy(
         sources,
         target,
         new Copy.Run(random.nextLong(), selection),
-        false,
+        selection == TRIMMING,
         texts(target).isEmpty() ? noDocument : BeginCopy.Content.DOCUMENTS,
         false,
-        catalog().revisionsOf(Stream.concat(sources.stream(), Stream.of(target)).toList()));
+        catalog().revisionsOf(Stream.concat(sources.stream(), Stream.of(target)).toList()),
+        forced);
   }
 
   BeginCopy begin(List<Integer> sources, int target, long selection) {
@@ -156,9 +175,14 @@ final class ModelCluster {
 
   /** Whatever it is said to select, it copies everything, as a query may. */
   void finish(BeginCopy begun, ReindexRule.Mode mode, boolean pastConflicts) {
-    for (int source : begun.sources()) {
+    var undecided = new AtomicBoolean();
+    for (int source :
+        begun.sources().stream()
+            .sorted(Reindex.inOrderOfService(catalog(), begun.sources()))
+            .toList()) {
       DocumentCopier.Rule rule =
-          new ReindexRule(mode, null).along(edge(source, begun.target()), () -> {});
+          new ReindexRule(mode, null)
+              .along(catalog(), edge(source, begun.target()), () -> undecided.set(true));
       for (Change original : documents(source).values()) {
         try {
           store(begun.target(), rule.choose(original, read(begun.target(), original.key().id())));
@@ -169,9 +193,9 @@ final class ModelCluster {
         }
       }
     }
-    begun
-        .sources()
-        .forEach(id -> give(new AdvanceCopy(id, begun.target(), Step.FINISH, begun.run().token())));
+    for (int source : undecided.get() ? List.<Integer>of() : begun.sources()) {
+      give(new AdvanceCopy(source, begun.target(), Step.FINISH, begun.run().token()));
+    }
   }
 
   void reindex(int source, int target) {
@@ -195,7 +219,7 @@ final class ModelCluster {
     CatchUpRule rule = CatchUpRule.of(catalog(), before);
     Copy edge = rule.edge();
     for (Change original : documents(edge.source()).values()) {
-      if (CatchUp.toList(edge).include(original.version())) {
+      if (CatchUp.toList(edge).include(original.head())) {
         store(edge.target(), rule.choose(original, read(edge.target(), original.key().id())));
       }
     }
@@ -205,6 +229,13 @@ final class ModelCluster {
     }
     give(AdvanceCopy.of(edge, Step.LEVEL));
     return edge;
+  }
+
+  /** As a read does while the edge is watched. */
+  void vouch(Copy edge, String id) {
+    store(
+        edge.target(),
+        CatchUpRule.of(catalog(), edge).choose(read(edge.source(), id), read(edge.target(), id)));
   }
 
   void rename(List<Alias.Action> actions, boolean forced, List<Copy> caughtUp) {
@@ -234,6 +265,7 @@ final class ModelCluster {
     var gate = new NameGate(catalog(), actions);
     var caughtUp = new ArrayList<Copy>();
     if (gate.obstacle() == null) {
+      gate.departures().forEach(this::check);
       Map<Copy, Step> needed = Swaps.plan(gate, mayCarry);
       needed.forEach((edge, step) -> tryCatchUp(edge, step, caughtUp));
       gate.orphans().stream()
@@ -241,6 +273,15 @@ final class ModelCluster {
           .forEach(edge -> tryCatchUp(edge, Step.CHECK, caughtUp));
     }
     rename(actions, false, caughtUp);
+  }
+
+  private void check(NameGate.Departure departure) {
+    Copy edge = departure.toHome();
+    DocumentCopier.Rule rule =
+        CatchUpRule.of(catalog(), edge).checkingClientsSince(departure.since());
+    documents(edge.source())
+        .forEach(
+            (id, original) -> store(edge.target(), rule.choose(original, read(edge.target(), id))));
   }
 
   /** It is left to the controllers to refuse what needs one that has failed. */
@@ -274,11 +315,13 @@ final class ModelCluster {
 
   private void store(int index, @Nullable Write write) {
     if (write != null) {
+      long external =
+          Math.max(write.externalVersion(), read(index, write.id()).version().external());
       long writeId =
           write.condition() instanceof Condition.Copies copies
               ? WriteIds.ofCopy(copies.source(), random.nextLong())
-              : WriteIds.ofClient(viewOf(index), random.nextLong());
-      var version = new Version(false, 0, new Stamp(viewOf(index), 1, writeId));
+              : WriteIds.ofClient(viewOf(index), write.isUnversioned(), random.nextLong());
+      var version = new Version(false, external, new Stamp(viewOf(index), 1, writeId));
       documents(index)
           .put(write.id(), new Change(new Key(index, write.id()), version, write.body()));
     }

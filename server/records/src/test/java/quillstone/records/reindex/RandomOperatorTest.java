@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quillstone.control.state.CollectionCommand;
@@ -21,22 +22,29 @@ import quillstone.model.schema.CollectionEntry;
 class RandomOperatorTest {
   private static final String NAME = "live";
   private static final int INDICES = 4;
+  private static final int SEEDS = Integer.getInteger("seeds", 4000);
 
+  private boolean varied;
   private int movesWithWrites;
 
   @Test
   void noSequenceOfRequestsLosesAWrite() {
-    int seeds = Integer.getInteger("seeds", 4000);
-    for (int seed = 0; seed < seeds; seed++) {
-      new Sequence(seed).run();
-    }
-    assertThat(movesWithWrites).as("moves between copies that passed").isGreaterThan(seeds / 2);
+    IntStream.range(0, SEEDS).forEach(seed -> new Sequence(seed).run());
+    assertThat(movesWithWrites).as("moves between copies that passed").isGreaterThan(SEEDS / 2);
+  }
+
+  @Test
+  void norWithUpdatesAndExternalVersions() {
+    varied = true;
+    IntStream.range(0, SEEDS).forEach(seed -> new Sequence(seed).run());
+    assertThat(movesWithWrites).as("moves between copies that passed").isGreaterThan(SEEDS / 3);
   }
 
   /** It keeps its own account of which indices are copies of each other. */
   private final class Sequence {
     private final ModelCluster cluster = new ModelCluster();
     private final SplittableRandom random;
+    private final SplittableRandom variety;
     private final int[] ids = new int[INDICES];
     private final Map<Integer, Integer> families = new TreeMap<>();
     private final List<String> story = new ArrayList<>();
@@ -48,6 +56,7 @@ class RandomOperatorTest {
 
     Sequence(int seed) {
       random = new SplittableRandom(seed);
+      variety = new SplittableRandom(~seed);
       story.add("seed " + seed);
       for (int i = 0; i < INDICES; i++) {
         ids[i] = cluster.create("i" + i);
@@ -62,8 +71,17 @@ class RandomOperatorTest {
           String id = "d" + random.nextInt(3);
           String text = random.nextInt(3) == 0 ? "" : "t" + step;
           story.add("write %s=%s in %d".formatted(id, text, serving));
-          cluster.write(serving, id, text.isEmpty() ? null : text);
+          switch (text.isEmpty() || !varied ? 0 : variety.nextInt(3)) {
+            case 0 -> cluster.write(serving, id, text.isEmpty() ? null : text);
+            case 1 -> cluster.update(serving, id, text);
+            default -> cluster.feed(serving, id, text, step + 1);
+          }
           written.put(id, text);
+        }
+        if (varied && variety.nextInt(16) == 0) {
+          int index = ids[variety.nextInt(INDICES)];
+          story.add("update by query " + index);
+          cluster.updateByQuery(index);
         }
         try {
           operate();

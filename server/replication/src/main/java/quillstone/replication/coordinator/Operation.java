@@ -15,7 +15,9 @@ import quillstone.model.document.Outcome.Refused;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteIds;
 import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.Copy;
 import quillstone.replication.message.Request.Intent;
 
 /** A read or a write of one id, and the rules that decide its outcome. */
@@ -47,6 +49,7 @@ final class Operation {
   private long silentSinceNanos;
   private int versionRounds;
   private int versionRoundsWhenAwaited;
+  private long copiedInView;
   private boolean hasPut;
   private boolean exposed;
   private boolean done;
@@ -269,6 +272,11 @@ final class Operation {
     return write.conflictWith(head);
   }
 
+  long clientsWriteId(long random) {
+    boolean unnumbered = last.write != null && last.write.isUnversioned();
+    return WriteIds.ofClient(documentCall.collection().revision(), unnumbered, random);
+  }
+
   /** This write as a change that follows the version that was read. */
   Change change(Version read, Stamp stamp, Group group) {
     Write write = requireNonNull(last.write);
@@ -368,7 +376,19 @@ final class Operation {
       finish(new Refused(Reason.INDEX_CHANGED, "the index has just changed: send it again"));
     } else if (exposed && catalog.ownerOf(key.shard()) == null) {
       finish(new Outcome.Unknown("the index was deleted meanwhile"));
+    } else if (exposed) {
+      for (Copy edge : catalog.copies().from(documentCall.collection().id())) {
+        copiedInView = Math.max(copiedInView, edge.revision());
+      }
     }
+  }
+
+  /**
+   * Whether a copier may have passed its id since it was given this version. No catch-up would find
+   * that stamp, so it must not be sent again.
+   */
+  boolean isBehindCopy(Version own) {
+    return own.stamp().view() < copiedInView;
   }
 
   void giveUp() {

@@ -83,7 +83,7 @@ final class Proposer {
       this.writeId =
           write != null && write.condition() instanceof Condition.Copies copies
               ? WriteIds.ofCopy(copies.source(), random)
-              : WriteIds.ofClient(operation.documentCall().collection().revision(), random);
+              : operation.clientsWriteId(random);
       this.external = write == null ? 0 : write.externalVersion();
       this.base = Head.absent(operation.key());
     } else {
@@ -100,7 +100,7 @@ final class Proposer {
    */
   @Nullable Claim nextClaim(int place, long view, long clock) {
     release();
-    if (sent != null && renewsNext) {
+    if (sent != null && renewsNext && !operation.isBehindCopy(sent.version())) {
       Version version = sent.version();
       var renewal = new Renewal(version, base.version());
       claim = new Claim(place, version.external(), version.stamp(), renewal, /* urgent= */ false);

@@ -121,10 +121,12 @@ final class Quorums {
   private Batcher.Batch<StoreRound.Item> withinTheirViews(Batcher.Batch<StoreRound.Item> batch) {
     var kept = new ArrayList<StoreRound.Item>(batch.items().size());
     for (StoreRound.Item item : batch.items()) {
-      if (item.mayBeSentIn(batch.scope().view())) {
-        kept.add(item);
-      } else {
+      if (!item.mayBeSentIn(batch.scope().view())) {
         readVersions(item.operation());
+      } else if (item.needsNewStamp()) {
+        item.operation().proposer(this).tryAgain();
+      } else {
+        kept.add(item);
       }
     }
     return new Batcher.Batch<>(batch.group(), batch.scope(), kept);

@@ -86,6 +86,12 @@ final class StoreRound implements Exchanges.Listener {
       return terms == null || terms.view == view || terms.view == BallotTerms.ANY_VIEW;
     }
 
+    boolean needsNewStamp() {
+      return own
+          && BallotTerms.OF_PLAIN_WRITE.equals(terms)
+          && operation.isBehindCopy(change.version());
+    }
+
     Kind kind() {
       if (change.action() != Action.PUT) {
         return Kind.REMOVALS;

@@ -18,7 +18,6 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Stamp;
-import quillstone.model.document.WriteIds;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.coordinator.Batcher.Batch;
 import quillstone.replication.coordinator.ReadRepair.Goal;
@@ -305,8 +304,7 @@ final class VersionRound {
       operation.finish(refusal);
       return;
     }
-    long revision = operation.documentCall().collection().revision();
-    long writeId = WriteIds.ofClient(revision, quorums.loop.random().nextLong());
+    long writeId = operation.clientsWriteId(quorums.loop.random().nextLong());
     var stamp = Stamp.of(batch.scope().view(), clock, writeId);
     Change change = operation.change(read.version(), stamp, batch.group());
     if (change.version().isAbove(read.version())) {

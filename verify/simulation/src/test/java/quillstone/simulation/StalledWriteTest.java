@@ -1,0 +1,56 @@
+package quillstone.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.simulation.Script.X;
+import static quillstone.simulation.Script.Y;
+import static quillstone.simulation.Script.carrying;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.state.CollectionCommand.BeginCopy;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Requester;
+import quillstone.model.document.Write;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Copy;
+import quillstone.model.schema.Mapping;
+import quillstone.model.store.CollectionAdmin;
+import quillstone.records.lineage.CollectionService;
+
+class StalledWriteTest {
+  private final Script script = new Script();
+
+  /** Its coordinator may die once it is stored, so only its stamp can lead a catch-up to it. */
+  @ParameterizedTest(name = "external version {0}")
+  @ValueSource(longs = {0, 7})
+  void aWriteThatLandsAfterAReindexHasBegunIsStampedAsLater(long external) {
+    CollectionService collections = script.cluster.node(Y).front().collections();
+    var terms = new CollectionAdmin.Terms(5 * SECONDS, Requester.INSIDE);
+    var spec = new CollectionSpec("copy", 1, Mapping.DEFAULT);
+    assertThat(script.world.await(collections.create(spec, CollectionAdmin.Purpose.PLAIN, terms)))
+        .isTrue();
+    int copy = requireNonNull(collections.catalog().named("copy")).id();
+    Write put = script.put(external);
+    var stall = script.fabric.drop(carrying(put));
+    var outcome = script.begin(X, put);
+    script.world.runFor(100 * MILLIS);
+
+    var run = new Copy.Run(1, Copy.Run.EVERYTHING);
+    var begin =
+        new BeginCopy(
+            List.of(0), copy, run, false, BeginCopy.Content.NOTHING, true, Map.of(), false);
+    var _ = script.world.await(collections.give(begin, Requester.INSIDE));
+    script.world.runFor(300 * MILLIS);
+    stall.lift();
+
+    var stored = (Outcome.Written) script.world.await(outcome);
+    assertThat(stored.head().version().latestStamp().view())
+        .isGreaterThanOrEqualTo(
+            requireNonNull(collections.catalog().copies().edge(0, copy)).since());
+  }
+}
