@@ -127,7 +127,7 @@ class TemplatesTest {
   }
 
   private static String put(String index) {
-    return "{'index': {'_index': '" + index + "'}}\n{}\n";
+    return "{'index': {'_index': '" + index + "'}}\n{'pages': 1}\n";
   }
 
   /** The statuses of the call at every node, whose name stands for each #. */

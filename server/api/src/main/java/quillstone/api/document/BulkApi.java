@@ -1,5 +1,7 @@
 package quillstone.api.document;
 
+import static java.util.stream.Collectors.toCollection;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -84,7 +86,7 @@ public final class BulkApi {
                         bad.id(),
                         refusals.getOrDefault(bad.index(), bad.error()))
                     : item)
-        .toList();
+        .collect(toCollection(ArrayList::new)); // A BulkRun replaces some.
   }
 
   private static List<Item> parse(Request request, IndexNames names) {
