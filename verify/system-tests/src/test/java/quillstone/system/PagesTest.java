@@ -196,6 +196,19 @@ class PagesTest {
   }
 
   @Test
+  void theLastCountedPageHasMoreHitsThanOneSearchGives() {
+    create("flooded", "");
+    fill("flooded", List.of("a", "z"), _ -> "{}");
+    JsonNode first = open("flooded", "'size': 1, 'sort': '_doc'");
+    fill("flooded", IntStream.range(0, 21_000).mapToObj(id -> "m" + id).toList(), _ -> "{}");
+
+    List<String> last = namesIn(pageAfter(first));
+
+    assertThat(last.getLast()).isEqualTo("flooded/z");
+    assertThat(last).hasSize(21_001);
+  }
+
+  @Test
   void aWalkRemembersToIgnoreWhatIsUnavailable() {
     calls.ok("PUT /behind", "{'aliases': {'front': {}}}");
     fill("behind", IDS, _ -> "{}");
@@ -309,13 +322,12 @@ class PagesTest {
   }
 
   private static List<String> scroll(JsonNode first) {
-    return readOn(
-        first,
-        page ->
-            calls
-                .http()
-                .post("/_search/scroll", json("{'scroll_id': " + page.required("_scroll_id") + "}"))
-                .json());
+    return readOn(first, PagesTest::pageAfter);
+  }
+
+  private static JsonNode pageAfter(JsonNode page) {
+    String body = json("{'scroll_id': " + page.required("_scroll_id") + "}");
+    return calls.http().post("/_search/scroll", body).json();
   }
 
   private static List<String> readOn(JsonNode first, Function<JsonNode, JsonNode> next) {

@@ -145,7 +145,8 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
       SearchPlan plan,
       CompletableFuture<Void> others,
       Function<Answer.Found, Result> present) {
-    return new SearchRunner(plan.searches(), plan.shardCount(), room)
+    return new SearchRunner(
+            RestOfScroll.of(plan, room, request.clock()::nanos), plan.shardCount(), room)
         .run(request, plan.request(), others, present);
   }
 

@@ -109,7 +109,9 @@ record SearchResult(
   /** Without the hit that {@link SharedIds#lookingAhead} adds. */
   private List<Hit> best() {
     List<Hit> hits = found.ranked().hits();
-    return hits.subList(0, Math.min(request.search().limit(), hits.size()));
+    return request.scroll() != null
+        ? hits
+        : hits.subList(0, Math.min(request.search().limit(), hits.size()));
   }
 
   private List<Hit> page() {
