@@ -150,7 +150,7 @@ class PagesTest {
   void aScrollByScoreOutlastsNewFields(int seed) {
     var random = new Random(seed);
     String index = "growing-" + seed;
-    List<String> words = List.of("seal", "order", "court", "filing", "tax");
+    List<String> words = List.of("seal", "order", "court", "filing", "tax", "2020-01-02");
     Function<String, String> text =
         _ ->
             IntStream.range(0, random.nextInt(3, 12))
@@ -172,6 +172,7 @@ class PagesTest {
             "{'simple_query_string': {'query': 'seal order-court tax filin~1'}}",
             "{'multi_match': {'query': 'seal order tax', 'type': 'cross_fields'}}",
             "{'bool': {'should': [{'multi_match': {'query': 'seal order tax'}}, {'match': {'body': 'court seal'}}]}}",
+            "{'query_string': {'query': 'seal OR 2020-01-02 OR tax'}}",
             "{'search_box': {'query': 'seal order-court OR tax'}}");
     List<List<String>> wholes =
         queries.stream()
@@ -186,7 +187,9 @@ class PagesTest {
 
     calls.ok(
         "PUT /" + index + "/_doc/other",
-        seed % 3 == 0 ? "{'n': 1}" : "{'a': 'unrelated', 'note': 'unrelated', 'n': 1}");
+        seed % 3 == 0
+            ? "{'day': '1999-01-01'}"
+            : "{'a': 'unrelated', 'note': 'unrelated', 'n': 1}");
 
     for (int i = 0; i < firsts.size(); i++) {
       assertThat(scroll(firsts.get(i)))
@@ -206,6 +209,17 @@ class PagesTest {
 
     assertThat(last.getLast()).isEqualTo("flooded/z");
     assertThat(last).hasSize(21_001);
+  }
+
+  @Test
+  void aPatternOfIndicesKeepsInnerHits() {
+    create("grouped", "'k': {'type': 'keyword'}");
+    fill("grouped", List.of("1", "2"), _ -> "{'k': 'same'}");
+
+    assertThat(
+            search("group*", "'collapse': {'field': 'k', 'inner_hits': {}}")
+                .findValuesAsText("_id"))
+        .containsExactly("1", "1", "2");
   }
 
   @Test

@@ -43,7 +43,9 @@ final class InnerHitSearches implements Searches {
 
   /** What the search for each of its inner hits found, once a plan has answered with any hit. */
   static List<Finding.Ranked> findingsOf(SearchPlan plan) {
-    return plan.searches() instanceof InnerHitSearches inner ? inner.findings : List.of();
+    Searches searches =
+        plan.searches() instanceof OpenEndedSearches(Searches within, _) ? within : plan.searches();
+    return searches instanceof InnerHitSearches inner ? inner.findings : List.of();
   }
 
   @Override

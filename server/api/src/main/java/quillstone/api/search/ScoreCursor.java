@@ -8,6 +8,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import quillstone.http.ApiException;
 import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Query;
@@ -29,6 +31,7 @@ import quillstone.model.wire.WireWriter;
  */
 final class ScoreCursor {
   private static final String PREFIX = "s1.";
+  private static final Pattern NOTE = Pattern.compile("^f(\\d{1,9})\\.");
 
   /** Past any real count, and far from overflow in BM25's sums. */
   private static final long MAX_COUNT = 1L << 53;
@@ -52,6 +55,16 @@ final class ScoreCursor {
     return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toByteArray());
   }
 
+  /**
+   * What goes before the value if all terms are of one field: how many fields the index has gained.
+   * A second field changes the shape of such a query even if it gives no term, as a date does.
+   */
+  static String noteOfFields(Search search, List<String> added) {
+    return !search.sort().isEmpty() && fields(terms(search)).size() == 1
+        ? "f" + added.size() + "."
+        : "";
+  }
+
   /** The search, scored on the statistics that the cursor holds. */
   static Search resume(Search search, String cursor) {
     return open(
@@ -59,10 +72,14 @@ final class ScoreCursor {
   }
 
   /**
-   * How many of the fields that the index has gained came before the first that has given the
-   * search a term since the cursor was written.
+   * How many of the fields that the index has gained the cursor's first page went by. Unless it
+   * notes that, those are the ones before the first that has given the search a term since.
    */
   static int fieldsKnownTo(String cursor, Search search, List<String> added) {
+    Matcher note = NOTE.matcher(cursor);
+    if (note.lookingAt()) {
+      return Math.min(added.size(), Integer.parseInt(note.group(1)));
+    }
     long hash = open(cursor, WireReader::number);
     var terms = new ArrayList<>(terms(search));
     var fields = new HashSet<>(fields(terms));
@@ -77,7 +94,8 @@ final class ScoreCursor {
     return known;
   }
 
-  private static <T> T open(String cursor, Function<WireReader, T> read) {
+  private static <T> T open(String noted, Function<WireReader, T> read) {
+    String cursor = NOTE.matcher(noted).replaceFirst("");
     if (!cursor.startsWith(PREFIX)) {
       throw ApiException.badRequest("[search_after] needs one value for each key of the [sort]");
     }

@@ -146,6 +146,7 @@ record SearchParser(
         showTotal,
         showsVersions,
         sorting,
+        parser.hasFieldPattern() ? ScoreCursor.noteOfFields(search, declared.added()) : "",
         aggregations,
         policy,
         parser.refusalIfNoMatch(),

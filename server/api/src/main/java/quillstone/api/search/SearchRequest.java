@@ -9,6 +9,7 @@ import quillstone.model.search.Search;
 /**
  * A parsed search: what the shards are asked, and how the answer is shown.
  *
+ * @param cursorNote see {@link ScoreCursor#noteOfFields}
  * @param scroll the id that this page of a scroll was asked for with
  */
 record SearchRequest(
@@ -17,6 +18,7 @@ record SearchRequest(
     boolean showTotal,
     boolean showsVersions,
     Sorting sorting,
+    String cursorNote,
     SearchAggregations aggregations,
     SearchPolicy policy,
     @Nullable ApiException refusalIfNoMatch,
@@ -34,6 +36,7 @@ record SearchRequest(
         true,
         true,
         Sorting.NONE,
+        "",
         SearchAggregations.NONE,
         policy,
         refusalIfNoMatch,

@@ -54,7 +54,7 @@ record SearchResult(
     long bytes = aggregations == null ? 0 : aggregations.bytes();
     String scores = request.sorting().scoreCursor();
     if (scores.isEmpty() && plan.indices().size() == 1) {
-      scores = ScoreCursor.write(request.search(), found.statistics());
+      scores = request.cursorNote() + ScoreCursor.write(request.search(), found.statistics());
     }
     String cursor = TermsCursor.write(request, found, !scores.isEmpty()) + scores;
     IntFunction<String> suffixes = suffixes(cursor, /* throughClient= */ true);
