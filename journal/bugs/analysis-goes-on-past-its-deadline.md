@@ -4,6 +4,6 @@
 
 **Cause.** `WorkBudget` counts steps, so that every replica decides alike, and nothing looked at the clock.
 
-**Fix.** A request now runs within an `AnalysisDeadline`, to which budgets report. Puts, updates, bulks and the parsing of searches end with a 429, the first three at a hang-up too. Snippets poll their search's account. A replica's indexing has no deadline, since it must finish.
+**Fix.** A request now runs within an `AnalysisDeadline`, to which budgets report. Puts, updates, bulks and the parsing of searches and of `_validate/query` end with a 429, the first three at a hang-up too. Snippets poll their search's account. A replica's indexing has no deadline, since it must finish.
 
 **Test.** `AnalysisDeadlineTest`.

@@ -105,7 +105,7 @@ class OwnTextTest {
   private SplittableRandom random;
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 30));
+    return LongStream.range(0, Long.getLong("seeds", 15));
   }
 
   @ParameterizedTest

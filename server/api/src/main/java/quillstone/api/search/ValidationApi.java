@@ -1,9 +1,10 @@
 package quillstone.api.search;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexSelection;
 import quillstone.api.index.Indices;
@@ -17,9 +18,13 @@ import quillstone.http.Lane;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
+import quillstone.model.schema.analysis.AnalysisDeadline;
+import quillstone.model.schema.analysis.Rescans;
 
 /** {@code _validate/query}, which reads a query and runs nothing. */
 record ValidationApi(Indices indices, Supplier<SearchDefaults> defaults) {
+  private static final Duration TIME_TO_ANALYZE = Duration.ofSeconds(2);
+
   Route route() {
     return Route.of(
             "GET POST", "/{index}/_validate/query /_validate/query", Access.READ, this::validate)
@@ -35,20 +40,23 @@ record ValidationApi(Indices indices, Supplier<SearchDefaults> defaults) {
         names -> {
           List<Index> chosen =
               names.toSearch(IndexSelection.of(request.parameters()), request.caller());
-          String problem = problemOf(request, chosen);
+          Optional<String> problem =
+              AnalysisDeadline.within(
+                  () -> new ParsingTurns(request).requireTime(TIME_TO_ANALYZE),
+                  () -> Rescans.charged(() -> problemOf(request, chosen)));
           return CompletableFuture.completedFuture(
               Response.json(
                   200,
                   json -> {
-                    json.writeBooleanField("valid", problem == null);
-                    if (explains && problem != null) {
-                      json.writeStringField("error", problem);
+                    json.writeBooleanField("valid", problem.isEmpty());
+                    if (explains && problem.isPresent()) {
+                      json.writeStringField("error", problem.get());
                     }
                   }));
         });
   }
 
-  private @Nullable String problemOf(Request request, List<Index> chosen) {
+  private Optional<String> problemOf(Request request, List<Index> chosen) {
     try {
       Options body = Options.parse("validate", request.body());
       var _ =
@@ -57,9 +65,12 @@ record ValidationApi(Indices indices, Supplier<SearchDefaults> defaults) {
               indices.gate(),
               _ -> LikenessSource.NOTHING,
               parser -> parser.count(request.parameters(), body, defaults.get().forCount()));
-      return null;
+      return Optional.empty();
     } catch (ApiException refusal) {
-      return refusal.getMessage();
+      if (refusal.status() == 429) {
+        throw refusal;
+      }
+      return Optional.of(String.valueOf(refusal.getMessage()));
     }
   }
 }
