@@ -22,7 +22,7 @@
 3. A new counter, `search_unanswered_total`, tells failures apart, and a replica without a majority has its own colour.
 4. A shard has three numbers: in its index, in the cluster, and in an answer. The map gives the first two, and the warning turns the third into the first.
 5. A retry asks only for the hits or facets that are incomplete.
-6. This one was in `search_box`, and not in the console.
+6. This one was in `search_box`, and not in the console. `SearchBoxPropertiesTest` shows it.
 7. The lookup stays in the address, and asks each index of an alias. The page had given up after 10 s, half a second before the cluster named the shards, and now waits for it.
 8. The button has a key for the focus, an error clears "Loading…", an empty page leads back to the hits so far, and a long address goes in the fragment.
 

@@ -247,7 +247,7 @@ class ConsoleIndicesTest extends InBrowser {
   }
 
   private static void admin(String call, String body) throws IOException {
-    String[] parts = call.split(" ");
+    String[] parts = call.split(" ", 2);
     String target = parts[1] + (call.contains("?") ? "&" : "?") + "timeout=1m";
     Http.Reply reply = send(key("admin"), parts[0], target, json(body));
     assertThat(reply.status()).as(reply.text()).isBetween(200, 201);

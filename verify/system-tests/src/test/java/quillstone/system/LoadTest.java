@@ -100,12 +100,14 @@ class LoadTest {
   @Test
   void eachNewFieldGoesByItsFirstRecord() throws IOException {
     calls.ok("PUT /fees", "");
-    String record = "{'id': %d, 'text': 'order', 'fee%d': %s}\n";
 
     load(
             "fees",
             IntStream.range(0, 200)
-                .mapToObj(i -> record.formatted(i, i / 25, i % 25 == 0 ? "9.99" : "10"))
+                .mapToObj(
+                    i ->
+                        "{'id': %d, 'text': 'order', 'fee%d': %s}\n"
+                            .formatted(i, i / 25, i % 25 == 0 ? "9.99" : "10"))
                 .collect(joining()))
         .expectSuccess();
 
