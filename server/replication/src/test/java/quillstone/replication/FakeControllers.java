@@ -78,6 +78,12 @@ final class FakeControllers implements Controllers {
     watchers.forEach(Runnable::run);
   }
 
+  /** As the deletion of their collection does. */
+  void drop(ShardSet shards) {
+    ledger = ShardLifecycle.drop(ledger, shards);
+    watchers.forEach(Runnable::run);
+  }
+
   Receipt apply(ShardCommand command) {
     commands.add(command);
     ShardLedger.Applied applied = ledger.apply(asLogged(command));

@@ -38,6 +38,9 @@ class SeveralSendersTest {
 
   private final Set<NodeId> slow = new HashSet<>(List.of(A, B));
 
+  /** The shards of each export that has begun. */
+  private final List<ShardSet> exported = new ArrayList<>();
+
   @BeforeEach
   void rebuild() {
     trio.mustWrite(puts("d", 400));
@@ -93,6 +96,35 @@ class SeveralSendersTest {
   }
 
   @Test
+  void theCopyDoesNotBeginAgainWhenOtherCollectionsAreDeleted() {
+    trio.world.runFor(SECONDS);
+    ShardSet kept = exported.stream().filter(shards -> shards.contains(0)).findAny().orElseThrow();
+    for (int shard : ALL.minus(kept)) {
+      trio.controllers.drop(ShardSet.of(shard));
+      trio.world.runFor(SECONDS);
+    }
+    hurry(A);
+    hurry(B);
+
+    assertCopied(kept);
+    assertThat(exported).filteredOn(kept::intersects).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void aShardThatIsDeletedOnItsWayIsNeverPutInPlace(int shard) {
+    trio.world.runFor(SECONDS);
+    trio.controllers.drop(ShardSet.of(shard));
+    trio.world.runFor(SECONDS / 10);
+    hurry(A);
+    hurry(B);
+
+    ShardStore store = trio.machine(C).boot().store();
+    assertThat(trio.world.runUntil(() -> store.shards().contains(shard), 10 * SECONDS)).isFalse();
+    assertCopied(ALL.minus(ShardSet.of(shard)));
+  }
+
+  @Test
   void aSenderWhoseShareNeedsSeveralStreamsMakesTwoAtOnce() {
     trio.world.runFor(SECONDS);
 
@@ -118,8 +150,12 @@ class SeveralSendersTest {
   }
 
   private void assertCopied() {
-    trio.awaitServing(C);
-    for (int shard : ALL) {
+    assertCopied(ALL);
+  }
+
+  private void assertCopied(ShardSet shards) {
+    trio.await("c serves", () -> trio.replica(C).status().serving().equals(shards));
+    for (int shard : shards) {
       assertThat(trio.machine(C).boot().store().contents(shard))
           .map(Change::head)
           .isEqualTo(
@@ -146,6 +182,7 @@ class SeveralSendersTest {
   }
 
   private ShardExport slowed(NodeId peer, ShardExport export) {
+    exported.add(export.contents().shards());
     return new ShardExport() {
       @Override
       public Contents contents() {

@@ -8,8 +8,8 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.replication.message.Scope;
 
 /**
- * The copies that go on although their view has ended. A change of any collection renews the view
- * of all that share its nodes, perhaps more often than a copy takes.
+ * The copies that go on although their view has ended. A change or the deletion of any collection
+ * renews the view of all that share its nodes, perhaps more often than a copy takes.
  *
  * <p>Such a copy brings only documents and cursors, which hold in any view. It proves nothing: the
  * duty of the present view begins once it has ended, and has little left to take.

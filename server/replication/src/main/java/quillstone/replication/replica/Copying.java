@@ -70,10 +70,10 @@ final class Copying {
     watch(patiences.computeIfAbsent(peer, _ -> new SourcePatience(firstPatienceNanos)), onEnd);
   }
 
-  /** Whether a copy is under way. Its end then runs this, and names no shards. */
-  boolean outlastView(Runnable onEnd) {
+  /** Whether a copy is under way that can go on. Its end then runs this, and names no shards. */
+  boolean outlastView(ShardSet deleted, Runnable onEnd) {
     onEndAfterView = onEnd;
-    return pull != null;
+    return pull != null && pull.conversation().doWithout(deleted);
   }
 
   void stop() {
@@ -108,7 +108,7 @@ final class Copying {
             result -> {
               ShardSet caughtUp = before.union(result.caughtUp());
               triage.pulled(result);
-              if (triage.isAllButStuck(caughtUp)) {
+              if (triage.isAllButStuck(caughtUp) || (onEndAfterView != null && result.failed())) {
                 stop();
                 onEnd.accept(caughtUp);
               } else {

@@ -109,11 +109,13 @@ final class Duties {
           if (post.role == Role.SERVING) {
             return;
           }
-          ShardSet shards = post.scope.shards();
+          ShardSet deleted = post.scope.shards().filter(s -> local.placement.indexOf(s) < 0);
+          ShardSet shards = post.scope.shards().minus(deleted);
           for (Group group : local.seating().groups()) {
-            if (CarriedCopies.isOnlyRenewed(shards, requireNonNull(lastGroups.get(post)), group)
+            if (!shards.isEmpty()
+                && CarriedCopies.isOnlyRenewed(shards, requireNonNull(lastGroups.get(post)), group)
                 && local.holdings.held().containsAll(shards)
-                && duty.finishCopy(this::reconcile)) {
+                && duty.finishCopy(deleted, this::reconcile)) {
               local.carried.carry(post.scope, group.view());
             }
           }

@@ -2,6 +2,7 @@ package quillstone.replication.replica;
 
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
+import quillstone.model.cluster.ShardSet;
 
 /** What this node does for some shards of one group, in one view. */
 sealed interface Duty permits Following, Recovery, MovingIn {
@@ -11,8 +12,10 @@ sealed interface Duty permits Following, Recovery, MovingIn {
   /**
    * Its view has ended. If it is copying from a peer, it goes on with that alone, runs {@code
    * onEnd} afterwards, and returns true. It must still be closed. See {@link CarriedCopies}.
+   *
+   * @param deleted those of its shards whose collections are gone
    */
-  default boolean finishCopy(Runnable onEnd) {
+  default boolean finishCopy(ShardSet deleted, Runnable onEnd) {
     return false;
   }
 

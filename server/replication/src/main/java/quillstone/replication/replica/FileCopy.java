@@ -42,6 +42,7 @@ final class FileCopy {
     this.room = room;
     this.onEnd = onEnd;
     talk.onClose(() -> others.forEach(OtherStream::stop));
+    talk.onDeletion(() -> others.forEach(OtherStream::leaveIfDeleted));
   }
 
   /**
@@ -123,7 +124,7 @@ final class FileCopy {
   }
 
   private void askForSecond(NodeId sender, ShardSet share, Reply.Exported first) {
-    ShardSet rest = share.minus(first.contents().shards());
+    ShardSet rest = share.minus(first.contents().shards()).minus(talk.deleted());
     if (!rest.isEmpty()) {
       others.add(new OtherStream(sender, rest, /* isSecond= */ true));
     }
@@ -189,6 +190,13 @@ final class FileCopy {
     void stop() {
       timer.cancel();
       steps.close();
+    }
+
+    void leaveIfDeleted() {
+      if (!steps.doWithout(talk.deleted())) {
+        stop();
+        timer = local.loop.schedule(0, this::leave);
+      }
     }
 
     private void read(Reply.Exported export) {

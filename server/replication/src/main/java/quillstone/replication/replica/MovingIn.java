@@ -8,6 +8,7 @@ import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.message.Scope;
 import quillstone.replication.replica.PullSteps.Purpose;
@@ -41,9 +42,9 @@ final class MovingIn implements Duty {
   }
 
   @Override
-  public boolean finishCopy(Runnable onEnd) {
+  public boolean finishCopy(ShardSet deleted, Runnable onEnd) {
     closed = true;
-    return copying.outlastView(onEnd);
+    return copying.outlastView(deleted, onEnd);
   }
 
   @Override

@@ -94,7 +94,9 @@ final class Pull {
   }
 
   private void firstPage(ShardSet unplaced, Scanned page) {
-    Runnable compare = () -> compare(unplaced, page, page.moment());
+    // A long comparison names no other shard, so that it outlasts their collections.
+    ShardSet paged = page.finished().isEmpty() ? ShardSet.of(unplaced.next(0)) : page.finished();
+    Runnable compare = () -> compare(paged, page, page.moment());
     if (page.finished().isEmpty()) {
       // More than a page: copying the files beats indexing it all again, where that is safe.
       FileCopy.attempt(
@@ -113,22 +115,22 @@ final class Pull {
     }
   }
 
-  private void compare(ShardSet unplaced, Scanned page, Moment begun) {
+  private void compare(ShardSet paged, Scanned page, Moment begun) {
     // A former member can lose its copy between two pages and no view ends. The pages would then
     // fall short of what the first one vouched for.
-    if (!page.moment().vouched().covers(begun.vouched())) {
+    if (!page.moment().vouched().covers(begun.vouched().about(paged))) {
       talk.fail();
       return;
     }
     Backfill.run(
         talk,
-        unplaced,
+        paged,
         page.heads(),
         room,
         () -> {
           if (page.finished().isEmpty()) {
             var next = new Request.Scan(page.heads().getLast().key().id());
-            talk.ask(unplaced, next, reply -> compare(unplaced, (Scanned) reply, begun));
+            talk.ask(paged, next, reply -> compare(paged, (Scanned) reply, begun));
           } else {
             talk.local.compared.increment(page.finished().size());
             copied(page.finished(), begun);

@@ -45,6 +45,12 @@ final class PullSteps {
   private TransferTurns.@Nullable Lane lane;
   private boolean closed;
 
+  /** The shards of the latest question. The steps until the next work on no others. */
+  private ShardSet subject = ShardSet.EMPTY;
+
+  private ShardSet deleted = ShardSet.EMPTY;
+  private Runnable onDeletion = () -> {};
+
   PullSteps(ReplicaContext local, NodeId peer, long view, Purpose purpose, Runnable onFailure) {
     this.local = local;
     this.peer = peer;
@@ -62,6 +68,11 @@ final class PullSteps {
   }
 
   void ask(ShardSet shards, Request request, Consumer<Reply> then) {
+    if (shards.intersects(deleted)) {
+      fail();
+      return;
+    }
+    subject = shards;
     askedNanos = local.loop.nanos();
     onReply = then;
     send(shards, request);
@@ -92,6 +103,28 @@ final class PullSteps {
           }
         };
     exchange = local.exchanges.open(List.of(peer), asked, () -> request, listener);
+  }
+
+  /**
+   * Notes shards whose collections are gone, about which any further question fails. Says false if
+   * the present step works on one. It must then be closed at once, so that none of their text comes
+   * to the disk after they have been purged.
+   */
+  boolean doWithout(ShardSet gone) {
+    if (!deleted.containsAll(gone)) {
+      deleted = deleted.union(gone);
+      onDeletion.run();
+    }
+    return !subject.intersects(deleted);
+  }
+
+  ShardSet deleted() {
+    return deleted;
+  }
+
+  /** Names the one listener, which runs when more shards are {@link #deleted}. */
+  void onDeletion(Runnable listener) {
+    onDeletion = listener;
   }
 
   /** Ends any turn that it has, and goes on in its next. */

@@ -67,9 +67,9 @@ final class Recovery implements Duty {
   }
 
   @Override
-  public boolean finishCopy(Runnable onEnd) {
+  public boolean finishCopy(ShardSet deleted, Runnable onEnd) {
     closed = true;
-    return copying.outlastView(onEnd);
+    return copying.outlastView(deleted, onEnd);
   }
 
   @Override
