@@ -48,7 +48,7 @@ record SearchRequest(
 
   /** Whether it shows that its client means to page. */
   boolean isWalk() {
-    return pit != null || sorting.endsWithId() || sorting.after() != null;
+    return pit != null || sorting.endsWithId();
   }
 
   /** Throws if the answer shows that the query was not read as it was meant. */
