@@ -191,6 +191,10 @@ public record Ledger(
     after = after.with(LineageIdentities.in(this).carryInto(after.catalog()));
     after = after.with(after.catalog().withRemains(UnpurgedShards.carry(this, after)));
     after = after.with(LineageIdentities.in(after).reviving(catalog(), change));
+    if (!after.catalog().identities().equals(catalog().identities())
+        || !after.catalog().formerNames().equals(catalog().formerNames())) {
+      after = after.with(LineageIdentities.in(after).inheritingNames());
+    }
     return new Applied(after, applied.outcome);
   }
 
@@ -215,6 +219,7 @@ public record Ledger(
     Restore begun = requireNonNull(applied.ledger.restorationOf(id).restore());
     Ledger bound = applied.ledger.progress(id, new Restoration(true, begun.asPlaced())).ledger;
     bound = bound.with(LineageIdentities.in(bound).adding(target.lineage(), placement.gained()));
+    bound = bound.with(LineageIdentities.in(bound).inheritingNames());
     if (placement.lineages().size() == 1) {
       return new Applied(bound, DONE);
     }

@@ -2,11 +2,13 @@ package quillstone.control.state;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import quillstone.model.cluster.ClusterIds;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -83,6 +85,47 @@ public record LineageIdentities(
             .filter(marks::overlaps)
             .reduce(of(lineage).plus(marks), LineageIdentity::plus));
     return catalog.with(Collections.unmodifiableMap(stored), catalog.ended());
+  }
+
+  /**
+   * The catalog in which whoever continues an ended lineage has its free names as former ones, just
+   * as if a takedown had kept it. A later use of such a name is then an ordinary, checked join.
+   */
+  CollectionCatalog inheritingNames() {
+    var free = new TreeMap<String, LineageIdentity>();
+    catalog.ended().forEach(each -> each.names().forEach(name -> free.put(name, each.identity())));
+    free.keySet().removeAll(catalog.byName().keySet());
+    free.keySet().removeAll(catalog.formerNames().keySet());
+    free.keySet().removeAll(catalog.leftBehind().keySet());
+    if (free.isEmpty()) {
+      return catalog;
+    }
+    var heirs = new HashMap<String, Integer>();
+    catalog.entries().stream()
+        .map(CollectionEntry::lineage)
+        .distinct()
+        .forEach(
+            lineage -> of(lineage).exactMarks().forEach(mark -> heirs.putIfAbsent(mark, lineage)));
+    var names = new TreeMap<>(catalog.formerNames());
+    free.forEach(
+        (name, ended) ->
+            ended.marks().stream()
+                .flatMap(mark -> Stream.ofNullable(heirs.get(mark)))
+                .findFirst()
+                .ifPresent(heir -> names.put(name, heir)));
+    return new CollectionCatalog(
+        catalog.entries(),
+        catalog.unsettled(),
+        Collections.unmodifiableMap(names),
+        catalog.leftBehind(),
+        catalog.dropped(),
+        catalog.nextShard(),
+        catalog.era(),
+        catalog.templates(),
+        catalog.copyRecord(),
+        catalog.identities(),
+        catalog.ended(),
+        catalog.remains());
   }
 
   /** Gives the catalog that one command has made of this one its identities. */

@@ -98,6 +98,59 @@ class RestorePlacementTest {
     assertThat(named("copy").lineage()).isEqualTo(named("dockets").lineage());
   }
 
+  @Test
+  void aNameThatIsUsedAgainJoinsTheRestoredCopyOfItsIndex() {
+    giveAlias(create("dockets", false), "filings", false);
+    LineageIdentity backedUp = identityOf("dockets");
+    delete("dockets", false);
+    restore("copy", descent(backedUp, "dockets"));
+    create("dockets", false);
+
+    assertThat(named("dockets").lineage()).isEqualTo(named("copy").lineage());
+    assertThat(ledger.catalog().formerNames())
+        .isEqualTo(Map.of("filings", named("copy").lineage()));
+  }
+
+  @Test
+  void soDoesOneThatWasNotFreeDuringTheRestore() {
+    create("dockets", false);
+    LineageIdentity backedUp = identityOf("dockets");
+    delete("dockets", false);
+    create("dockets", true);
+    restore("copy", descent(backedUp, "dockets"));
+    delete("dockets", false);
+    create("dockets", false);
+
+    assertThat(named("dockets").lineage()).isEqualTo(named("copy").lineage());
+  }
+
+  @Test
+  void twoNamesOfAnEndedLineageComeBackInOne() {
+    create("first", false);
+    create("second", false);
+    join("first", "second");
+    delete("first", false);
+    delete("second", false);
+    create("first", false);
+    create("second", false);
+
+    assertThat(named("second").lineage()).isEqualTo(named("first").lineage());
+  }
+
+  @Test
+  void aCopyGetsNoNameThatAnotherLineageHasHadSinceAndASeparateOneNone() {
+    giveAlias(create("dockets", false), "filings", false);
+    LineageIdentity backedUp = identityOf("dockets");
+    delete("dockets", false);
+    giveAlias(create("news", false), "filings", true);
+    delete("news", false);
+
+    restore("apart", new BackupDescent(backedUp, "dockets", "", true));
+    assertThat(ledger.catalog().formerNames()).isEmpty();
+    restore("copy", descent(backedUp, "dockets"));
+    assertThat(ledger.catalog().formerNames()).containsOnlyKeys("dockets");
+  }
+
   @ParameterizedTest
   @CsvSource({"opinions, false", "opinions-1, false", "opinions, true"})
   void soDoesOneThatTakesAnyOfItsNamesAsAnAlias(String alias, boolean separate) {

@@ -82,6 +82,11 @@ public record LineageIdentity(List<String> marks) {
                 .toList());
   }
 
+  /** Those by which it is known to hold the same documents as another. */
+  public List<String> exactMarks() {
+    return marks.stream().filter(LineageIdentity::isExact).toList();
+  }
+
   /** Whether the two are known to hold the same documents. */
   public boolean overlaps(LineageIdentity other) {
     var others = new HashSet<>(other.marks);
