@@ -177,7 +177,7 @@ final class CoordinatorRole {
             new NodesApi(network.self(), status, usages).routes(),
             new FieldCapsApi(indices).routes(),
             new ReceiptApi(indices, collections, listings, controllers).routes(),
-            new BackupApi(indices, listings, controllers).routes(),
+            new BackupApi(indices, listings, controllers, collections).routes(),
             new RestoreApi(indices, listings, restores).routes())
         .flatMap(List::stream)
         .toList();

@@ -116,7 +116,7 @@ public final class BackupCommand implements Callable<Integer> {
             }
           });
       if (part == null) {
-        seal(folder, export, List.of(notes), base);
+        seal(folder, export.renewed(), List.of(notes), base);
       } else {
         System.out.println(
             "This part is written. Once all are in the folder, complete the backup with --resume in place of --part.");
@@ -165,7 +165,7 @@ public final class BackupCommand implements Callable<Integer> {
                 .orElseThrow()
                 .toString(),
             notes.size(),
-            session.latestMapping(),
+            export.mapping() == null ? session.latestMapping() : export.mapping(),
             export.settings() == null ? session.clusterSettings() : export.settings(),
             notes.stream().map(BackupFolder.Note::part).toList(),
             export.indexUuid(),

@@ -18,13 +18,15 @@ import quillstone.records.listing.KnownVersions;
  * @param incomplete whether an export that lacks the earlier takedowns will do
  * @param settings the cluster's. Null for a list, or if a coordinator of an earlier release
  *     answered
+ * @param mapping the index's, with every field that was acknowledged. Null in the same cases
  */
 record Export(
     Session session,
     Origin origin,
     String indexUuid,
     boolean incomplete,
-    @Nullable Map<String, String> settings) {
+    @Nullable Map<String, String> settings,
+    @Nullable JsonNode mapping) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** Fails if the cluster exports nothing, as early in a restore. */
@@ -39,7 +41,17 @@ record Export(
         originIn(origin),
         indexUuid,
         incomplete,
-        origin.has("settings") ? Session.settingsIn(origin.get("settings")) : null);
+        origin.has("settings") ? Session.settingsIn(origin.get("settings")) : null,
+        origin.get("mapping"));
+  }
+
+  /** That of a backup as it is now, with the fields and relatives that have come since. */
+  Export renewed() throws IOException, InterruptedException {
+    Export now = begin(session, "/_backup", incomplete);
+    if (!now.sameIndex().equals(sameIndex())) {
+      throw new IOException("another cluster now answers at this address: run this again");
+    }
+    return now;
   }
 
   static Origin originIn(JsonNode answer) throws IOException {

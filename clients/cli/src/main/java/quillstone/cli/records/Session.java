@@ -67,7 +67,7 @@ final class Session implements AutoCloseable {
     return IndexJson.mappingIn(requireNonNull(described));
   }
 
-  /** The same as they are now, with those that have been added since this began. */
+  /** The same as some coordinator has last heard of them. */
   JsonNode latestMapping() throws IOException, InterruptedException {
     JsonNode now = get("").json().path(collection);
     requireSameIndex(now.at(UUID).asText());

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -96,6 +97,17 @@ public final class IndexJson {
       }
     }
     return mapping;
+  }
+
+  /** The same of the index itself. */
+  public static JsonNode mappingOf(CollectionEntry entry) {
+    return mappingIn(
+        JsonNodeFactory.instance
+            .objectNode()
+            .putRawValue(
+                "mappings",
+                new RawValue(new String(MappingJson.format(entry.spec().mapping()), UTF_8)))
+            .set("settings", settingsOf(entry)));
   }
 
   static ObjectNode settingsOf(CollectionEntry entry) {

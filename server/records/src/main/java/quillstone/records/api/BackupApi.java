@@ -3,6 +3,7 @@ package quillstone.records.api;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import quillstone.api.index.Indices;
 import quillstone.control.Controllers;
@@ -12,6 +13,8 @@ import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.document.Key;
+import quillstone.model.document.Requester;
+import quillstone.model.store.CollectionAdmin;
 import quillstone.records.backup.BackupPage;
 import quillstone.records.backup.Bundle;
 import quillstone.records.listing.KnownVersions;
@@ -19,7 +22,9 @@ import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 
 /** Gives out a backup's bundles. */
-public record BackupApi(Indices indices, Listings listings, Controllers controllers) {
+public record BackupApi(
+    Indices indices, Listings listings, Controllers controllers, CollectionAdmin admin) {
+  private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   public List<Route> routes() {
     return List.of(
@@ -48,7 +53,29 @@ public record BackupApi(Indices indices, Listings listings, Controllers controll
             "GET",
             "/{index}/_backup/origin",
             Access.ADMIN,
-            request -> with(request, paging -> paging.describeOrigin(Paging.Export.BACKUP))));
+            request -> with(request, this::describeOrigin)));
+  }
+
+  /**
+   * Other nodes may have given all the pages, so this one must show that it knows the index as it
+   * is. Without the controllers the shards show it, since they answer in no view that has ended.
+   */
+  private CompletableFuture<Response> describeOrigin(Paging paging) {
+    var terms = new CollectionAdmin.Terms(READ_NANOS, Requester.INSIDE);
+    return controllers
+        .read(READ_NANOS)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(_ -> admin.publish(List.of(paging.collection().id()), terms))
+        .thenApply(
+            current -> {
+              if (!current) {
+                throw new ApiException(
+                    503,
+                    "unavailable_shards_exception",
+                    "this node reaches neither the controllers nor a majority of each shard, so it may not know the index's latest fields");
+              }
+              return paging.describeOriginAsKnown(Paging.Export.BACKUP);
+            });
   }
 
   private CompletableFuture<Response> with(

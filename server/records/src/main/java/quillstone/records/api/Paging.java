@@ -2,6 +2,7 @@ package quillstone.records.api;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -9,6 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import quillstone.api.index.IndexJson;
 import quillstone.control.Controllers;
+import quillstone.control.state.ClusterState;
 import quillstone.control.state.Restoration;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
@@ -75,24 +77,27 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
   }
 
   CompletableFuture<Response> describeOrigin(Export export) {
-    boolean ofBackup = export.equals(Export.BACKUP);
-    return stateUnless(known -> ofBackup || known.running())
-        .thenApply(
-            state -> {
-              export.requireWhole(state);
-              // A backup that named no key would let a restore take an unsigned list.
-              var _ = ReceiptSigner.keyIn(controllers.state());
-              ObjectNode origin = Origin.ofExport(controllers.state(), collection).toJson();
-              origin.put("index_uuid", IndexJson.uuidOf(collection));
-              if (state.running()) {
-                origin.put("restoring", true);
-              }
-              if (ofBackup) {
-                // As this node last heard them, if the controllers have no majority.
-                origin.set("settings", JSON.valueToTree(controllers.state().settings()));
-              }
-              return Response.jsonValue(200, json -> JSON.writeValue(json, origin));
-            });
+    return stateUnless(Restoration::running).thenApply(_ -> describeOriginAsKnown(export));
+  }
+
+  Response describeOriginAsKnown(Export export) {
+    ClusterState state = controllers.state();
+    export.requireWhole(state.restorationOf(collection.id()));
+    // A backup that named no key would let a restore take an unsigned list.
+    var _ = ReceiptSigner.keyIn(state);
+    ObjectNode origin = Origin.ofExport(state, collection).toJson();
+    origin.put("index_uuid", IndexJson.uuidOf(collection));
+    if (state.restorationOf(collection.id()).running()) {
+      origin.put("restoring", true);
+    }
+    if (export.equals(Export.BACKUP)) {
+      // As this node last heard them, if the controllers have no majority.
+      origin.set("settings", JSON.valueToTree(state.settings()));
+      origin.set(
+          "mapping",
+          IndexJson.mappingOf(Objects.requireNonNull(state.catalog().ownerOf(collection.id()))));
+    }
+    return Response.jsonValue(200, json -> JSON.writeValue(json, origin));
   }
 
   CompletableFuture<Page> page(Export export, Key after, int endShard) {
