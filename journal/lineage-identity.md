@@ -22,6 +22,8 @@ A lineage gains a mark of 26 bytes for each index. It keeps 1,000: the oldest 50
 
 The first plan forgot a lineage that ended with no takedown, as its names are forgotten. But an index that is deleted and created again continues its lineage, and its earlier backup must join it. Guessing that from names and numbers had a counter-example each time. So the catalog keeps the last 2,000 names and marks of ended lineages. With both limits reached it is under 70 KB (`RestorePlacementTest`). A backup whose mark is forgotten, and whose name is in use, is in doubt.
 
+Whoever continues an ended lineage, by a restore or by one of its names, gets its free names as former names. The other option was to join at the reuse of a name, wherever marks overlap. That would have been a second kind of implied join, with a check of its own.
+
 ## When a restore joins
 
 At its binding, not at the index's creation. So a prepared index joins too, and an index that was never bound relates nothing. The command first asks for a dry run, so that a refusal creates nothing.
@@ -35,6 +37,10 @@ A reused name always brings its lineage along. Letting it take a foreign backup 
 - Refusing whenever either side has a takedown is simpler, but would refuse every reindex of an index that has one.
 - The only copy that it exempts is a restore's target. Any other recorded copy is in its source's lineage already, or was made with `lineage=separate`, which is the operator's word that ids may differ.
 - It does not pause writes. A put or takedown that overlaps the joining request may be missed by the check, and the join then takes that document down.
+
+The takedowns of a backup and its list are a further party to a restore's join. The command has their ids looked up before it creates anything, and the cluster does so again as it writes them, for any client. `--copy-of` waives both.
+
+Exempting a relative that was itself restored from the takedowns' cluster would spare a standby the flag when it gets a later list. It was rejected: a real cluster may have been filled from the one that is later used for drills, and nothing on record tells the two apart.
 
 ## An index that is being restored
 

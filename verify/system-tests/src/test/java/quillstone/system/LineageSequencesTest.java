@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.Http;
@@ -147,13 +148,7 @@ class LineageSequencesTest {
     private void create(Site site, String name) {
       note(site, "create " + name);
       calls(site).ok("PUT /" + name, "");
-      Lineage lineage = site.lineages.getOrDefault(name, new Lineage());
-      if (site.hasEnded(lineage)) {
-        Set<Integer> history = lineage.history;
-        lineage = new Lineage();
-        lineage.history.addAll(history);
-      }
-      add(site, name, lineage, IDS);
+      add(site, name, site.lineages.getOrDefault(name, new Lineage()), IDS);
       IDS.forEach(id -> calls(site).send("PUT /" + name + "/_doc/" + id, "{}"));
     }
 
@@ -225,15 +220,17 @@ class LineageSequencesTest {
 
     private void restore(Site site, String name, Saved from) {
       note(site, "restore " + from.backup.getFileName() + " as " + name);
-      List<Lineage> known =
+      List<Lineage> relatives =
           site.lineages.values().stream()
               .filter(each -> !Collections.disjoint(each.history, from.history))
               .toList();
-      List<Lineage> relatives = known.stream().filter(each -> !site.hasEnded(each)).toList();
+      var restored = new Lineage();
+      restored.history.addAll(from.history);
+      restored.takenDown.addAll(from.takenDown);
+      List<Lineage> all = Stream.concat(relatives.stream(), Stream.of(restored)).toList();
       Lineage ofName = site.lineages.getOrDefault(name, new Lineage());
       boolean unsafe =
-          !(site.hasEnded(ofName) || relatives.contains(ofName))
-              || site.wouldLoseByJoining(relatives);
+          !(site.hasEnded(ofName) || relatives.contains(ofName)) || site.wouldLoseByJoining(all);
 
       Program.Result result =
           quillstone(
@@ -251,11 +248,7 @@ class LineageSequencesTest {
         assertThat(calls(site).http().get("/" + name).status()).isEqualTo(404);
         return;
       }
-      Lineage joined = site.join(relatives);
-      known.forEach(each -> joined.history.addAll(each.history));
-      joined.history.addAll(from.history);
-      joined.takenDown.addAll(from.takenDown);
-      add(site, name, joined, from.ids);
+      add(site, name, site.join(all), from.ids);
     }
 
     private void add(Site site, String name, Lineage lineage, Collection<String> ids) {

@@ -26,6 +26,11 @@ final class EarlierTakedowns implements AutoCloseable {
   /** Stands in the place of the shard of a takedown that the list must have. */
   private static final int BEFORE_THE_BACKUP = -1;
 
+  /** Takes some takedowns. */
+  interface Receiver {
+    void accept(List<Write> takedowns) throws IOException, InterruptedException;
+  }
+
   private final Backup backup;
   private final Manifest manifest;
   private final Instant began;
@@ -87,32 +92,46 @@ final class EarlierTakedowns implements AutoCloseable {
     }
   }
 
+  /** Gives all that {@link #restore} writes, from several threads. */
+  void forEach(int parallel, Receiver receiver) throws IOException, InterruptedException {
+    forEachListed(parallel, receiver);
+    forEachUnlisted(parallel, receiver);
+  }
+
   /** The list's go first. Repeating one of them from the backup then changes nothing. */
   void restore(RestoreRequests requests, int parallel) throws IOException, InterruptedException {
+    boolean verified = list != null && list.verified();
+    if (list != null && !verified) {
+      System.out.println(
+          "The list's receipts will show as unsigned, since neither the backup nor --public-key names a key that signed it.");
+    }
+    forEachListed(parallel, some -> requests.restoreTakedowns(some, verified));
+    report(listed, "list");
+    forEachUnlisted(parallel, some -> requests.restoreTakedowns(some, false));
+    report(unlisted, "backup");
+  }
+
+  private void forEachListed(int parallel, Receiver receiver)
+      throws IOException, InterruptedException {
     if (list != null) {
-      boolean verified = list.verified();
-      if (!verified) {
-        System.out.println(
-            "The list's receipts will show as unsigned, since neither the backup nor --public-key names a key that signed it.");
-      }
       try (var bundles = new BundleStream.Reader(Files.newInputStream(checked))) {
         ParallelWork.forEach(
             parallel,
             parallel,
             _ -> {
               for (Bundle bundle; (bundle = bundles.next()) != null; ) {
-                requests.restoreTakedowns(bundle.writes(), verified);
+                receiver.accept(bundle.writes());
               }
             });
       }
     }
-    report(listed, "list");
+  }
+
+  private void forEachUnlisted(int parallel, Receiver receiver)
+      throws IOException, InterruptedException {
     int[] shards = shardsWithUnlisted.stream().toArray();
     ParallelWork.forEach(
-        shards.length,
-        parallel,
-        i -> read(shards[i], (_, some) -> requests.restoreTakedowns(some.writes(), false)));
-    report(unlisted, "backup");
+        shards.length, parallel, i -> read(shards[i], (_, some) -> receiver.accept(some.writes())));
   }
 
   @Override

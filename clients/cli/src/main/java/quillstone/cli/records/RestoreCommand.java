@@ -144,6 +144,9 @@ public final class RestoreCommand implements Callable<Integer> {
       earlier.compare(ParallelWork.localParallel());
       Mapping grown =
           mapping.grownBy(backup, existing == null ? mapping.definition() : session.mapping());
+      earlier.forEach(
+          parallel == null ? LEAST_WRITERS : parallel,
+          some -> source.requireHarmless(session, some));
       if (existing != null) {
         fill(existing, backup, earlier, grown);
         return;

@@ -29,6 +29,9 @@ import quillstone.records.listing.Page;
  * @param sameIndex see {@link Export#sameIndex}
  */
 record RestoreRequests(Session session, RestoreSource source, String sameIndex) {
+  /** The operator's word that a bundle's takedowns may remove documents of the whole lineage. */
+  static final String IN_RELATIVES = "&in_relatives=true";
+
   /**
    * How a restore stands.
    *
@@ -152,8 +155,9 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
   private int restore(String place, Bundle bundle, boolean more)
       throws IOException, InterruptedException {
     String parameters = more && !place.isEmpty() ? place + "&more=true" : place;
+    String word = source.copyOf().isEmpty() ? "" : IN_RELATIVES;
     Response response =
-        session.outlast(bundleRequest(session.path(), "&" + sameIndex + parameters, bundle));
+        session.outlast(bundleRequest(session.path(), "&" + sameIndex + word + parameters, bundle));
     List<Write> writes = bundle.writes();
     if (response.status() != BulkSender.TOO_LARGE || writes.isEmpty()) {
       return Connection.expectOk(response).path("taken_down").asInt();

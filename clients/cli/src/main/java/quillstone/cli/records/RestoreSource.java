@@ -4,10 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import quillstone.cli.client.Connection;
 import quillstone.client.Request;
 import quillstone.client.Response;
+import quillstone.model.document.Write;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.records.backup.Manifest;
 
@@ -18,19 +21,38 @@ import quillstone.records.backup.Manifest;
 record RestoreSource(Manifest backup, @Nullable ReceiptList list, String copyOf, boolean separate) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  /** With the longest ids, all escaped, a request stays under a proxy's usual limit of 1 MB. */
+  private static final int IDS_PER_CHECK = 250;
+
   /** The body of a request that binds an index. The list knows of joins since the backup. */
   byte[] descent() throws IOException {
+    return JSON.writeValueAsBytes(describe());
+  }
+
+  private ObjectNode describe() {
     LineageIdentity identity =
         list == null ? backup.identity() : backup.identity().plus(list.lineage());
     ObjectNode body = JSON.createObjectNode().put("collection", backup.collection());
     identity.marks().forEach(body.putArray("lineage")::add);
-    return JSON.writeValueAsBytes(body.put("copy_of", copyOf).put("separate", separate));
+    return body.put("copy_of", copyOf).put("separate", separate);
   }
 
   /** Fails unless the cluster could bind the session's index, which need not exist. */
   void requirePlaceIn(Session session) throws IOException, InterruptedException {
     String target = session.path() + "/_restore?dry_run=true&backup=" + backup.fingerprint();
     session.insist(Request.write("PUT", target, descent()));
+  }
+
+  /** Fails if one of these would remove a document of an index that the restored one joins. */
+  void requireHarmless(Session session, List<Write> takedowns)
+      throws IOException, InterruptedException {
+    String target = session.path() + "/_restore/check?backup=" + backup.fingerprint();
+    for (List<Write> some :
+        takedowns.stream().gather(Gatherers.windowFixed(IDS_PER_CHECK)).toList()) {
+      ObjectNode body = describe();
+      some.stream().map(Write::id).forEach(body.putArray("takedowns")::add);
+      session.insist(Request.write("POST", target, JSON.writeValueAsBytes(body)));
+    }
   }
 
   /** The command of another part, or an earlier try of this request, may just have created it. */

@@ -199,7 +199,9 @@ final class TakedownRun {
           client
               .send(
                   RestoreRequests.bundleRequest(
-                      client.collectionPath(), "", new Bundle(takedowns, true)))
+                      client.collectionPath(),
+                      RestoreRequests.IN_RELATIVES,
+                      new Bundle(takedowns, true)))
               .join();
       if (response.status() == BulkSender.TOO_LARGE && items.size() > 1) {
         BulkSender.halves(items).forEach(this::restore);

@@ -79,6 +79,15 @@ public final class RestorePlacement {
         .toList();
   }
 
+  /** Their collections, but for those that the operator has said have the backup's documents. */
+  public List<CollectionEntry> onlyImplied() {
+    Integer vouched = backup.copyOf().isEmpty() ? null : (Integer) theLineageNamed(backup.copyOf());
+    return lineages.stream()
+        .filter(lineage -> !lineage.equals(vouched))
+        .flatMap(lineage -> catalog.membersOf(lineage).stream())
+        .toList();
+  }
+
   /** The marks that they gain. */
   LineageIdentity gained() {
     return gained;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import quillstone.api.document.Receipt;
 import quillstone.api.document.Timeouts;
@@ -71,10 +72,12 @@ public final class RestoreApi {
         Route.of("PUT", "/{index}/_restore", Access.ADMIN, this::beginOrCheck)
             .taking("backup parts restored_from list_as_of takedowns_in_place dry_run")
             .taking(SameIndex.PARAMETERS),
+        Route.of("POST", "/{index}/_restore/check", Access.ADMIN, this::checkTakedowns)
+            .taking("backup"),
         Route.of("GET", "/{index}/_restore", Access.ADMIN, on(this::listUnbound))
             .taking(Paging.PARAMETERS),
         Route.of("POST", "/{index}/_restore", Access.ADMIN, on(this::restore))
-            .taking("timeout backup part bundle more other_mapping verified")
+            .taking("timeout backup part bundle more other_mapping verified in_relatives")
             .taking(SameIndex.PARAMETERS)
             .in(Lane.BULKS)
             .withBodyUpTo(BUNDLE_BYTES),
@@ -120,15 +123,33 @@ public final class RestoreApi {
     if (!url.flag("dry_run", false)) {
       return onConfirmed(this::begin).handle(request);
     }
-    String name = Names.requireIndexName(url.required("index"));
+    return tryOut(
+        request,
+        target -> binding.check(target, url.required("backup"), descentIn(request, target)));
+  }
+
+  private CompletableFuture<Response> checkTakedowns(Request request) {
+    return tryOut(
+        request,
+        target -> {
+          Options body = Options.parse("restore", request.body());
+          List<String> ids = body.texts("takedowns").stream().map(Names::requireId).toList();
+          return binding.checkTakedowns(
+              target, request.parameters().required("backup"), descentIn(body, target), ids);
+        });
+  }
+
+  /** The check gets the name of the request's index, which need not exist. */
+  private CompletableFuture<Response> tryOut(
+      Request request, Function<String, CompletableFuture<?>> check) {
+    String name = Names.requireIndexName(request.parameters().required("index"));
     return indices.withLatest(
         names -> {
           boolean isNew =
               IndexNames.permits(request.caller(), name)
                   && !names.catalog().byName().containsKey(name);
-          String target = isNew ? name : names.toExport(name, request.caller()).name();
-          return binding
-              .check(target, url.required("backup"), descentIn(request, target))
+          return check
+              .apply(isNew ? name : names.toExport(name, request.caller()).name())
               .thenApply(_ -> Response.acknowledged())
               .exceptionally(ControlFailures::explain);
         });
@@ -143,7 +164,10 @@ public final class RestoreApi {
               .plus(LineageIdentity.ofSomeIndexOf(url.list("restored_from")));
       return new BackupDescent(known, target, target, false);
     }
-    Options body = Options.parse("restore", request.body());
+    return descentIn(Options.parse("restore", request.body()), target);
+  }
+
+  private static BackupDescent descentIn(Options body, String target) {
     BackupDescent descent;
     try {
       descent =
@@ -215,9 +239,7 @@ public final class RestoreApi {
   /** It answers 200 only once every write is settled. */
   private CompletableFuture<Response> restore(Request request, Index index) {
     Parameters url = request.parameters();
-    RestoreProgress progress = progressOf(index);
-    Documents documents = index.documents();
-    if (!progress.known().running()) {
+    if (!progressOf(index).known().running()) {
       throw ApiException.badRequest(Ledger.NOT_RESTORING);
     }
     boolean sameMapping = !url.flag("other_mapping", false);
@@ -227,6 +249,22 @@ public final class RestoreApi {
             request.body(),
             put -> puts.checkRestored(put, sameMapping),
             url.flag("verified", false));
+    List<String> unvouched =
+        url.flag("in_relatives", false)
+            ? List.of()
+            : bundle.writes().stream()
+                .filter(write -> write.action() == Action.TAKEDOWN)
+                .map(Write::id)
+                .toList();
+    return binding
+        .checkTakedowns(index.entry(), unvouched)
+        .thenCompose(_ -> write(request, index, bundle))
+        .exceptionally(ControlFailures::explain);
+  }
+
+  private CompletableFuture<Response> write(Request request, Index index, Bundle bundle) {
+    Parameters url = request.parameters();
+    Documents documents = index.documents();
     WriteTerms terms =
         WriteTerms.within(Timeouts.remainingNanos(request, bundle.writes().size()))
             .onBehalfOf(request.sender());
@@ -238,12 +276,11 @@ public final class RestoreApi {
             url.required("backup"),
             number(url, "part", 0, ShardSet.MAX_SHARDS - 1),
             number(url, "bundle", 0, Integer.MAX_VALUE - 1));
-    var writer = new BundleWriter(documents, progress);
+    var writer = new BundleWriter(documents, progressOf(index));
     return (url.flag("more", false)
             ? writer.writePiece(place, bundle, terms)
             : writer.write(place, bundle, terms))
-        .thenApply(RestoreApi::respond)
-        .exceptionally(ControlFailures::explain);
+        .thenApply(RestoreApi::respond);
   }
 
   private static int number(Parameters url, String name, int min, int max) {

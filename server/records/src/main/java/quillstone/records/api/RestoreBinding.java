@@ -52,6 +52,32 @@ public record RestoreBinding(ControlClient controllers, CollectionAdmin admin, J
             });
   }
 
+  /** Fails if these takedowns of the backup or its list would remove a document of a relative. */
+  CompletableFuture<?> checkTakedowns(
+      String target, String backup, BackupDescent descent, List<String> ids) {
+    ClusterState state = controllers.state();
+    if (state.featureVersion() < FeatureVersion.PROVENANCE) {
+      return completedFuture(ids);
+    }
+    return completedFuture(LineageIdentities.in(state))
+        .thenApply(identities -> new RestorePlacement(identities, target, backup, descent))
+        .thenCompose(placement -> requireSpared(placement.onlyImplied(), target, ids));
+  }
+
+  /** The same as they are written, to the lineage that the collection has by now. */
+  CompletableFuture<?> checkTakedowns(CollectionEntry target, List<String> ids) {
+    return requireSpared(
+        controllers.state().catalog().membersOf(target.lineage()), target.name(), ids);
+  }
+
+  private CompletableFuture<?> requireSpared(
+      List<CollectionEntry> members, String target, List<String> ids) {
+    return joins.requireHarmlessTakedowns(
+        controllers.state().catalog(),
+        members.stream().filter(each -> !each.name().equals(target)).toList(),
+        ids);
+  }
+
   /** Completes once the collection has the takedowns of all that it has joined. */
   CompletableFuture<Restore> bind(
       CollectionEntry target,

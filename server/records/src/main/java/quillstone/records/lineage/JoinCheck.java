@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.Restoration;
@@ -65,6 +66,24 @@ public record JoinCheck(CollectionService.Means means) {
     return steps;
   }
 
+  /**
+   * The same for takedowns that a restore brings to these collections. One that their lineage has
+   * already, even half done, does no further harm.
+   */
+  public CompletableFuture<@Nullable Void> requireHarmlessTakedowns(
+      CollectionCatalog catalog, List<CollectionEntry> exposed, List<String> takenDown) {
+    CompletableFuture<@Nullable Void> steps = completedFuture(null);
+    for (CollectionEntry holder : exposed) {
+      if (holder.isListed() && holder.isOpen()) {
+        for (List<String> ids :
+            takenDown.stream().gather(Gatherers.windowFixed(IDS_PER_READ)).toList()) {
+          steps = steps.thenCompose(_ -> requireNoNewLoss(ids, holder, catalog));
+        }
+      }
+    }
+    return steps;
+  }
+
   /** A new collection joins the lineages that its name, its aliases and its predecessor had. */
   CompletableFuture<@Nullable Void> requireHarmlessCreation(
       CollectionCatalog catalog, String name, CollectionAdmin.Purpose purpose) {
@@ -115,31 +134,84 @@ public record JoinCheck(CollectionService.Means means) {
       CollectionEntry source,
       CollectionEntry holder,
       BiPredicate<CollectionEntry, Version> isCopy) {
-    Restoration restoration = means.controllers().state().restorationOf(holder.id());
-    boolean filling = restoration.running() && restoration.restore() != null;
+    return atRiskIn(holder, ids)
+        .thenAccept(
+            found -> {
+              for (Change held : found) {
+                if (held.action() != Action.PUT || !isCopy.test(holder, held.version())) {
+                  throw new IllegalArgumentException(
+                      "this would join two lineages, and take down %s for good, since that id is taken down in %s. If an id means the same in both, join them first, with POST /A,B/_lineage. If they are unrelated, add ?lineage=separate, or to a restore --lineage separate"
+                          .formatted(describe(held, holder), describe(source)));
+                }
+              }
+            });
+  }
+
+  private CompletableFuture<@Nullable Void> requireNoNewLoss(
+      List<String> ids, CollectionEntry holder, CollectionCatalog catalog) {
+    CompletableFuture<List<Change>> atRisk = atRiskIn(holder, ids);
+    for (CollectionEntry relative : catalog.membersOf(holder.lineage())) {
+      atRisk = atRisk.thenCompose(some -> notTakenDownIn(relative, some));
+    }
+    return atRisk.thenAccept(
+        some -> {
+          if (!some.isEmpty()) {
+            throw new IllegalArgumentException(
+                "this would take down %s for good, since the backup or its list has taken that id down, and the restored index shares its takedowns. If they are to hold there too, add --copy-of %s. If not, as after a drill, restore into a new index with --lineage separate"
+                    .formatted(describe(some.getFirst(), holder), holder.name()));
+          }
+        });
+  }
+
+  private CompletableFuture<List<Change>> notTakenDownIn(
+      CollectionEntry member, List<Change> some) {
+    return read(some.stream().map(held -> held.key().id()).toList(), member)
+        .thenApply(
+            theirs ->
+                IntStream.range(0, some.size())
+                    .filter(i -> !theirs.get(i).version().takenDown())
+                    .mapToObj(some::get)
+                    .toList());
+  }
+
+  private CompletableFuture<List<Change>> read(List<String> ids, CollectionEntry holder) {
+    if (ids.isEmpty()) {
+      return completedFuture(List.of());
+    }
     return means
         .documents()
         .apply(holder)
         .getWithoutSources(ids, READ_NANOS)
-        .thenAccept(
-            outcomes -> {
-              for (Outcome outcome : outcomes) {
-                if (!(outcome instanceof Outcome.Found(Change held))) {
-                  throw unreadable(holder);
-                }
-                if (held.action() == Action.PUT
-                    ? !isCopy.test(holder, held.version())
-                    : filling && !held.version().takenDown()) {
-                  throw new IllegalArgumentException(
-                      "this would join two lineages, and take down the document [%s] %s [%s] for good, since that id is taken down in %s. If an id means the same in both, join them first, with POST /A,B/_lineage. If they are unrelated, add ?lineage=separate, or to a restore --lineage separate"
-                          .formatted(
-                              held.key().id(),
-                              held.action() == Action.PUT ? "of" : "that a restore may bring to",
-                              holder.name(),
-                              describe(source)));
-                }
-              }
-            });
+        .thenApply(outcomes -> outcomes.stream().map(each -> foundIn(each, holder)).toList());
+  }
+
+  private static Change foundIn(Outcome outcome, CollectionEntry holder) {
+    if (outcome instanceof Outcome.Found(Change held)) {
+      return held;
+    }
+    throw unreadable(holder);
+  }
+
+  /** What it has of those ids that have a document, or may yet get one from its restore. */
+  private CompletableFuture<List<Change>> atRiskIn(CollectionEntry holder, List<String> ids) {
+    Restoration restoration = means.controllers().state().restorationOf(holder.id());
+    boolean filling = restoration.running() && restoration.restore() != null;
+    return read(ids, holder)
+        .thenApply(
+            found ->
+                found.stream()
+                    .filter(
+                        held ->
+                            held.action() == Action.PUT || (filling && !held.version().takenDown()))
+                    .toList());
+  }
+
+  private static String describe(Change held, CollectionEntry holder) {
+    return "the document [%s] %s [%s]"
+        .formatted(
+            held.key().id(),
+            held.action() == Action.PUT ? "of" : "that a restore may bring to",
+            holder.name());
   }
 
   private static ApiException unreadable(CollectionEntry member) {

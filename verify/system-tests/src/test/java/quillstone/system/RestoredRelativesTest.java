@@ -1,0 +1,135 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.system.harness.Program.quillstone;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.api.document.Receipt;
+import quillstone.records.backup.Bundle;
+import quillstone.system.harness.JsonCalls;
+import quillstone.system.harness.Program;
+import quillstone.system.harness.RunningCluster;
+
+/** What a restore into a running cluster does to the indices and clients that are there. */
+class RestoredRelativesTest {
+  private static final String NO_LIST = "--no-takedowns-since-backup";
+
+  @TempDir static Path folder;
+
+  @SuppressWarnings("NullAway.Init")
+  private static RunningCluster cluster;
+
+  private final JsonCalls calls = new JsonCalls(cluster.http("n1"));
+
+  @BeforeAll
+  static void start() {
+    cluster = new RunningCluster(folder.resolve("real"), 3, 1);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aDrillsTakedownsRemoveNoRealDocumentWithoutTheOperatorsWord() throws IOException {
+    fill("dockets");
+    Path real = backUp(cluster, "dockets", "of-dockets");
+    Path list = folder.resolve("drill.ndjson");
+    Path before;
+    Path after;
+    try (var drill = new RunningCluster(folder.resolve("drill"), 3, 1)) {
+      run("restore", drill, "practice", real, NO_LIST).expectSuccess();
+      before = backUp(drill, "practice", "before");
+      run("takedown", drill, "practice", "1").expectSuccess();
+      after = backUp(drill, "practice", "after");
+      run("receipts", drill, "practice", "--out", list).expectSuccess();
+    }
+
+    for (Program.Result refused :
+        List.of(
+            run("restore", cluster, "scratch", before, "--takedowns", list),
+            run("restore", cluster, "scratch", after, NO_LIST),
+            run("restore", cluster, "scratch", after, NO_LIST, "--copy-of=archive"))) {
+      assertThat(refused.exitCode()).isEqualTo(1);
+      assertThat(refused.output()).contains("[1]", "--copy-of dockets", "--lineage separate");
+    }
+    assertThat(calls.http().get("/scratch").status()).isEqualTo(404);
+    run("restore", cluster, "apart", after, NO_LIST, "--lineage=separate").expectSuccess();
+    assertThat(calls.ids("apart", "")).containsExactly("2");
+    assertThat(calls.ids("dockets", "")).containsExactlyInAnyOrder("1", "2");
+
+    run("restore", cluster, "scratch", after, NO_LIST, "--copy-of=dockets").expectSuccess();
+    assertThat(calls.ids("dockets", "")).containsExactly("2");
+  }
+
+  @Test
+  void aBundleThatNobodyHasCheckedRemovesNoRelativesDocument() throws Exception {
+    fill("briefs");
+    calls.ok("PUT /briefs-copy?restoring=true&succeeds=briefs", "");
+    var takedown = new Receipt(Instant.EPOCH, "A drill", "", null).takedown("1");
+    var request =
+        HttpRequest.newBuilder(URI.create(calls.http().url() + "/briefs-copy/_restore"))
+            .POST(
+                HttpRequest.BodyPublishers.ofByteArray(
+                    new Bundle(List.of(takedown), true).encode()));
+    try (var client = HttpClient.newHttpClient()) {
+      assertThat(client.send(request.build(), HttpResponse.BodyHandlers.ofString()).body())
+          .contains("--copy-of briefs");
+    }
+    assertThat(calls.ids("briefs", "")).containsExactlyInAnyOrder("1", "2");
+    calls.ok("DELETE /briefs-copy", "");
+  }
+
+  @Test
+  void aNodeThatIsCutOffGivesABackupNoMapping() throws IOException {
+    fill("orders");
+    var cut = cluster.http("n3");
+    new JsonCalls(cut).ids("orders", "");
+    cut.send(
+        "POST",
+        "/_faults",
+        JsonCalls.json("{'kind':'cut','direction':'both','peers':['n1','n2']}"));
+    try {
+      calls.ok("PUT /orders/_mapping", "{'properties':{'status':{'type':'keyword'}}}");
+      assertThat(cut.get("/orders/_backup/origin").status()).isEqualTo(503);
+    } finally {
+      cut.send("DELETE", "/_faults", "");
+    }
+    cluster.awaitGreen("n3");
+    assertThat(Files.readString(backUp(cluster, "orders", "of-orders").resolve("mapping.json")))
+        .contains("status");
+  }
+
+  private void fill(String index) {
+    calls.ok("PUT /" + index, "");
+    calls.ok("PUT /" + index + "/_doc/1", "{}");
+    calls.ok("PUT /" + index + "/_doc/2", "{}");
+  }
+
+  private static Path backUp(RunningCluster from, String index, String name) {
+    run("backup", from, index, folder.resolve(name)).expectSuccess();
+    return folder.resolve(name);
+  }
+
+  private static Program.Result run(
+      String command, RunningCluster on, String index, Object... rest) {
+    return quillstone(
+        Stream.concat(
+                Stream.of(command, "--dir", on.folder(), "--collection", index), Stream.of(rest))
+            .toArray());
+  }
+}
