@@ -21,8 +21,12 @@ Once the kept files fill every gap, up to the last report, the copy counts as re
 
 **Power failures.** A log with a damaged end passed none of it on either, though the same log beside undamaged segments counts as merely restarted. Now both do, unless it ends before its last report.
 
+**Crashes just after the loss.** A node told the controllers of a loss while it was still writing it to its log. After a crash between the two, neither knew that the seat had relied on the copy. Now the log comes first (`ShardReconciler`), so the controllers hear one fsync later.
+`PassingDamageTest.evenIfEachCrashedBeforeItsLogHadTheLoss` shows it. That test expected 40 documents and wrote none, so it could not have passed. It now writes them.
+
 **Still open.** It still takes an override, which loses nothing, if each node has a second fault too: a second start that finds its new log unreadable,
-or a crash within the moment between a loss and its record. `PassingDamageTest.evenIfEachCrashedBeforeItsLogHadTheLoss` shows the last.
+or a start that is the first to find the loss, and crashes between its `Boot` command and its first frame. `PassingDamageTest.evenIfEachFoundTheLossAtAStartAndCrashedInIt` shows the last.
+A frame needs a boot number, so there the log cannot come first. Going by the log's word that the shard had recovered was rejected: a slightly old disk that follows an empty one says the same.
 
 **A test's fake was wrong.** The store in `PassingDamageTest` called a shard undiminished though it had been created empty, which the real one never does. `aCopyThatWasNeverCompleteGainsNothingByComingBackWhole` passed only because a restart forgot everything.
 The fake now follows the real store, and `norDoesOneThatItsStoreCannotKnowToBeOld` asks the same of a store that does vouch for its shards.

@@ -368,13 +368,34 @@ class PassingDamageTest {
   }
 
   @Test
-  @KnownBug("a-minute-of-read-errors-leaves-every-shard-waiting-for-an-override")
   void evenIfEachCrashedBeforeItsLogHadTheLoss() {
+    trio.mustWrite(Trio.puts("d", DOCUMENTS));
     NODES.forEach(node -> trio.drive(node).setStalled(true));
     damage.values().forEach(Damage::strike);
     trio.world.runFor(SECONDS);
     NODES.forEach(node -> trio.machine(node).crash());
     NODES.forEach(node -> trio.drive(node).setStalled(false));
+    NODES.forEach(this::start);
+    assertNoneServes();
+
+    damage.values().forEach(Damage::pass);
+
+    assertAllRecover();
+  }
+
+  @Test
+  @KnownBug("a-minute-of-read-errors-leaves-every-shard-waiting-for-an-override")
+  void evenIfEachFoundTheLossAtAStartAndCrashedInIt() {
+    trio.mustWrite(Trio.puts("d", DOCUMENTS));
+    NODES.forEach(node -> trio.machine(node).crash());
+    for (NodeId node : NODES) {
+      damage.get(node).onLoss = _ -> {};
+      damage.get(node).strike();
+      long boots = trio.controllers.count(ShardCommand.Boot.class);
+      start(node);
+      trio.await("it boots", () -> trio.controllers.count(ShardCommand.Boot.class) > boots);
+      trio.machine(node).crash();
+    }
     NODES.forEach(this::start);
     assertNoneServes();
 

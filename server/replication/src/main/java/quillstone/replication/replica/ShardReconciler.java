@@ -18,6 +18,12 @@ final class ShardReconciler {
   /** The revision that was known when a shard was last found corrupt. */
   private long revisionAtLoss;
 
+  /**
+   * The losses that the log does not have yet. The controllers hear of none before it does. Once
+   * they have, only the log can tell a later start that the seat had relied on the copy.
+   */
+  private int unloggedLosses;
+
   private boolean busy;
 
   ShardReconciler(ReplicaContext local, Runnable onChange) {
@@ -36,7 +42,8 @@ final class ShardReconciler {
       local.lostCopies.note(
           lastHeld.minus(held).intersect(NodeSeats.reliedOn(local.placement.groups(), local.self)),
           ofLost.vouchedAt(local.self, local.intake.durable()));
-      local.intake.recordKnowledge(() -> {});
+      unloggedLosses++;
+      local.intake.recordKnowledge(this::lossLogged);
     }
     lastHeld = held;
     NodeSeats seating = local.seating();
@@ -56,7 +63,7 @@ final class ShardReconciler {
       ShardSet absent = group.shards().minus(held);
       if (absent.isEmpty() || mayStartEmpty(group)) {
         missing = missing.union(absent);
-      } else {
+      } else if (unloggedLosses == 0) {
         busy = true;
         local.submit(new ShardCommand.Lost(local.self, group.view(), absent), _ -> done());
         return;
@@ -134,6 +141,11 @@ final class ShardReconciler {
                   }
                   done();
                 }));
+  }
+
+  private void lossLogged() {
+    unloggedLosses--;
+    onChange.run();
   }
 
   private void done() {
