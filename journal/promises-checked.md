@@ -39,7 +39,7 @@ Names in capitals are [the checker's](../docs/internals/checker.md). *New* marks
 | 4 | [Deleting an index while a node is away holds up every receipt.](bugs/deleting-an-index-while-a-node-is-away-holds-up-every-receipt.md) | Seed 105 | Open |
 | 5 | Such a coordinator said that a deleted index already exists. | Seed 109 | Fixed in `783aeed5` |
 | 6 | A write with an external version can get 500 with one node down, while indices are created and deleted every few milliseconds. | [The simulation](#the-simulation) | Open |
-| 7 | After `override accept-loss`, a replica can stay at "recovered, and waiting to record it". The other two serve. | [The simulation](#the-simulation) | Open |
+| 7 | After `override accept-loss`, a replica can stay at "recovered, and waiting to record it". The other two serve. | [The simulation](#the-simulation) | [Fixed](bugs/a-replica-stays-stuck-after-accept-loss.md) |
 | 8 | [On full cores, erasure stays overdue](#erasure-that-stays-overdue) and health yellow. | Seeds 42, 106 and 120 | Open |
 
 No check of the main index's reads and writes failed in any run. Every wrong answer came from the layer that turns names into indices.
@@ -131,7 +131,7 @@ The five of collections are of `SERVICE_WITH_ONE_NODE_DOWN`: a write got an hone
 - In 5001671, 5004314, 5008391 and 5011082 it had an external version. In the two traces that we followed, its group changed view every few milliseconds, as other indices came and went and one node kept failing. Each view made the write claim its id again, until it ran out of doubts or of time. This is finding 6.
 - In 5004605, one-way cuts had severed the controllers' leader in both directions. The model of Raft deposes only a leader that is stopped or *isolated*, so nobody could record a mark. That is a fault of the model, and is not mended.
 
-The two of overrides, 5009387 and 5009467, are of `PROGRESS_AFTER_HEALING`, and are finding 7. In each, a replica that an override had left out reported `Predates`, and then never sent `Recovered` for some of its shards in the 30 s that remained. `Recovery` was `finishing`, so either its discard of a superseded copy or its `recordKnowledge` never led on. We did not find out which.
+The two of overrides, 5009387 and 5009467, are of `PROGRESS_AFTER_HEALING`, and are finding 7. In each, a replica that an override had left out reported `Predates`, and then never sent `Recovered` for some of its shards in the 30 s that remained. `Recovery` was `finishing`, so either its discard of a superseded copy or its `recordKnowledge` never led on. [It was the discard.](bugs/a-replica-stays-stuck-after-accept-loss.md)
 
 ### A second reading of the oracle
 

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import quillstone.control.Controllers;
 import quillstone.control.log.Position;
+import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardLedger;
 import quillstone.control.shards.ShardLifecycle;
@@ -45,6 +46,7 @@ final class FakeControllers implements Controllers {
   private Release release = Release.THIS;
   private boolean down;
   private long delayNanos = MILLIS;
+  private long declarationNanos;
 
   FakeControllers(World world, List<NodeId> members, ShardSet shards) {
     this.world = world;
@@ -82,6 +84,17 @@ final class FakeControllers implements Controllers {
   void drop(ShardSet shards) {
     ledger = ShardLifecycle.drop(ledger, shards);
     watchers.forEach(Runnable::run);
+  }
+
+  /** Gives what goes back to the present state, as the accepted loss of all later entries does. */
+  Runnable lossFromHere() {
+    ShardLedger kept = ledger;
+    return () -> ledger = kept.afterLostEntries(new Groups(1L << 40, kept.groups().list()));
+  }
+
+  /** Holds up each node's word of the copies that it has started with. */
+  void delayDeclarations(long nanos) {
+    declarationNanos = nanos;
   }
 
   Receipt apply(ShardCommand command) {
@@ -128,7 +141,13 @@ final class FakeControllers implements Controllers {
 
   @Override
   public CompletableFuture<Receipt> submit(ShardCommand command, long timeoutNanos) {
-    return answer(() -> apply(command), timeoutNanos);
+    var sent = new CompletableFuture<Void>();
+    if (command instanceof ShardCommand.Predates && declarationNanos > 0) {
+      world.after(declarationNanos, () -> sent.complete(null));
+    } else {
+      sent.complete(null);
+    }
+    return sent.thenCompose(_ -> answer(() -> apply(command), timeoutNanos));
   }
 
   private ShardCommand asLogged(ShardCommand command) {

@@ -87,6 +87,9 @@ final class Recovery implements Duty {
     if (finishing) {
       return "recovered, and waiting to record it";
     }
+    if (isDiscarding()) {
+      return "waiting to drop the copy from an earlier disk";
+    }
     List<NodeId> silent =
         sources().stream().filter(node -> !recoveryProof.hasCopied(node)).toList();
     NodeId source = copying.source();
@@ -108,7 +111,7 @@ final class Recovery implements Duty {
   }
 
   private void proceed() {
-    if (closed || finishing || copying.source() != null) {
+    if (closed || finishing || isDiscarding() || copying.source() != null) {
       return;
     }
     if (finishBy(recoveryProof)) {
@@ -177,15 +180,21 @@ final class Recovery implements Duty {
             .union(given.recoveredAmong(local.lostCopies.regained(), group, cursors));
     ShardSet superseded = ready.intersect(local.supersededCopies.shards());
     if (!superseded.isEmpty()) {
-      // That ends this duty, and the next starts from nothing.
-      finishing = true;
       local.supersededCopies.discard(superseded);
     } else if (!ready.isEmpty()) {
       finishing = true;
       local.holdings.markRecovered(ready);
       local.intake.recordKnowledge(() -> announce(ready));
     }
-    return finishing;
+    return !ready.isEmpty();
+  }
+
+  /**
+   * The drop ends this duty, and the next starts from nothing. If an override calls it off, this
+   * one must go on.
+   */
+  private boolean isDiscarding() {
+    return local.supersededCopies.isDiscardingAnyOf(scope.shards());
   }
 
   /** The outcome changes the group, which ends this duty. */

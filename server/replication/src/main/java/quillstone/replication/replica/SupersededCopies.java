@@ -55,14 +55,19 @@ final class SupersededCopies {
     return noted.isEmpty() ? noted : noted.minus(local.overridden());
   }
 
-  /** Has the copies dropped. */
+  /** Has the copies dropped, unless an override leaves them out first. */
   void discard(ShardSet shards) {
     discarded = discarded.union(shards);
     local.loop.execute(onDiscard);
   }
 
+  boolean isDiscardingAnyOf(ShardSet shards) {
+    return discarded.intersect(shards()).intersects(shards);
+  }
+
+  /** Those that may be dropped now. An accepted loss leaves a copy out only once it is declared. */
   ShardSet discarded() {
-    return discarded;
+    return local.earlierOverrides.isOnRecord() ? discarded.intersect(shards()) : ShardSet.EMPTY;
   }
 
   /** Completes once no start can replay their changes into the copies that take their place. */
