@@ -151,7 +151,7 @@ or waited out a read whose view had ended. Both are fixed. A fifth showed that t
 A second reader found that oracle too lenient: a write could be acknowledged as replaced by an earlier one that a reader had stored again, so a lost delete would have passed.
 It now goes by the order of the calls too (`ReplacedWritesTest`). 3,000 `CONDITIONS` seeds, 2,000 of `SMALL` and 1,500 of `OVERRIDE` pass with that.
 
-Another mutant let a condition's 409 rest on a version that was settled but not decided. It survived 10,000 seeds, and we found no history that tells the two apart. The rule stays, and that mutant was not kept.
+Another mutant let a condition's 409 rest on a version that was settled but not decided. It survived 10,000 seeds. [A scripted history](loosened-tests.md) now tells the two apart.
 
 Seconds in the third round beside OpenSearch 3.9.0, by turns, each with three nodes on two cores of a busy machine:
 

@@ -117,6 +117,28 @@ class BallotRulesTest {
   }
 
   @Test
+  void aVersionThatA409SaidWasReplacedDoesNotComeBack() {
+    Condition unchanged = putAndRead();
+    Write noop = Write.keeping(script.get());
+    Write update = script.put().onCondition(unchanged);
+    Fabric.Rule noCopies = script.strandOn(A, update);
+    Fabric.Rule withoutA = fabric.drop(any(Request.ReadVersions.class).and(to(A)));
+    Fabric.Rule onlyToC = fabric.drop(carrying(noop).and(to(A, B)));
+    script.send(noop);
+    assertThat(onlyToC.count()).as("C has the old version under a higher ballot").isPositive();
+    script.crash(C);
+    List.of(noCopies, withoutA, onlyToC).forEach(Fabric.Rule::lift);
+    assertThat(script.send(script.put().onCondition(unchanged)))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            no -> assertThat(no.reason()).isEqualTo(Outcome.Reason.VERSION_CONFLICT));
+
+    script.healAndRecover();
+
+    assertThat(script.get().body()).isEqualTo(update.body());
+  }
+
+  @Test
   void aRivalWhosePromisesAreForgottenIsNotSentInTheNewView() {
     Condition unchanged = putAndRead();
     Write shown = script.put().onCondition(unchanged);

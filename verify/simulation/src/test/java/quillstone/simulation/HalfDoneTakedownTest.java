@@ -159,6 +159,26 @@ class HalfDoneTakedownTest {
     assertThat(listings).hasValue(0);
   }
 
+  @Test
+  void aJoinIsNotDoneWhileATakedownCouldStillMissAMember() {
+    create("old");
+    create("new");
+    Documents unaware = service(X).documentsOf(entry("old"));
+    script.fabric.drop(Script.sentBy(Script.K).and(Script.to(Y).negate()));
+    List<Integer> both = List.of(entry("old").id(), entry("new").id());
+    boolean joined = script.world.await(service(Y).join(both, TERMS));
+    script.fabric.drop(HalfDoneTakedownTest::isListing);
+
+    assertThat(script.world.await(unaware.write(List.of(script.takedown()), 2 * SECONDS)))
+        .hasOnlyElementsOfType(Outcome.Written.class);
+    assertThat(isServedBy("new")).as("its coordinator has not heard of the join").isTrue();
+    assertThat(joined).isFalse();
+
+    script.fabric.heal();
+    script.await(() -> service(Y).catalog().unsettled().isEmpty());
+    assertThat(isServedBy("new")).isFalse();
+  }
+
   private Fabric.Rule leaveHalfDone() {
     create("old", "new");
     var name = new Alias.Add(entry("old").id(), "current", "", null);
