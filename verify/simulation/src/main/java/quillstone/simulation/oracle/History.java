@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
@@ -186,8 +187,8 @@ final class History {
     Write write = attempt.write;
     Version version = written.head().version();
     Version before = attempt.floorAtStart;
-    boolean conflicts =
-        visibleFrom(before).stream().allMatch(seen -> !Succession.mayFollow(write, seen.head()));
+    List<Change> bases = searchableFrom(before, attempt.started);
+    boolean conflicts = bases.stream().allMatch(seen -> !Succession.mayFollow(write, seen.head()));
     if (write.action() != Action.TAKEDOWN && (conflicts || !version.isAbove(before))) {
       throw WRITES_KEEP_THEIR_ORDER.broken(attempt + " began after " + before + " was safe");
     }
@@ -206,8 +207,7 @@ final class History {
       note(new Change(key, version, write.body()));
     }
     if (attempts.stream().noneMatch(earlier -> earlier.isMergedInto(attempt))
-        && visibleFrom(before).stream()
-            .noneMatch(seen -> seen.head().live() == written.wasLive())) {
+        && bases.stream().noneMatch(seen -> seen.head().live() == written.wasLive())) {
       throw LINEARIZABLE_GET.broken(attempt + " is wrong about what it replaced: " + before);
     }
     raiseFloor(version, attempt.started);
@@ -220,16 +220,13 @@ final class History {
     checkSuccession();
   }
 
-  /**
-   * A write that is acknowledged as replaced already needs another that could follow it. Plain
-   * writes with one clock overlap, so either may follow the other.
-   */
+  /** A write that is acknowledged as replaced already needs another that could follow it. */
   private Version leastThatMayReplace(Attempt attempt, Head own) {
-    boolean tied =
-        versions.headMap(own.version()).keySet().stream()
-            .anyMatch(v -> !v.hasBallot() && v.stamp().compareRounds(own.version().stamp()) == 0);
+    List<Head> bases = Stream.concat(Stream.of(own), tiedSuccessors(attempt, own)).toList();
     Predicate<Attempt> mayFollow =
-        other -> tied || !other.write.isExclusive() || Succession.mayFollow(other.write, own);
+        other ->
+            !other.write.isExclusive()
+                || bases.stream().anyMatch(base -> Succession.mayFollow(other.write, base));
     return versions.tailMap(own.version(), false).values().stream()
         .filter(later -> !isSameWrite(own.version(), later.version()))
         .filter(later -> !isEarlierYetAbove(later, attempt, own.version()))
@@ -237,6 +234,19 @@ final class History {
         .map(Change::version)
         .findFirst()
         .orElseThrow(() -> ACKNOWLEDGED_WRITES_SURVIVE.broken("nothing has replaced " + attempt));
+  }
+
+  /** Plain writes that overlap may get one clock, and then the lower may count as the later. */
+  private Stream<Head> tiedSuccessors(Attempt attempt, Head own) {
+    Version version = own.version();
+    return versions.headMap(version).values().stream()
+        .filter(lower -> !lower.version().hasBallot())
+        .filter(lower -> lower.version().stamp().compareRounds(version.stamp()) == 0)
+        .filter(
+            lower ->
+                authorsOf(lower).stream()
+                    .anyMatch(author -> !author.mustStayBelow(lower.version(), attempt, version)))
+        .map(Change::head);
   }
 
   /** An override gives up writes, so that others may follow the same version. */
@@ -261,7 +271,8 @@ final class History {
     if (write.restored() && write.externalVersion() == 0) {
       vouchFor(attempt, v -> !v.equals(Version.NONE));
     } else if (write.isConditional()) {
-      vouchFor(attempt, forbids.and(v -> !attempt.floorAtStart.isAbove(v)));
+      List<Change> causes = searchableFrom(attempt.floorAtStart, attempt.started);
+      vouchFor(attempt, forbids.and(v -> causes.contains(versions.get(v))));
       succession.refused(attempt);
     } else {
       vouchFor(attempt, forbids);

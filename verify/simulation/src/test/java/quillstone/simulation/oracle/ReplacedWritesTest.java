@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quillstone.model.document.Change;
+import quillstone.model.document.Condition;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Stamp;
@@ -60,15 +62,42 @@ class ReplacedWritesTest {
     assertThat(history.searchableFrom(history.floor(), moment)).doesNotContain(storedAgain);
   }
 
+  @Test
+  void norMayA409RestOnIt() {
+    deleteBeside(changeAt(3, ""));
+    Attempt creation = begin(changeAt(5, "{}"), new Condition.Absent());
+    creation.end(++moment, new Outcome.Refused(Outcome.Reason.VERSION_CONFLICT, "it exists"));
+
+    assertThatThrownBy(() -> history.judge(creation)).hasMessageContaining("REFUSALS_ARE_TRUE");
+  }
+
+  @Test
+  void norMayAnUpdateBuildOnIt() {
+    deleteBesideAnotherPut();
+    Change change = changeAt(5, "{}");
+    Attempt update = begin(change, Condition.Unchanged.since(put.version()));
+    update.end(++moment, new Outcome.Written(change.head(), true, new byte[0], false));
+
+    assertThatThrownBy(() -> history.judge(update)).hasMessageContaining("WRITES_KEEP_THEIR_ORDER");
+  }
+
   private void deleteBesideAnotherPut() {
-    Change unanswered = changeAt(3, "{\"n\":2}");
+    deleteBeside(changeAt(3, "{\"n\":2}"));
+  }
+
+  private void deleteBeside(Change unanswered) {
     begin(unanswered);
     history.saw(unanswered);
     acknowledge(delete, /* replaced= */ true);
   }
 
   private Attempt begin(Change change) {
-    return history.begin(new Write(change.action(), KEY.id(), 0, change.body()), ++moment, 0);
+    return begin(change, null);
+  }
+
+  private Attempt begin(Change change, @Nullable Condition condition) {
+    var write = new Write(change.action(), KEY.id(), 0, change.body());
+    return history.begin(write.onCondition(condition), ++moment, 0);
   }
 
   private void acknowledge(Change change, boolean replaced) {
