@@ -38,7 +38,7 @@ Names in capitals are [the checker's](../docs/internals/checker.md). *New* marks
 | 3 | A coordinator that was cut from the controllers alone searched by an old alias or filter for as long as the cut lasted, and showed deleted and embargoed documents. | A script, after a sentence of the manual that contradicted the promises | Fixed in `b209006a` |
 | 4 | [Deleting an index while a node is away holds up every receipt.](bugs/deleting-an-index-while-a-node-is-away-holds-up-every-receipt.md) | Seed 105 | Open |
 | 5 | Such a coordinator said that a deleted index already exists. | Seed 109 | Fixed in `783aeed5` |
-| 6 | A write with an external version can get 500 with one node down, while indices are created and deleted every few milliseconds. | [The simulation](#the-simulation) | Open |
+| 6 | A write with an external version can get 500 with one node down, while indices are created and deleted every few milliseconds. | [The simulation](#the-simulation) | [Fixed](bugs/a-versioned-write-gets-500-when-views-interrupt-it.md) |
 | 7 | After `override accept-loss`, a replica can stay at "recovered, and waiting to record it". The other two serve. | [The simulation](#the-simulation) | [Fixed](bugs/a-replica-stays-stuck-after-accept-loss.md) |
 | 8 | [On full cores, erasure stays overdue](#erasure-that-stays-overdue) and health yellow. | Seeds 42, 106 and 120 | Open |
 

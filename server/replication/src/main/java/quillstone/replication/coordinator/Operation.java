@@ -97,11 +97,15 @@ final class Operation {
     return done;
   }
 
+  /**
+   * Busy or full replicas turn puts away at the version round, while a refusal is still certain.
+   * One that has been sent is past that, and so asks as a removal does.
+   */
   Intent intent() {
     if (last.write == null) {
       return Intent.READ;
     }
-    return last.write.action() == Action.PUT ? Intent.PUT : Intent.REMOVE;
+    return last.write.action() == Action.PUT && !exposed ? Intent.PUT : Intent.REMOVE;
   }
 
   int bodyBytes() {

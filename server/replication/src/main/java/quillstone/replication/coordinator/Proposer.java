@@ -95,8 +95,8 @@ final class Proposer {
   }
 
   /**
-   * The claim of a round that begins. A write that was sent tries its old ballot and a new one by
-   * turns.
+   * The claim of a round that begins. A write that was sent tries its old ballot, and a new one
+   * after each refusal of that.
    */
   @Nullable Claim nextClaim(int place, long view, long clock) {
     release();
@@ -108,7 +108,7 @@ final class Proposer {
       var ballot = new Stamp(view, clock + pauseNanos / TICK_NANOS, writeId);
       claim = new Claim(place, external, ballot, null, /* urgent= */ plain != null);
     }
-    renewsNext = !renewsNext;
+    renewsNext = true;
     return claim;
   }
 
@@ -120,7 +120,6 @@ final class Proposer {
     }
     if (plain == null && ballot.unique() == writeId) {
       sent = change;
-      renewsNext = true;
     }
   }
 
@@ -177,6 +176,7 @@ final class Proposer {
       if (reading.promised()) {
         store(own, reading, /* own= */ true, this::acknowledge);
       } else {
+        renewsNext = false;
         tryAgain();
       }
     } else if (reading.version().writeId() == writeId) {
