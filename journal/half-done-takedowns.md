@@ -36,4 +36,4 @@ A move of a name and the end of `_takedown_by_query` wait for a sweep of their o
 
 ## What is left
 
-A sweep lists one replica. It can miss a takedown that got a 500 and is on one other replica alone, until that has been copied. No receipt, 404 or 410 rests on such a one, and a later sweep finds it. `ReceiptAmender` still completes what it meets, which covers a takedown that an override has lost.
+A sweep lists one replica. It can miss a takedown that got a 500 and is on one other replica alone, until that has been copied. No receipt, 404 or 410 rests on such a one, and a later sweep finds it. Before an alias moves, the replicas in reach are levelled, so only one that is away can hide it. `ReceiptAmender` still completes what it meets, which covers a takedown that an override has lost.

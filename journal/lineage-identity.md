@@ -44,4 +44,4 @@ Exempting a relative that was itself restored from the takedowns' cluster would 
 
 ## An index that is being restored
 
-Refusing its searches would also refuse every search of a pattern that includes it, for hours. So its shards count as missing, and still give their hits. Every rule on partial answers then applies with no code of its own. The first version did so from the index's creation. That broke the `restore` of every earlier release, and the case `restore-accepts-a-drills-list-and-revives-takedowns`, which both ask for a complete search before anything is restored. So an index that is bound to no backup answers as empty and complete, and refuses only jobs. A read by id still gets 404 for a document that is yet to come.
+Refusing its searches would also refuse every search of a pattern that includes it, for hours. So its shards count as missing, and still give their hits. Every rule on partial answers then applies with no code of its own. The first version did so from the index's creation. That broke the `restore` of every earlier release, and the case `restore-accepts-a-drills-list-and-revives-takedowns`, which both ask for a complete search before anything is restored. So an index that is bound to no backup answers as empty and complete, and refuses only jobs. From the binding on, a read of an id that the index has never had gets 503.

@@ -3,6 +3,7 @@ package quillstone.control;
 import static quillstone.control.Operator.PATIENCE_NANOS;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import quillstone.control.placement.CollectionPlacer;
 import quillstone.control.shards.ShardOutcome;
@@ -30,7 +31,10 @@ import quillstone.model.store.CollectionAdmin;
 public record CollectionOrders(ControlClient client, Requester requester) {
   /** Adds a collection, which opens once its lineage is settled, and gives its entry. */
   public CompletableFuture<CollectionEntry> create(
-      CollectionSpec spec, CollectionAdmin.Purpose purpose, long nowMillis) {
+      CollectionSpec spec,
+      CollectionAdmin.Purpose purpose,
+      Map<Integer, Long> seen,
+      long nowMillis) {
     return client
         .status(PATIENCE_NANOS)
         .thenCompose(
@@ -42,7 +46,8 @@ public record CollectionOrders(ControlClient client, Requester requester) {
                         nowMillis,
                         purpose.restoring(),
                         purpose.predecessor(),
-                        purpose.aliases())))
+                        purpose.aliases(),
+                        seen)))
         .thenApply(
             receipt -> {
               int id = ((ShardOutcome.Changed) receipt.outcome()).shards().next(0);

@@ -12,6 +12,7 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 import quillstone.model.store.CollectionAccess;
+import quillstone.records.backup.RestoringReads;
 import quillstone.records.backup.RestoringSearches;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.reindex.FollowedDocuments;
@@ -38,8 +39,11 @@ record ClientAccess(
 
   @Override
   public Documents documentsOf(CollectionEntry collection) {
-    return HandoverGate.around(
-        new FollowedDocuments(collection, access, copies), collection, access);
+    return new RestoringReads(
+        HandoverGate.around(new FollowedDocuments(collection, access, copies), collection, access),
+        controllers,
+        collection.id(),
+        System::nanoTime);
   }
 
   @Override

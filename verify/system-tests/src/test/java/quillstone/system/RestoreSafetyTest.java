@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -57,11 +58,17 @@ class RestoreSafetyTest {
       assertThat(one.send("POST /half/_" + job, "{'query':{'match_all':{}}}").status())
           .isEqualTo(409);
     }
+    assertThat(IntStream.range(1, 20).map(id -> one.send("GET /half/_doc/" + id, "").status()))
+        .containsOnly(200, 503);
+    assertThat(one.send("GET /half/_takedown/never", "").json().required("live").isNull()).isTrue();
     one.ok("POST /half/_takedown/1", "");
+    assertThat(one.send("GET /half/_doc/1", "").status()).isEqualTo(404);
 
     run("restore", "half", backup, NO_LIST, "--part", "2/2").expectSuccess();
     for (String node : cluster.names()) {
       assertThat(new JsonCalls(cluster.http(node)).ids("half", "{'size':99}")).hasSize(19);
+      assertThat(new JsonCalls(cluster.http(node)).send("GET /half/_doc/never", "").status())
+          .isEqualTo(404);
     }
   }
 

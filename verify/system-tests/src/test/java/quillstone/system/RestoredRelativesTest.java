@@ -22,6 +22,7 @@ import quillstone.records.backup.Bundle;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
+import quillstone.testkit.KnownBug;
 
 /** What a restore into a running cluster does to the indices and clients that are there. */
 class RestoredRelativesTest {
@@ -112,6 +113,57 @@ class RestoredRelativesTest {
     cluster.awaitGreen("n3");
     assertThat(Files.readString(backUp(cluster, "orders", "of-orders").resolve("mapping.json")))
         .contains("status");
+  }
+
+  @Test
+  void aTakedownThroughAnAliasTakesLinesThatNameItsIndex() throws IOException {
+    fill("motions-1");
+    calls.ok("PUT /motions-1/_alias/motions", "");
+    Path lines =
+        Files.writeString(
+            folder.resolve("hits.ndjson"),
+            JsonCalls.json("{'_index':'motions-1','_id':'1'}\n{'_index':'archive','_id':'2'}\n"));
+
+    assertThat(run("takedown", cluster, "motions", "--file", lines).exitCode()).isEqualTo(1);
+    assertThat(calls.ids("motions", "")).containsExactly("2");
+  }
+
+  @Test
+  void aRefusedCreationGivesAdviceThatWorks() {
+    fill("sealed");
+    calls.ok("POST /sealed/_takedown/1", "");
+    calls.ok("DELETE /sealed", "");
+    fill("news");
+    calls.ok("PUT /news/_alias/latest", "");
+    calls.ok("DELETE /news/_alias/latest", "");
+
+    assertThat(calls.send("PUT /sealed", "{'aliases':{'latest':{}}}").text())
+        .contains("POST /_aliases?lineage=separate");
+    calls.ok("PUT /sealed", "");
+    calls.ok(
+        "POST /_aliases?lineage=separate",
+        "{'actions':[{'add':{'index':'sealed','alias':'latest'}}]}");
+    assertThat(calls.ids("news", "")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  @KnownBug("a-restore-forgets-which-index-was-retired")
+  void anAliasDoesNotMoveToARestoredIndexThatWasRetired() {
+    String move =
+        "{'actions':[{'remove':{'index':'%2$s','alias':'%1$s'}},{'add':{'index':'%3$s','alias':'%1$s'}}]}";
+    fill("blue");
+    calls.ok("PUT /blue/_alias/live", "");
+    calls.ok("PUT /green", "");
+    calls.ok("POST /_reindex", "{'source':{'index':'blue'},'dest':{'index':'green'}}");
+    calls.ok("POST /_aliases", move.formatted("live", "blue", "green"));
+    calls.ok("PUT /live/_doc/3", "{}");
+    for (String index : List.of("blue", "green")) {
+      run("restore", cluster, index + "-2", backUp(cluster, index, index), NO_LIST).expectSuccess();
+    }
+    calls.ok("PUT /green-2/_alias/live-2", "");
+    calls.send("POST /_aliases", move.formatted("live-2", "green-2", "blue-2"));
+
+    assertThat(calls.ids("live-2", "")).contains("3");
   }
 
   private void fill(String index) {

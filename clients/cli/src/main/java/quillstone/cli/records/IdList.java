@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.api.input.Names;
@@ -65,12 +66,21 @@ final class IdList {
       String place) {}
 
   private final String collection;
+  private final IOSupplier<List<String>> lookUp;
+  private @Nullable List<String> indices;
   private final BiConsumer<String, String> onUnusable;
   private final List<Entry> entries = new ArrayList<>();
   private final Map<String, JsonNode> seals = new LinkedHashMap<>();
 
   /** {@code onUnusable} gets the place of each line that names no id of the collection, and why. */
   IdList(String collection, BiConsumer<String, String> onUnusable) {
+    this(collection, List::of, onUnusable);
+  }
+
+  /** The same for what may be an alias. Its indices are looked up once, if a line names another. */
+  IdList(
+      String collection, IOSupplier<List<String>> lookUp, BiConsumer<String, String> onUnusable) {
+    this.lookUp = lookUp;
     this.collection = collection;
     this.onUnusable = onUnusable;
   }
@@ -139,7 +149,7 @@ final class IdList {
       return;
     }
     String id = checked(fields.path("_id").textValue());
-    if (fields.hasNonNull("_index") && !collection.equals(fields.get("_index").textValue())) {
+    if (fields.hasNonNull("_index") && !standsFor(fields.get("_index").asText())) {
       throw new BadLineException(
           "its _index is " + fields.get("_index") + ", and this collection is " + collection);
     }
@@ -148,6 +158,16 @@ final class IdList {
       throw new BadLineException("its reason is not text: put it in quotes");
     }
     entries.add(new Entry(id, reasonIn(fields), null, receiptIn(fields), place));
+  }
+
+  private boolean standsFor(String index) throws IOException {
+    if (collection.equals(index)) {
+      return true;
+    }
+    if (indices == null) {
+      indices = lookUp.get();
+    }
+    return indices.contains(index);
   }
 
   /** A spreadsheet gives an empty cell as empty text, or as spaces. */

@@ -3,6 +3,7 @@ package quillstone.cli.records;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -56,7 +57,7 @@ public final class TakedownCommand implements Callable<Integer> {
       throw new IllegalArgumentException("give either ids or --file");
     }
     try (var client = connection.open()) {
-      var list = new IdList(client.collection(), tally::failed);
+      var list = new IdList(client.collection(), () -> indicesOf(client), tally::failed);
       if (file == null) {
         list.addArguments(ids);
       } else {
@@ -75,6 +76,19 @@ public final class TakedownCommand implements Callable<Integer> {
       }
     }
     return tally.anyFailed() ? 1 : 0;
+  }
+
+  /** A hit that a search of an alias gave names the index itself. */
+  private static List<String> indicesOf(Client client) throws IOException {
+    try {
+      Response described = Patience.ask(client, client.collectionPath());
+      return described.ok()
+          ? described.json().propertyStream().map(Map.Entry::getKey).toList()
+          : List.of();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted", e);
+    }
   }
 
   /** Until a restore ends, an id that no document has may be one that is still to come. */

@@ -99,12 +99,16 @@ final class FilteredReads {
                 screen.outcomes.contains(CHANGED)
                     ? search
                         .apply(hidden, deadlineNanos)
-                        .thenApply(
-                            answer ->
-                                screen.by(
-                                    answer, read -> new Outcome.Found(Change.absent(read.key()))))
+                        .thenApply(answer -> screen.by(answer, read -> asAbsent(read, answer)))
                     : completedFuture(screen))
         .thenApply(screen -> screen.outcomes);
+  }
+
+  /** What an id with no document would get, so that a hidden one does not stand out. */
+  private static Outcome asAbsent(Change hidden, Answer answer) {
+    return answer instanceof Answer.Found found && !found.coverage().restoring().isEmpty()
+        ? Outcome.Refused.notYetRestored()
+        : new Outcome.Found(Change.absent(hidden.key()));
   }
 
   /**

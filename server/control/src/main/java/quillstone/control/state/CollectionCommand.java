@@ -28,6 +28,7 @@ public sealed interface CollectionCommand {
    * @param predecessor the present or former name of the collection whose lineage it is to join, or
    *     empty. An unknown one becomes a former name of the new collection
    * @param aliases see {@link quillstone.model.store.CollectionAdmin.Purpose#aliases}
+   * @param seen as in {@link JoinAsSeen}. It is ignored before feature version 5
    */
   @Tag(1)
   record Create(
@@ -36,8 +37,20 @@ public sealed interface CollectionCommand {
       long createdMillis,
       boolean restoring,
       String predecessor,
-      @Added(1) List<Alias.Add> aliases)
+      @Added(1) List<Alias.Add> aliases,
+      @Added(2) Map<Integer, Long> seen)
       implements CollectionCommand {
+    /** One that may join no two lineages. */
+    public Create(
+        CollectionSpec spec,
+        List<Copyset> copysets,
+        long createdMillis,
+        boolean restoring,
+        String predecessor,
+        List<Alias.Add> aliases) {
+      this(spec, copysets, createdMillis, restoring, predecessor, aliases, Map.of());
+    }
+
     public Create(CollectionSpec spec, List<Copyset> copysets, long createdMillis) {
       this(spec, copysets, createdMillis, false, "", List.of());
     }

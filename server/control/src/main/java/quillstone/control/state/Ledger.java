@@ -184,6 +184,9 @@ public record Ledger(
     if (after.changedCatalog == changedCatalog || featureVersion() < FeatureVersion.PROVENANCE) {
       return applied;
     }
+    if (change instanceof CollectionCommand.Create create && joinsUnseen(create, after.catalog())) {
+      return rejected(CollectionCommand.OVERTAKEN);
+    }
     String objection = LeftOutTakedowns.objectionTo(after.catalog(), this);
     if (objection != null) {
       return rejected(objection);
@@ -196,6 +199,13 @@ public record Ledger(
       after = after.with(LineageIdentities.in(after).inheritingNames());
     }
     return new Applied(after, applied.outcome);
+  }
+
+  /** Whether it has joined lineages that are not as its coordinator checked them. */
+  private boolean joinsUnseen(CollectionCommand.Create create, CollectionCatalog after) {
+    List<CollectionEntry> members = after.membersOf(after.entries().getLast().lineage());
+    Map<Integer, Long> joined = catalog().revisionsOf(NameHomes.idsOf(members));
+    return joined.size() > 1 && !create.seen().entrySet().containsAll(joined.entrySet());
   }
 
   private Applied placeRestore(Command.PlaceRestore place, long era) {

@@ -1,11 +1,12 @@
 package quillstone.control.state;
 
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.CollectionCatalog;
@@ -21,12 +22,17 @@ public final class RestorePlacement {
   /** Why a binding is rejected that would join collections which its coordinator did not check. */
   public static final String OUTDATED = "a lineage has changed meanwhile: send the request again";
 
+  private static final int MAX_CHOICES = 10;
+
   private final CollectionCatalog catalog;
   private final String cluster;
   private final BackupDescent backup;
   private final Map<Integer, LineageIdentity> present = new TreeMap<>();
   private final TreeSet<Integer> lineages = new TreeSet<>();
   private final LineageIdentity gained;
+
+  /** The names of this very backup's earlier copies. */
+  private final List<String> earlierCopies;
 
   /**
    * Throws an {@link IllegalArgumentException} unless it is clear where the backup belongs.
@@ -38,6 +44,15 @@ public final class RestorePlacement {
     this.catalog = identities.catalog();
     this.cluster = identities.cluster();
     this.backup = backup;
+    earlierCopies =
+        catalog.entries().stream()
+            .filter(
+                each -> {
+                  Restore restore = identities.restorations().apply(each.id()).restore();
+                  return each.isListed() && restore != null && restore.backup().equals(fingerprint);
+                })
+            .map(CollectionEntry::name)
+            .toList();
     catalog.entries().forEach(entry -> present.computeIfAbsent(entry.lineage(), identities::of));
 
     CollectionEntry entry = catalog.named(target);
@@ -107,11 +122,25 @@ public final class RestorePlacement {
                 .formatted(target));
       }
     } else if (lineages.isEmpty() && !backup.separate() && !candidates.isEmpty()) {
-      String name = nameOf(candidates);
-      throw new IllegalArgumentException(
-          "neither this cluster nor the backup of [%s] has a record of whether it holds the documents of [%s]. If it does, add --copy-of %s, so that they share their takedowns. If it is of no index here, add --lineage separate"
-              .formatted(backup.collection(), name, name));
+      throw new IllegalArgumentException(doubtAbout(candidates));
     }
+  }
+
+  /** It names every choice, since the first is no likelier than another. */
+  private String doubtAbout(List<Integer> candidates) {
+    String choices =
+        Stream.concat(earlierCopies.stream(), candidates.stream().map(this::nameOf))
+            .distinct()
+            .sorted(Comparator.comparing(name -> !name.equals(backup.collection())))
+            .limit(MAX_CHOICES)
+            .collect(Collectors.joining(" or --copy-of "));
+    return "neither this cluster nor the backup of [%s] has a record of which index here, if any, holds the same documents.%s If none does, add --lineage separate. Only if you know that one does, add --copy-of %s, so that they share their takedowns for good"
+        .formatted(
+            backup.collection(),
+            earlierCopies.isEmpty()
+                ? ""
+                : " It was restored as %s before, and kept separate.".formatted(earlierCopies),
+            choices);
   }
 
   private boolean hasOther(int lineage, String target) {
@@ -169,14 +198,14 @@ public final class RestorePlacement {
         .toList();
   }
 
-  /** A name that leads to one of the lineages, and the backup's own if that does. */
-  private String nameOf(Collection<Integer> some) {
+  /** A name that leads to the lineage, and the backup's own if that does. */
+  private String nameOf(int lineage) {
     return Stream.of(
             Stream.of(backup.collection()),
             catalog.entries().stream().filter(CollectionEntry::isListed).map(CollectionEntry::name),
             catalog.formerNames().keySet().stream())
         .flatMap(each -> each)
-        .filter(name -> lineagesNamed(name).size() == 1 && some.containsAll(lineagesNamed(name)))
+        .filter(name -> lineagesNamed(name).equals(List.of(lineage)))
         .findFirst()
         .orElse(backup.collection());
   }

@@ -228,6 +228,19 @@ class RestorePlacementTest {
   }
 
   @Test
+  void soIsACreationThatJoinsLineagesWhichHaveChangedSinceItsCheck() {
+    giveAlias(create("dockets", false), "filings", false);
+    delete("dockets", true);
+    delete("archive", true);
+    Map<Integer, Long> early = revisions();
+    create("dockets", false);
+
+    assertThat(createWithAlias("archive", "filings", early)).isEqualTo(CollectionCommand.OVERTAKEN);
+    assertThat(createWithAlias("archive", "filings", revisions())).isEmpty();
+    assertThat(named("dockets").lineage()).isZero();
+  }
+
+  @Test
   void aBackupThatNamesNoClusterIsInDoubtOnlyWhereItMayBeFrom() {
     Ledger founded = ledger;
     assertThat(restore("old", descent(OF_FIRST_RELEASE, "archive"))).isEmpty();
@@ -239,6 +252,15 @@ class RestorePlacementTest {
     restore("old", new BackupDescent(OF_FIRST_RELEASE, "archive", "archive", false));
     assertThat(restore("again", descent(OF_FIRST_RELEASE, "archive"))).isEmpty();
     assertThat(named("again").lineage()).isZero();
+  }
+
+  @Test
+  void aDoubtNamesTheCopyThatWasKeptSeparate() {
+    forgetIdentities();
+    restore("apart", new BackupDescent(OF_FIRST_RELEASE, "dockets", "", true));
+
+    assertThat(restore("again", descent(OF_FIRST_RELEASE, "dockets")))
+        .contains("[apart] before", "--lineage separate", "--copy-of apart or --copy-of archive");
   }
 
   @Test
@@ -319,6 +341,23 @@ class RestorePlacementTest {
             List.of()),
         true);
     return named(name).id();
+  }
+
+  private Map<Integer, Long> revisions() {
+    return ledger.catalog().revisionsOf(NameHomes.idsOf(ledger.catalog().entries()));
+  }
+
+  private String createWithAlias(String name, String alias, Map<Integer, Long> seen) {
+    return apply(
+        new Command.OnCollections(
+            new CollectionCommand.Create(
+                new CollectionSpec(name, 1, Mapping.DEFAULT),
+                Layout.place(1, NODES, 1),
+                0,
+                false,
+                "",
+                List.of(new Alias.Add(0, alias, "", null)),
+                seen)));
   }
 
   private void giveAlias(int id, String alias, boolean separate) {

@@ -29,6 +29,11 @@ public sealed interface Outcome {
     public static Refused takenDown(String id) {
       return new Refused(Reason.TAKEN_DOWN, "[" + id + "] was taken down");
     }
+
+    public static Refused notYetRestored() {
+      return new Refused(
+          Reason.RESTORING, "the index is being restored, and this document may be still to come");
+    }
   }
 
   /** The write may or may not take effect. */

@@ -120,12 +120,18 @@ public final class ReceiptApi {
             })
         .thenCompose(
             outcomes -> {
+              ObjectNode body = JsonNodeFactory.instance.objectNode();
+              body.put("_index", name).put("_id", id);
+              if (outcomes.getFirst().equals(Outcome.Refused.notYetRestored())) {
+                // A client asks this before a takedown, and those go on during a restore.
+                return CompletableFuture.completedFuture(
+                    TreeResponse.small(404, body.put("found", false).putNull("live")));
+              }
               if (!(outcomes.getFirst() instanceof Outcome.Found(Change change))) {
                 throw WriteResult.errorOf(outcomes.getFirst());
               }
               boolean found = change.version().takenDown();
-              ObjectNode body = JsonNodeFactory.instance.objectNode();
-              body.put("_index", name).put("_id", id).put("found", found);
+              body.put("found", found);
               return found
                   ? receipt(body, index, change, signer)
                   : noReceipt(body, index, change, dueNanos - request.clock().nanos());

@@ -63,6 +63,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       InstantSource clock) {}
 
   private static final long FENCE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long LEVEL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Loop loop;
   private final Means means;
@@ -143,7 +144,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     var call = new Call(terms);
     return call.requireNoneLeftBehind(spec.name())
         .thenCompose(_ -> joinCheck().requireHarmlessCreation(catalog(), spec.name(), purpose))
-        .thenCompose(_ -> call.orders.create(spec, purpose, means.clock.millis()))
+        .thenCompose(seen -> call.orders.create(spec, purpose, seen, means.clock.millis()))
         .thenCompose(
             created -> call.await(List.of(created.id()), entry -> entry.phase() == Phase.OPENING));
   }
@@ -304,12 +305,26 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
         CollectionEntry entry = catalog.ownerOf(action.collection());
         if (entry != null && mayMove(action, entry, catalog) && lineages.add(entry.lineage())) {
           steps =
-              steps.thenCompose(
-                  _ ->
-                      finishTakedowns(entry.id(), WriteTerms.within(deadlineNanos - loop.nanos())));
+              steps
+                  .thenCompose(_ -> level(catalog.membersOf(entry.lineage())))
+                  .thenCompose(
+                      _ ->
+                          finishTakedowns(
+                              entry.id(), WriteTerms.within(deadlineNanos - loop.nanos())));
         }
       }
       return steps;
+    }
+
+    /** A sweep lists one replica, and another may alone have a takedown that was given up on. */
+    private CompletableFuture<?> level(List<CollectionEntry> members) {
+      long nanos = Math.min(LEVEL_NANOS, (deadlineNanos - loop.nanos()) / 4);
+      return members.size() < 2
+          ? completedFuture(members)
+          : CompletableFuture.allOf(
+              members.stream()
+                  .map(member -> means.documents.apply(member).level(nanos))
+                  .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Deleting an index settles its lineage anyway. */

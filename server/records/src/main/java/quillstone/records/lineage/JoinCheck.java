@@ -4,7 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.stream.Gatherers;
@@ -32,6 +35,20 @@ import quillstone.records.listing.Selection;
 public record JoinCheck(CollectionService.Means means) {
   private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int IDS_PER_READ = 250;
+
+  /** A refusal, whose advice depends on the request. */
+  private static final class Clash extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    private final String harm;
+
+    Clash(String harm, String ifUnrelated) {
+      super(
+          "%s. If an id means the same in both, join them first, with POST /A,B/_lineage. If they are unrelated, %s"
+              .formatted(harm, ifUnrelated));
+      this.harm = harm;
+    }
+  }
 
   /**
    * Fails with an {@link IllegalArgumentException} if an id that one of the lineages has taken down
@@ -84,8 +101,11 @@ public record JoinCheck(CollectionService.Means means) {
     return steps;
   }
 
-  /** A new collection joins the lineages that its name, its aliases and its predecessor had. */
-  CompletableFuture<@Nullable Void> requireHarmlessCreation(
+  /**
+   * A new collection joins the lineages that its name, its aliases and its predecessor had. It
+   * gives the revision at which each was checked.
+   */
+  CompletableFuture<Map<Integer, Long>> requireHarmlessCreation(
       CollectionCatalog catalog, String name, CollectionAdmin.Purpose purpose) {
     Stream<Integer> former =
         Stream.concat(
@@ -95,7 +115,18 @@ public record JoinCheck(CollectionService.Means means) {
     Stream<Integer> present =
         catalog.byName().getOrDefault(purpose.predecessor(), List.of()).stream()
             .map(CollectionEntry::lineage);
-    return requireHarmless(catalog, Stream.concat(former, present).toList());
+    Map<Integer, Long> seen = new TreeMap<>();
+    Stream.concat(former, present).forEach(each -> seen.put(each, catalog.revisionOf(each)));
+    return requireHarmless(catalog, seen.keySet())
+        .thenApply(_ -> seen)
+        .exceptionally(
+            failure -> {
+              throw failure.getCause() instanceof Clash clash
+                  ? new Clash(
+                      clash.harm,
+                      "give the index another name, or create it without its aliases and add them with POST /_aliases?lineage=separate")
+                  : new CompletionException(failure.getCause());
+            });
   }
 
   private CompletableFuture<@Nullable Void> walk(
@@ -139,9 +170,10 @@ public record JoinCheck(CollectionService.Means means) {
             found -> {
               for (Change held : found) {
                 if (held.action() != Action.PUT || !isCopy.test(holder, held.version())) {
-                  throw new IllegalArgumentException(
-                      "this would join two lineages, and take down %s for good, since that id is taken down in %s. If an id means the same in both, join them first, with POST /A,B/_lineage. If they are unrelated, add ?lineage=separate, or to a restore --lineage separate"
-                          .formatted(describe(held, holder), describe(source)));
+                  throw new Clash(
+                      "this would join two lineages, and take down %s for good, since that id is taken down in %s"
+                          .formatted(describe(held, holder), describe(source)),
+                      "add ?lineage=separate, or to a restore --lineage separate");
                 }
               }
             });

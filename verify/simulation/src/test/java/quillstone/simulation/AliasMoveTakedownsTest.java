@@ -1,0 +1,122 @@
+package quillstone.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.simulation.Script.ID;
+import static quillstone.simulation.Script.X;
+import static quillstone.simulation.Script.Y;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Requester;
+import quillstone.model.document.Write;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
+import quillstone.model.store.CollectionAdmin;
+import quillstone.records.lineage.CollectionService;
+import quillstone.replication.message.Request;
+import quillstone.simulation.fault.MessageKind;
+import quillstone.testkit.KnownBug;
+import quillstone.testkit.world.Fabric;
+
+/** The alias "current" moves from the index "old" to "new" while writes are unfinished. */
+class AliasMoveTakedownsTest {
+  private static final CollectionAdmin.Terms TERMS =
+      new CollectionAdmin.Terms(20 * SECONDS, Requester.INSIDE);
+
+  private final Script script = new Script();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aTakedownThatOneReplicaAloneHasIsFinishedFirst(int replica) {
+    createBoth();
+    script.world.await(service(Y).join(List.of(entry("old").id(), entry("new").id()), TERMS));
+    script.world.runFor(SECONDS);
+    assertThat(write("old", script.put())).isInstanceOf(Outcome.Written.class);
+    assertThat(write("new", script.put())).isInstanceOf(Outcome.Written.class);
+    NodeId holder =
+        script.cluster.node(Y).control().state().groups().list().stream()
+            .filter(group -> group.shards().contains(entry("old").id()))
+            .findFirst()
+            .orElseThrow()
+            .members()
+            .get(replica);
+    Fabric.Rule noCopies = script.fabric.drop(Script.any(Request.Fetch.class));
+    Fabric.Rule noStores =
+        script.fabric.drop(Script.any(Request.Store.class).and(Script.to(holder).negate()));
+    assertThat(write("old", script.takedown())).isInstanceOf(Outcome.Unknown.class);
+    noCopies.lift();
+    noStores.lift();
+
+    assertThat(script.world.await(move())).isTrue();
+    assertThat(isLiveIn("new")).isFalse();
+  }
+
+  @Test
+  @KnownBug("a-join-takes-down-a-document-that-is-written-during-its-check")
+  void aPutThatOverlapsTheJoinIsRefusedOrKept() {
+    createBoth();
+    assertThat(write("old", script.takedown())).isInstanceOf(Outcome.Written.class);
+    var held = new AtomicInteger();
+    Fabric.Rule noJoin =
+        script.fabric.drop(
+            sent ->
+                MessageKind.payload(sent).toString().contains("JoinAsSeen")
+                    && held.incrementAndGet() > 0);
+    CompletableFuture<Boolean> move = move();
+    script.await(() -> held.get() > 0);
+    boolean acknowledged = write("new", script.put()) instanceof Outcome.Written;
+    noJoin.lift();
+    script.await(move::isDone);
+
+    assertThat(isLiveIn("new")).as("the put's document is served").isEqualTo(acknowledged);
+  }
+
+  private void createBoth() {
+    for (String name : List.of("old", "new")) {
+      var spec = new CollectionSpec(name, 1, Mapping.DEFAULT);
+      script.world.await(service(Y).create(spec, CollectionAdmin.Purpose.PLAIN, TERMS));
+    }
+    var name = new Alias.Add(entry("old").id(), "current", "", null);
+    script.world.await(service(Y).changeAliases(List.of(name), false, TERMS));
+    script.world.runFor(SECONDS);
+  }
+
+  private CompletableFuture<Boolean> move() {
+    return service(Y)
+        .changeAliases(
+            List.of(
+                new Alias.Remove(entry("old").id(), "current"),
+                new Alias.Add(entry("new").id(), "current", "", null)),
+            false,
+            TERMS);
+  }
+
+  private Outcome write(String name, Write write) {
+    return script
+        .world
+        .await(service(X).documentsOf(entry(name)).write(List.of(write), SECONDS / 10))
+        .getFirst();
+  }
+
+  private boolean isLiveIn(String name) {
+    var read = service(Y).documentsOf(entry(name)).get(List.of(ID), SECONDS);
+    return ((Outcome.Found) script.world.await(read).getFirst()).change().head().live();
+  }
+
+  private CollectionEntry entry(String name) {
+    return service(Y).catalog().named(name);
+  }
+
+  private CollectionService service(NodeId coordinator) {
+    return script.cluster.node(coordinator).front().collections();
+  }
+}
