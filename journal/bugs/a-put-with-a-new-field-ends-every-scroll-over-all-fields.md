@@ -6,8 +6,8 @@
 
 **Cause.** Each page expands `*` by the present mapping, so the hash of terms and fields that `ScoreCursor.read` checks has changed.
 
-**Fix.** `ScoreCursor` takes the newest fields' terms away until its hash fits. The page is then scored by the query as that earlier mapping reads it, and filtered by the query of today. The cursor keeps its form, so that it works across an upgrade.
-Only a query whose pattern gave terms in a single field notes the count of fields too: a new date field left its hash alone, and still made it repeat a hit.
+**Fix.** `ScoreCursor` takes the newest fields' terms away until its hash fits. The page is then scored by the query as that earlier mapping reads it, and filtered by the query of today. A new date or keyword leaves the hash alone, and still made walks repeat a hit. So from feature version 5 the cursor also notes the count of fields.
+At first only queries of one field had that note, and it counted added fields. An outside tester, a model, broke both: `a-cross-fields-scroll-skips-or-repeats-hits-once-a-keyword-is-added` and `a-walk-over-all-fields-ends-at-a-swap-to-a-copy-that-gained-its-field` (`PagesTest.aWalkGoesOnInACopyThatGainedItsFieldLater`).
 
 **What failed.** We first kept today's query, with counts of zero for the new terms. A third of the seeds then repeated a hit: with one field, Lucene flattens nested clauses, and with two it rounds each sum by itself.
 

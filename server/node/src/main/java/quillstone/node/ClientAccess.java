@@ -28,6 +28,11 @@ record ClientAccess(
     Controllers controllers)
     implements CollectionAccess {
   @Override
+  public boolean isUpgraded() {
+    return access.isUpgraded();
+  }
+
+  @Override
   public CollectionCatalog catalog() {
     return access.catalog();
   }

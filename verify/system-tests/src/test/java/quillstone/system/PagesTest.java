@@ -170,7 +170,7 @@ class PagesTest {
         List.of(
             "{'query_string': {'query': 'seal OR order-court OR (tax filing)^1.3 OR seal'}}",
             "{'simple_query_string': {'query': 'seal order-court tax filin~1'}}",
-            "{'multi_match': {'query': 'seal order tax', 'type': 'cross_fields'}}",
+            "{'bool': {'should': [{'multi_match': {'query': 'seal order tax', 'type': 'cross_fields'}}, {'match': {'body': 'seal order tax'}}]}}",
             "{'bool': {'should': [{'multi_match': {'query': 'seal order tax'}}, {'match': {'body': 'court seal'}}]}}",
             "{'query_string': {'query': 'seal OR 2020-01-02 OR tax'}}",
             "{'search_box': {'query': 'seal order-court OR tax'}}");
@@ -220,6 +220,19 @@ class PagesTest {
             search("group*", "'collapse': {'field': 'k', 'inner_hits': {}}")
                 .findValuesAsText("_id"))
         .containsExactly("1", "1", "2");
+  }
+
+  @Test
+  void aWalkGoesOnInACopyThatGainedItsFieldLater() {
+    create("original", "'body': {'type': 'text'}");
+    create("copy", "'day': {'type': 'date'}");
+    List.of("original", "copy")
+        .forEach(index -> fill(index, List.of("1", "2"), _ -> "{'body': 'seal'}"));
+    String body =
+        "'size': 1, 'sort': ['_score', '_id'], 'query': {'multi_match': {'query': 'seal'}}";
+
+    assertThat(walk("copy", body, search("original", body), JsonNode::toString))
+        .containsExactly("original/1", "copy/2");
   }
 
   @Test

@@ -150,6 +150,29 @@ class SearchBoxPropertiesTest {
   }
 
   @Test
+  void aGroupOfStopWordsIsAsOneOfThem() {
+    fill(
+        "groups",
+        text("body", "'analyzer': 'english'"),
+        List.of("{'body': 'Notice to or by the tenant, § 5'}", "{'title': 'notice tenant'}"));
+
+    for (String typed : List.of("notice to OR by tenant", "(§ OR ¶) 5", "notice (by the)^2")) {
+      assertThat(found("groups", BOX.formatted(typed))).as(typed).containsExactly("0");
+    }
+  }
+
+  @Test
+  void halfOfASynonymIsNone() {
+    fill(
+        "halves",
+        text("body", "'analyzer': 'short'"),
+        List.of("{'body': 'tax fraud'}", "{'body': 'crime'}"));
+
+    assertThat(found("halves", STRING.replace("'and'", "'or'").formatted("tax AND fraud")))
+        .containsExactly("0");
+  }
+
+  @Test
   void onlyWordsInARowMakeASynonym() {
     fill(
         "synonyms",

@@ -68,6 +68,11 @@ public final class Indices {
     return access.finishTakedowns(id, terms);
   }
 
+  /** See {@link CollectionAccess#isUpgraded}. */
+  public boolean isUpgraded() {
+    return access.isUpgraded();
+  }
+
   public Gate gate() {
     return access.gate();
   }

@@ -48,10 +48,6 @@ public final class FieldExpansion {
     return mapping.fields().stream().filter(field -> glob.matches(field.name())).toList();
   }
 
-  boolean hasMetPattern() {
-    return patterns > 0;
-  }
-
   /** Counts a clause for each of so many fields, with this much text in each. */
   void count(int fields, int textChars) {
     clauses += fields;

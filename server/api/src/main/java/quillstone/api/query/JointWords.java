@@ -28,7 +28,7 @@ record JointWords(Context context, Field field, List<LooseWord> row) {
   private static final int LONGEST_SYNONYM = 12;
 
   /** Lets each word be found by whatever a field makes of it together with its neighbours. */
-  static void offer(Context context, List<LooseWord> row, boolean all) {
+  static void offer(Context context, List<LooseWord> row) {
     if (row.size() < 2) {
       return;
     }
@@ -42,7 +42,7 @@ record JointWords(Context context, Field field, List<LooseWord> row) {
       for (List<LooseWord> joint :
           byAnalyzer.computeIfAbsent(
               Analyzers.ofQueries(field), _ -> new JointWords(context, field, row).find())) {
-        Query query = context.text().words(field, textOf(joint), all, context.dates());
+        Query query = context.text().words(field, textOf(joint), /* all= */ true, context.dates());
         if (query != null) {
           // The words share its score.
           Query share = Queries.boosted(query, entry.getValue() / joint.size());

@@ -2,14 +2,13 @@ package quillstone.api.query;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
-import org.jspecify.annotations.Nullable;
 import quillstone.http.Values;
 import quillstone.model.search.LuceneRewrite;
 
@@ -71,7 +70,7 @@ final class LooseWords {
   }
 
   private void endRow() {
-    JointWords.offer(context, row, all);
+    JointWords.offer(context, row);
     row.clear();
   }
 
@@ -112,13 +111,10 @@ final class LooseWords {
    */
   private static void addNeeded(List<Query> peers, Occur occur, BooleanQuery.Builder built) {
     List<Query> wanted = peers.stream().filter(peer -> !onlyExcludes(peer)).toList();
-    List<LooseWord> words =
-        wanted.stream().map(LooseWords::wordOf).filter(Objects::nonNull).toList();
-    var omissions = new Omissions(words, /* besideOthers= */ words.size() < wanted.size());
+    var omissions = new Omissions(wanted.stream().map(LooseWords::omittersOf).toList());
     int excused = 0;
     for (Query peer : peers) {
-      LooseWord word = wordOf(peer);
-      var excuse = wanted.size() > 1 && word != null ? omissions.mayHold(word) : null;
+      var excuse = omissions.mayHold(omittersOf(peer));
       Query found = resolved(peer, false);
       built.add(excuse == null ? found : anyOf(List.of(found, LuceneRewrite.embed(excuse))), occur);
       excused += excuse == null ? 0 : 1;
@@ -159,10 +155,15 @@ final class LooseWords {
                 .allMatch(each -> each.isProhibited() || onlyExcludes(each.query())));
   }
 
-  private static @Nullable LooseWord wordOf(Query query) {
-    return query instanceof BoostQuery boosted
-        ? wordOf(boosted.getQuery())
-        : query instanceof LooseWord word ? word : null;
+  /** The documents with a field that omits every word of the clause. */
+  private static Set<quillstone.model.search.Query> omittersOf(Query query) {
+    return switch (query) {
+      case LooseWord word -> word.omitters();
+      case BoostQuery boosted -> omittersOf(boosted.getQuery());
+      case BooleanQuery group when group.getClauses(Occur.MUST_NOT).isEmpty() ->
+          Omissions.common(group.clauses().stream().map(each -> omittersOf(each.query())).toList());
+      default -> Set.of();
+    };
   }
 
   private static Query anyOf(List<Query> queries) {

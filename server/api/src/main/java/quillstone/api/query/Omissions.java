@@ -1,7 +1,6 @@
 package quillstone.api.query;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,19 +14,28 @@ import quillstone.model.search.Query;
 /** Which documents may hold one of a group's words unindexed, as a stop word or a sign. */
 final class Omissions {
   /** Fields that index none of the group say nothing about it. */
-  private final Set<Query> blind = new HashSet<>();
+  private final Set<Query> blind;
 
-  /** For words that a hit needs together, and perhaps beside other clauses. */
-  Omissions(List<LooseWord> words, boolean besideOthers) {
-    if (!besideOthers && !words.isEmpty()) {
-      blind.addAll(words.getFirst().omitters());
-      words.forEach(word -> blind.retainAll(word.omitters()));
+  /** Takes the {@link #omitters} of each of the clauses that a hit needs together. */
+  Omissions(List<Set<Query>> ofClauses) {
+    blind = common(ofClauses);
+  }
+
+  /** Those that omit all of the clauses. */
+  static Set<Query> common(List<Set<Query>> ofClauses) {
+    List<Set<Query>> narrow =
+        ofClauses.stream().filter(each -> !each.contains(Queries.ALL)).toList();
+    if (narrow.isEmpty()) {
+      return ofClauses.isEmpty() ? Set.of() : ofClauses.getFirst();
     }
+    var common = new LinkedHashSet<>(narrow.getFirst());
+    narrow.forEach(common::retainAll);
+    return common;
   }
 
   /** It adds nothing to a score, and is null if there are no such documents. */
-  @Nullable Query mayHold(LooseWord word) {
-    List<Query> any = word.omitters().stream().filter(each -> !blind.contains(each)).toList();
+  @Nullable Query mayHold(Set<Query> omitters) {
+    List<Query> any = omitters.stream().filter(each -> !blind.contains(each)).toList();
     return any.isEmpty() ? null : Queries.boosted(Queries.anyOf(any), 0);
   }
 

@@ -119,11 +119,6 @@ public final class QueryParser {
     return refusalIfNoMatch;
   }
 
-  /** Whether what it has read would also search fields that are yet to be added. */
-  public boolean hasFieldPattern() {
-    return context.expansion().hasMetPattern();
-  }
-
   /** What changes the scores of the query that was read. */
   public @Nullable Rescoring rescoring() {
     return rescoring;

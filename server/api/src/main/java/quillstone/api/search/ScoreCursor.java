@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import quillstone.http.ApiException;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Query;
 import quillstone.model.search.QueryDraft;
@@ -31,7 +32,7 @@ import quillstone.model.wire.WireWriter;
  */
 final class ScoreCursor {
   private static final String PREFIX = "s1.";
-  private static final Pattern NOTE = Pattern.compile("^f(\\d{1,9})\\.");
+  private static final Pattern NOTE = Pattern.compile("\\.f(\\d{1,9})$");
 
   /** Past any real count, and far from overflow in BM25's sums. */
   private static final long MAX_COUNT = 1L << 53;
@@ -56,13 +57,11 @@ final class ScoreCursor {
   }
 
   /**
-   * What goes before the value if all terms are of one field: how many fields the index has gained.
-   * A second field changes the shape of such a query even if it gives no term, as a date does.
+   * What follows the value: how many fields the index has. Another can change a query's shape even
+   * if it gives no term, as a date or a keyword does.
    */
-  static String noteOfFields(Search search, List<String> added) {
-    return !search.sort().isEmpty() && fields(terms(search)).size() == 1
-        ? "f" + added.size() + "."
-        : "";
+  static String noteOfFields(Mapping mapping) {
+    return ".f" + mapping.fields().size();
   }
 
   /** The search, scored on the statistics that the cursor holds. */
@@ -72,24 +71,28 @@ final class ScoreCursor {
   }
 
   /**
-   * How many of the fields that the index has gained the cursor's first page went by. Unless it
-   * notes that, those are the ones before the first that has given the search a term since.
+   * How many of the mapping's added fields the cursor's first page went by. The newest are taken
+   * away until the terms fit its hash, and then those with no term until the fields fit its note.
+   * The index may be a copy by now, which gained the same fields in another order.
    */
-  static int fieldsKnownTo(String cursor, Search search, List<String> added) {
-    Matcher note = NOTE.matcher(cursor);
-    if (note.lookingAt()) {
-      return Math.min(added.size(), Integer.parseInt(note.group(1)));
-    }
+  static int fieldsKnownTo(String cursor, Search search, Mapping mapping) {
     long hash = open(cursor, WireReader::number);
+    Matcher note = NOTE.matcher(cursor);
+    int surplus = note.find() ? mapping.fields().size() - Integer.parseInt(note.group(1)) : 0;
     var terms = new ArrayList<>(terms(search));
-    var fields = new HashSet<>(fields(terms));
-    int known = added.size();
-    for (int newest = known - 1; newest >= 0; newest--) {
-      String field = added.get(newest);
-      if (fields.contains(field) && hash(terms) != hash) {
-        terms.removeIf(term -> term.field().equals(field));
-        known = newest;
+    var withTerms = new HashSet<>(fields(terms));
+    boolean fits = hash(terms) == hash;
+    int known = mapping.added().size();
+    for (String field : mapping.added().reversed()) {
+      if (fits && (surplus <= 0 || withTerms.contains(field))) {
+        break;
       }
+      if (withTerms.contains(field)) {
+        terms.removeIf(term -> term.field().equals(field));
+        fits = hash(terms) == hash;
+      }
+      surplus -= mapping.field(field) == null ? 0 : 1;
+      known--;
     }
     return known;
   }

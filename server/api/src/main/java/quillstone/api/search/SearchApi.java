@@ -318,7 +318,7 @@ public final class SearchApi {
         (plan, found) -> {
           var result = SearchResult.of(plan, found, turns.request().stopwatch());
           onFound.accept(result.found().ranked());
-          return result.toResult();
+          return result.toResult(indices.isUpgraded());
         });
   }
 }

@@ -146,7 +146,6 @@ record SearchParser(
         showTotal,
         showsVersions,
         sorting,
-        parser.hasFieldPattern() ? ScoreCursor.noteOfFields(search, declared.added()) : "",
         aggregations,
         policy,
         parser.refusalIfNoMatch(),
@@ -162,7 +161,7 @@ record SearchParser(
    */
   private Search scoredAsBefore(
       Search search, String cursor, Parameters url, Options body, long nowMillis) {
-    int known = ScoreCursor.fieldsKnownTo(cursor, search, declared.added());
+    int known = ScoreCursor.fieldsKnownTo(cursor, search, declared);
     if (known == declared.added().size()) {
       return ScoreCursor.resume(search, cursor);
     }
@@ -170,6 +169,9 @@ record SearchParser(
         new QueryParser(declared.asOf(known).allowingUnmapped(), nowMillis, regexps, likenesses)
             .among(searched);
     Query first = limited(query(parser, url, body));
+    if (first.equals(search.query())) {
+      return ScoreCursor.resume(search, cursor);
+    }
     return parser.isProvisional()
         ? search
         : ScoreCursor.resume(search.matching(first), cursor)

@@ -9,7 +9,6 @@ import quillstone.model.search.Search;
 /**
  * A parsed search: what the shards are asked, and how the answer is shown.
  *
- * @param cursorNote see {@link ScoreCursor#noteOfFields}
  * @param scroll the id that this page of a scroll was asked for with
  */
 record SearchRequest(
@@ -18,7 +17,6 @@ record SearchRequest(
     boolean showTotal,
     boolean showsVersions,
     Sorting sorting,
-    String cursorNote,
     SearchAggregations aggregations,
     SearchPolicy policy,
     @Nullable ApiException refusalIfNoMatch,
@@ -36,7 +34,6 @@ record SearchRequest(
         true,
         true,
         Sorting.NONE,
-        "",
         SearchAggregations.NONE,
         policy,
         refusalIfNoMatch,

@@ -50,11 +50,15 @@ record SearchResult(
         tookMillis);
   }
 
-  Result toResult() {
+  /** Until the cluster is upgraded, its cursor must be one that the release before can read. */
+  Result toResult(boolean upgraded) {
     long bytes = aggregations == null ? 0 : aggregations.bytes();
     String scores = request.sorting().scoreCursor();
     if (scores.isEmpty() && plan.indices().size() == 1) {
-      scores = request.cursorNote() + ScoreCursor.write(request.search(), found.statistics());
+      scores = ScoreCursor.write(request.search(), found.statistics());
+      if (upgraded && !scores.isEmpty()) {
+        scores += ScoreCursor.noteOfFields(plan.indices().getFirst().spec().mapping());
+      }
     }
     String cursor = TermsCursor.write(request, found, !scores.isEmpty()) + scores;
     IntFunction<String> suffixes = suffixes(cursor, /* throughClient= */ true);

@@ -45,6 +45,11 @@ public interface CollectionAccess {
    */
   CompletableFuture<Void> finishTakedowns(int id, WriteTerms terms);
 
+  /** False while some node is of {@code 5c2822c0}. */
+  default boolean isUpgraded() {
+    return true;
+  }
+
   /** One for all collections. */
   Gate gate();
 }

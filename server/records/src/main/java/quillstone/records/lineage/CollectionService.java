@@ -220,7 +220,8 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     }
   }
 
-  private boolean isUpgraded() {
+  @Override
+  public boolean isUpgraded() {
     return means.controllers.state().featureVersion() >= FeatureVersion.PROVENANCE;
   }
 
