@@ -54,8 +54,9 @@ For a while no replica ever levelled, since `Replica` did not forward the call. 
 ## Costs and limits
 
 - With a replica away, a reindex and a swap each wait 2 s (a partial reindex 10 s), and the swap reads every document of both indices. After an override every swap does.
-- While another index trails the source, a whole reindex copies every deletion record. A partial one reads every id once more, for those with a version.
+- While another index trails the source, a reindex copies every deletion record. A partial one reads every id once more, to find them.
 - A delete that got 404 leaves the document in an earlier index of the same alias, which still shows it. A reindex from there keeps it. Beyond its 4,000 seeds, `RandomOperatorTest` counts that as a loss about once in 25,000.
+- One in 32 of the write ids of `5c2822c0` seems to say when it began. That is believed only against views from after the upgrade, which all such writes precede (`Copy.beganBefore`).
 - Moves between editions of one source need `catch_up=false`.
 - A copy that raises an external version checks its condition in its first round only, as any versioned write does.
 - An index that gets a name's writes takes none while a shard of the last one has no majority, even with `catch_up=false`.

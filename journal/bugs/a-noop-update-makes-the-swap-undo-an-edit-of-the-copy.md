@@ -8,4 +8,6 @@ A document was redacted in the copy, and got a `noop` in the source. The swap br
 
 **Fix.** A stamp cannot tell a noop from an update, so the swap is refused for either if the copy has its own, different write.
 
+The finder's script gives no verdict on a refusal. Its replacement demands that a refusal changes nothing, follows its advice, and then demands the swap and both edits.
+
 **Test.** `CopyHistoryTest.aNoopUndoesNoEditOfTheCopy`.

@@ -6,6 +6,6 @@ After a delete at version 5, a partial copy and its swap, a put of version 3 got
 
 **Cause.** A partial reindex walks by search, which finds no deletion record.
 
-**Fix.** It also lists and copies those that have a version, unless the target is a separate lineage with documents of its own.
+**Fix.** It also lists them, and copies the same ones as a whole reindex, unless the target is a separate lineage with documents of its own.
 
 **Test.** `SwapsTest.aPartialCopyKeepsTheVersionsOfDeletes`.

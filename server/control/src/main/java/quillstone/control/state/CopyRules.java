@@ -282,6 +282,7 @@ final class CopyRules {
           boolean guarded =
               kin ? inService || !homes.isInService(source) : homes.succeeds(target, source);
           long seen = back != null && back.lacksOnlyRecent() ? back.since() : 0;
+          edge.inherited = back == null ? 0 : back.inherited();
           edge.ownSince = guarded ? seen : unseenSince(plain, seen, view);
         });
   }

@@ -43,9 +43,9 @@ public final class NameGate {
 
   /**
    * A guest that loses a name. Nothing passes, but the name has shown what clients wrote to the
-   * guest itself from this view on.
+   * guest itself, once it had the name and was retired.
    */
-  public record Departure(Copy toHome, long since) {}
+  public record Departure(Copy toHome, long named, long retired) {}
 
   /** A name's way from one of its homes to any other collection. */
   private record Succession(String name, int from, int to) {}
@@ -210,7 +210,7 @@ public final class NameGate {
         int guest = edge.source();
         if (had.contains(guest) && !have.contains(guest) && !oldHomes.contains(guest)) {
           long named = requireNonNull(entry(guest).aliases().get(name)).since();
-          departures.add(new Departure(edge, Math.max(named, copies.relative(guest).retired())));
+          departures.add(new Departure(edge, named, copies.relative(guest).retired()));
         }
       }
     }

@@ -114,6 +114,9 @@ public final class StoredOrigins {
         .with(
             edge -> {
               edge.revision = origin.revision();
+              edge.inherited = origin.since();
+              // That release did not level a source's replicas.
+              edge.unsure = origin.stage() != CopyOrigin.Stage.SWAPPED;
               // What those releases copied cannot be told from clients' writes.
               edge.ownSince = Long.MAX_VALUE;
               switch (origin.stage()) {

@@ -2,6 +2,7 @@ package quillstone.model.schema;
 
 import java.util.List;
 import java.util.function.Consumer;
+import quillstone.model.document.Version;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
@@ -21,6 +22,8 @@ import quillstone.model.wire.Tag;
  * @param revision the view that both were last moved to for the copy's sake
  * @param unfinished the reindexes that have not ended well, oldest first
  * @param trims whether any of its reindexes has left out parts of documents
+ * @param inherited the views up to this one were recorded by 5c2822c0, whose write ids are all
+ *     random
  */
 public record Copy(
     int source,
@@ -36,7 +39,8 @@ public record Copy(
     long swapped,
     long revision,
     List<Run> unfinished,
-    @Added(1) boolean trims) {
+    @Added(1) boolean trims,
+    @Added(2) long inherited) {
   /** How far the copy is. */
   public enum Stage {
     /** A reindex is unfinished, so the target may lack anything. */
@@ -97,17 +101,28 @@ public record Copy(
         0,
         view,
         List.of(),
-        false);
+        false,
+        0);
   }
 
   /** The source lacks whatever the target did not get from it, even before this view. */
   public Copy reversed(long view) {
-    return of(target, source, view).with(back -> back.scope = Scope.ALL);
+    return of(target, source, view)
+        .with(
+            back -> {
+              back.scope = Scope.ALL;
+              back.inherited = inherited;
+            });
   }
 
   /** Whether the target has all of the source's versions from before {@code since}. */
   public boolean lacksOnlyRecent() {
     return whole && stage != Stage.COPYING && scope == Scope.RECENT && !unsure;
+  }
+
+  /** Whether the write surely began before this one of the edge's views. */
+  public boolean beganBefore(Version write, long view) {
+    return (view > inherited ? write.begunBy() : write.latestStamp().view()) < view;
   }
 
   /** Whether answers from the source must first see to the target. */
@@ -140,7 +155,8 @@ public record Copy(
         draft.swapped,
         draft.revision,
         List.copyOf(draft.unfinished),
-        draft.trims);
+        draft.trims,
+        draft.inherited);
   }
 
   /** A copy's components, while they are being changed. */
@@ -157,6 +173,7 @@ public record Copy(
     public long revision;
     public List<Run> unfinished;
     public boolean trims;
+    public long inherited;
 
     private Draft(Copy original) {
       whole = original.whole;
@@ -171,6 +188,7 @@ public record Copy(
       revision = original.revision;
       unfinished = original.unfinished;
       trims = original.trims;
+      inherited = original.inherited;
     }
 
     /** Takes back whatever a catch-up has shown, or is about to. */

@@ -226,7 +226,7 @@ public final class Lister implements Listings {
                       onlyOpen,
                       wanted.notFrom() < 0 ? null : wanted.notFrom(),
                       levelled >= 0,
-                      wanted.numberedDeletions())),
+                      wanted.onlyDeletions())),
           _ -> {});
       timer =
           loop.schedule(

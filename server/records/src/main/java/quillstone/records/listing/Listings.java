@@ -12,12 +12,13 @@ public interface Listings {
   /**
    * The versions that were stored in this view or a later one.
    *
-   * @param notFrom the id of a collection whose copies are left out, or -1
-   * @param numberedDeletions whether only deletion records with an external version are wanted
+   * @param notFrom unless it is -1, earlier ones are wanted too, but for the copies from this
+   *     collection
+   * @param onlyDeletions whether only deletion records are wanted
    */
-  record Changes(long sinceView, int notFrom, boolean numberedDeletions) {
+  record Changes(long sinceView, int notFrom, boolean onlyDeletions) {
     public static final Changes ALL = new Changes(0, -1);
-    public static final Changes NUMBERED_DELETIONS = new Changes(0, -1, true);
+    public static final Changes DELETIONS = new Changes(0, -1, true);
 
     public Changes(long sinceView, int notFrom) {
       this(sinceView, notFrom, false);
@@ -25,10 +26,9 @@ public interface Listings {
 
     public boolean include(Head head) {
       Version version = head.version();
-      return version.latestStamp().view() >= sinceView
-          && (!numberedDeletions
-              || (!head.live() && !version.takenDown() && version.external() != 0))
-          && (notFrom < 0 || !version.isCopiedFrom(notFrom));
+      return (version.latestStamp().view() >= sinceView
+              || (notFrom >= 0 && !version.isCopiedFrom(notFrom)))
+          && (!onlyDeletions || !(head.live() || version.takenDown()));
     }
   }
 

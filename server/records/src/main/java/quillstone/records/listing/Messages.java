@@ -21,9 +21,9 @@ final class Messages {
       @Added(2) boolean onlyOpen,
       @Added(3) @Nullable Integer notFrom,
       @Added(4) boolean level,
-      @Added(5) boolean numberedDeletions) {
+      @Added(5) boolean onlyDeletions) {
     Listings.Changes changes() {
-      return new Listings.Changes(sinceView, notFrom == null ? -1 : notFrom, numberedDeletions);
+      return new Listings.Changes(sinceView, notFrom == null ? -1 : notFrom, onlyDeletions);
     }
   }
 

@@ -77,8 +77,8 @@ record CatchUp(
     walk(
         rule.source(),
         rule.target(),
-        new Listings.Changes(departure.since(), rule.target().id()),
-        () -> rule.checkingClientsSince(departure.since()),
+        new Listings.Changes(departure.named(), -1),
+        () -> rule.checkingClientsSince(departure.retired()),
         (id, _) ->
             "[%s] has been written to [%s] itself, and [%s] may lack that: write it alike in both"
                 .formatted(id, rule.source().name(), rule.target().name()));
@@ -101,7 +101,7 @@ record CatchUp(
     if (edge.unsure() || edge.scope() == Scope.MIXED) {
       return Listings.Changes.ALL;
     }
-    return new Listings.Changes(edge.scope() == Scope.RECENT ? edge.since() : 0, edge.target());
+    return new Listings.Changes(edge.since(), edge.scope() == Scope.RECENT ? -1 : edge.target());
   }
 
   private Supplier<DocumentCopier.Rule> whileWatched(Copy edge, DocumentCopier.Rule choice) {

@@ -51,6 +51,9 @@ record CatchUpRule(
     var both = new Comparison(edge, original, held);
     Need need = both.toCatchUp(inService, late);
     if (need == Need.COPY && trimmed && both.mayStrip()) {
+      if (original.version().isCopiedFrom(edge.target())) {
+        return null;
+      }
       throw lack(
           "[%s] has been updated in [%s], which got only part of it, and would replace the whole document in [%s]: put it again with all its fields"
               .formatted(id, source.name(), target.name()));
@@ -69,17 +72,24 @@ record CatchUpRule(
     };
   }
 
-  /**
-   * One that carries nothing, and looks only at the writes that clients began from this view on.
-   */
-  DocumentCopier.Rule checkingClientsSince(long view) {
+  /** One that carries nothing, and looks only at what clients began once the source was retired. */
+  DocumentCopier.Rule checkingClientsSince(long retired) {
     var checking =
         new CatchUpRule(
             edge.with(each -> each.stage = Stage.CHECKING), source, target, inService, trimmed);
     return (original, held) ->
-        original.version().isCopied() || original.version().begunBy() < view
+        original.version().isCopied() || edge.beganBefore(original.version(), retired)
             ? null
             : checking.choose(original, held);
+  }
+
+  /** For a call that began under this revision of the source, and would show the original. */
+  void requireNotOvertaken(Change original, Change held, long revision, boolean wrote) {
+    if ((wrote || revision < edge.swapped())
+        && !original.version().takenDown()
+        && new Comparison(edge, original, held).isReplacedSinceSwap()) {
+      throw lack("another write came first");
+    }
   }
 
   /** For a document of the target, which may have been deleted before the source was filled. */

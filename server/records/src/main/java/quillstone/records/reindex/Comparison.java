@@ -40,7 +40,7 @@ record Comparison(Copy edge, Change original, Change held) {
 
   /** For a reindex that would replace what the target has. */
   Need toReindex() {
-    if (!(isOwn() || isThirds()) || isNumberedHigher()) {
+    if (!(isOwn() || isThirds()) || outranks(original, held)) {
       return Need.COPY;
     }
     if (viewOf(held) >= edge.begun()) {
@@ -64,10 +64,18 @@ record Comparison(Copy edge, Change original, Change held) {
       return Need.COPY;
     }
     boolean mayBeStale = held.version().equals(Version.NONE) || mayBeFromElsewhere();
-    if (!mayBeStale && (original.version().isCopiedFrom(edge.target()) || isReplacedSinceSwap())) {
-      return Need.NOTHING;
+    Need need;
+    if (!mayBeStale && isReplacedSinceSwap()) {
+      need = Need.NOTHING;
+    } else if (!mayBeStale && original.version().isCopiedFrom(edge.target())) {
+      need = forReturned();
+    } else {
+      need = late || viewOf(original) >= edge.since() ? forRecent(inService) : forEarly(inService);
     }
-    return late || viewOf(original) >= edge.since() ? forRecent(inService) : forEarly(inService);
+    // No write can lower the number, so the document would get one that it was never given.
+    return need == Need.COPY && isOwn() && outranks(held, original) && held.version().isNumbered()
+        ? Need.DECISION
+        : need;
   }
 
   /**
@@ -82,7 +90,7 @@ record Comparison(Copy edge, Change original, Change held) {
   /** Whether the target's has been written since a swap that the original came before. */
   boolean isReplacedSinceSwap() {
     return !isSources()
-        && original.version().begunBy() < edge.swapped()
+        && edge.beganBefore(original.version(), edge.swapped())
         && viewOf(held) >= edge.swapped();
   }
 
@@ -97,8 +105,8 @@ record Comparison(Copy edge, Change original, Change held) {
   }
 
   /** A write with no number inherits one, which says nothing of when it was made. */
-  private boolean isNumberedHigher() {
-    return held.version().isNumbered() && original.version().external() > held.version().external();
+  private static boolean outranks(Change one, Change other) {
+    return other.version().isNumbered() && one.version().external() > other.version().external();
   }
 
   /** What an index had from its own predecessor when it was retired is as good as its own. */
@@ -110,15 +118,24 @@ record Comparison(Copy edge, Change original, Change held) {
     };
   }
 
+  /**
+   * The target supplied the original. It may since have got a failed write from before it was
+   * retired, which must not undo a noop.
+   */
+  private Need forReturned() {
+    boolean mayBeNoop = viewOf(original) >= edge.since();
+    return mayBeNoop && isOwn() && !isUnseen() ? unlessSame(Need.COPY) : Need.NOTHING;
+  }
+
   private Need forRecent(boolean inService) {
     long external = original.version().external();
-    boolean outranks = isOwn() && external != 0 && held.version().external() > external;
+    boolean higher = isOwn() && external != 0 && held.version().external() > external;
     // A noop stores an early write again under a new ballot, just as an update stores a new one.
     boolean mayBeNoop =
         isOwn()
             && original.version().plainStamp().view() < edge.since()
             && original.version().hasBallot();
-    if ((mayBeNoop && isUnseen()) || ((inService || outranks) && !isSources() && isNew())) {
+    if ((mayBeNoop && isUnseen()) || ((inService || higher) && !isSources() && isNew())) {
       return unlessSame(Need.DECISION);
     }
     if (isSame()) {
@@ -136,7 +153,11 @@ record Comparison(Copy edge, Change original, Change held) {
     boolean stands =
         edge.scope() == Scope.RECENT ? isOwn() || isThirds() : isEdit() && edge.begun() > 0;
     if (stands) {
-      return Need.NOTHING;
+      // The reindex may have missed the original, and then only a client's choice replaces it.
+      boolean mayBeCopied = held.action() == Action.PUT && edge.since() <= edge.inherited();
+      return edge.unsure() && (mayRepeat() || mayBeCopied)
+          ? unlessSame(Need.DECISION)
+          : Need.NOTHING;
     }
     if ((isOwn() || (inService && isThirds())) && viewOf(held) >= edge.ownSince()) {
       return unlessSame(Need.DECISION);
@@ -151,7 +172,7 @@ record Comparison(Copy edge, Change original, Change held) {
   }
 
   private boolean isUnseen() {
-    return held.version().begunBy() >= edge.ownSince();
+    return !edge.beganBefore(held.version(), edge.ownSince());
   }
 
   /** Whether it is new, and a client chose all of it. */

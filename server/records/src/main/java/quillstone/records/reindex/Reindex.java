@@ -142,7 +142,7 @@ record Reindex(
     ListedDocuments.eachPage(
         listings,
         source,
-        Listings.Changes.NUMBERED_DELETIONS,
+        Listings.Changes.DELETIONS,
         job::retries,
         () -> !job.hasStopped(),
         changes -> copiers.get().copyListed(changes));

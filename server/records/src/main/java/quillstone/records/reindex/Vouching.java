@@ -143,9 +143,7 @@ final class Vouching implements DocumentCopier.Listener {
     if (first != null && first != held.version().writeId() && both.isSame()) {
       return null; // Another copier's write has stopped the slower ones, as this one's would.
     }
-    if (written.contains(id) && !original.version().takenDown() && both.isReplacedSinceSwap()) {
-      throw new ApiException(409, "version_conflict_engine_exception", "another write came first");
-    }
+    rule.requireNotOvertaken(original, held, source.revision(), written.contains(id));
     if (Comparison.viewOf(original) < rule.edge().since() && !original.version().takenDown()) {
       hidden.add(id);
     }

@@ -2,6 +2,7 @@ package quillstone.records.reindex;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
@@ -12,11 +13,15 @@ import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.control.state.CollectionCommand.BeginCopy;
 import quillstone.http.ApiException;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.model.document.WriteIds;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.Copy;
 import quillstone.model.schema.CopyOrigin;
 import quillstone.model.schema.CopyRecord.Handover;
 import quillstone.records.reindex.ReindexRule.Mode;
+import quillstone.testkit.KnownBug;
 
 class CopyHistoryTest {
   private static final Map<String, String> EDITED = Map.of("edited", "redacted");
@@ -538,6 +543,97 @@ class CopyHistoryTest {
         () -> cluster.change(new Alias.Remove(a, "second"), new Alias.Add(c, "second", "", null)),
         "");
     assertThat(cluster.texts(c)).doesNotContainKey("brief");
+  }
+
+  @Test
+  void anUpdateByQueryInTheCopyUndoesNoWriteThatTheReindexMissed() {
+    long before = cluster.viewOf(a);
+    cluster.reindex(a, b);
+    cluster.give(AdvanceCopy.of(cluster.edge(a, b), Step.DOUBT));
+    cluster.spread(a, "edited", "redacted", 0, before);
+    cluster.updateByQuery(b);
+    assertRefused(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW), "[edited]");
+  }
+
+  @Test
+  void aSwapBackLetsNoFailedWriteUndoANoopOrLendItsVersion() {
+    cluster.reindex(a, b);
+    long before = cluster.viewOf(a);
+    swap(a, b);
+    cluster.spread(a, "edited", "secret", 0, before);
+    cluster.storeAgain(b, "edited");
+    cluster.spread(a, "fed", "tenth", 10, before);
+    cluster.feed(b, "fed", "seventh", 7);
+    assertRefused(() -> cluster.catchUp(cluster.edge(b, a), Step.FOLLOW), "[fed]");
+
+    cluster.feed(b, "fed", "tenth", 10);
+    swap(b, a);
+    assertThat(cluster.texts(a)).containsEntry("edited", "original").containsEntry("fed", "tenth");
+  }
+
+  @Test
+  void anEarlierReleasesCopyUndoesNoWriteThatItsReindexMissed() {
+    var old = new ModelCluster(4);
+    int source = fill(old, old.create("source", "live"));
+    long before = old.viewOf(source);
+    int copy = copyAsReleased(old, source);
+    old.upgrade();
+    old.spread(source, "edited", "redacted", 0, before);
+    assertRefused(() -> old.catchUp(old.edge(source, copy), Step.FOLLOW), "[edited]");
+  }
+
+  @Test
+  void anEarlierReleasesWriteIdIsNotTakenToSayWhenItBegan() {
+    var old = new ModelCluster(4);
+    int source = old.create("source", "live");
+    Copy edge = old.edge(source, copyAsReleased(old, source));
+    var byChance = new Version(false, 0, new Stamp(edge.since(), 1, WriteIds.ofClient(0, true, 1)));
+
+    assertThat(byChance.begunBy()).isZero();
+    assertThat(edge.beganBefore(byChance, edge.since())).isFalse();
+    assertThat(edge.reversed(edge.since()).beganBefore(byChance, edge.since())).isFalse();
+  }
+
+  @Test
+  void aReadFromBeforeASwapShowsNothingThatALaterWriteDidNotSee() {
+    cluster.reindex(a, b);
+    Copy watched = cluster.catchUp(cluster.edge(a, b), Step.FOLLOW);
+    cluster.spread(a, "failed", "first", 0, cluster.viewOf(a));
+    cluster.rename(List.of(remove(a), add(b)), false, List.of(watched));
+    cluster.update(b, "failed", "created");
+    assertRefused(() -> cluster.vouch(watched, "failed"), "came first");
+  }
+
+  @Test
+  @KnownBug("kinship-refuses-reindexes-that-worked-and-lose-nothing")
+  void anArchivedIndexIsDeletedThoughAnotherOfItsAliasHasBeenArchivedToo() {
+    cluster.change(add(b));
+    cluster.give(new CollectionCommand.Join(List.of(a, b, c)));
+    cluster.reindex(a, c);
+    cluster.reindex(b, c);
+    assertThatCode(() -> cluster.delete(a)).doesNotThrowAnyException();
+  }
+
+  /** That release told the controllers nothing of a reindex with {@code lineage=separate}. */
+  @Test
+  @KnownBug("a-copy-made-before-the-upgrade-is-swapped-in-without-its-writes")
+  void anEarlierReleasesSeparateCopyIsNotSwappedInWithoutLaterWrites() {
+    var old = new ModelCluster(4);
+    int source = fill(old, old.create("source", "live"));
+    int copy = fill(old, old.create("copy"));
+    old.upgrade();
+    edit(old, source);
+    assertRefused(() -> old.change(remove(source), add(copy)), "");
+  }
+
+  private static int copyAsReleased(ModelCluster old, int source) {
+    int copy = old.create("copy");
+    old.give(new CollectionCommand.Join(List.of(source, copy)));
+    old.give(new CollectionCommand.Track(copy, source, CopyOrigin.Stage.COPYING, 0));
+    fill(old, copy);
+    long basis = requireNonNull(old.catalog().ownerOf(copy)).revision();
+    old.give(new CollectionCommand.Track(copy, source, CopyOrigin.Stage.COPIED, basis));
+    return copy;
   }
 
   private void part(int source, int target) {

@@ -110,6 +110,16 @@ final class ModelCluster {
     store(index, new Write(text == null ? Action.DELETE : Action.PUT, id, 0, body));
   }
 
+  /** A put that got 500 comes to light, with the stamp that it was given in this view. */
+  void spread(int index, String id, String text, long external, long view) {
+    var stamp = new Stamp(view, 9, WriteIds.ofClient(view, external == 0, random.nextLong()));
+    plant(index, id, text, new Version(false, external, stamp));
+  }
+
+  void plant(int index, String id, String text, Version version) {
+    documents(index).put(id, new Change(new Key(index, id), version, text.getBytes(UTF_8)));
+  }
+
   void feed(int index, String id, String text, long external) {
     store(index, new Write(Action.PUT, id, external, text.getBytes(UTF_8)));
   }
@@ -117,7 +127,7 @@ final class ModelCluster {
   /** The replica that was left out hands over a put with a stamp from before every copy. */
   void merge(int index, String id, String text) {
     var version = new Version(false, 0, new Stamp(1, 9, 1));
-    documents(index).put(id, new Change(new Key(index, id), version, text.getBytes(UTF_8)));
+    plant(index, id, text, version);
     onShards(new ShardCommand.Pooled(new NodeId("n1"), viewOf(index), ShardSet.of(index)));
   }
 
@@ -127,7 +137,7 @@ final class ModelCluster {
     Version version =
         new Version(false, read(index, id).version().external(), first)
             .underBallot(new Stamp(viewOf(index), 1, 0));
-    documents(index).put(id, new Change(new Key(index, id), version, text.getBytes(UTF_8)));
+    plant(index, id, text, version);
   }
 
   void updateByQuery(int index) {
@@ -231,11 +241,13 @@ final class ModelCluster {
     return edge;
   }
 
-  /** As a read does while the edge is watched. */
+  /** As a read does that began while the edge was as given. */
   void vouch(Copy edge, String id) {
-    store(
-        edge.target(),
-        CatchUpRule.of(catalog(), edge).choose(read(edge.source(), id), read(edge.target(), id)));
+    CatchUpRule rule = CatchUpRule.of(catalog(), edge);
+    Change original = read(edge.source(), id);
+    Change held = read(edge.target(), id);
+    rule.requireNotOvertaken(original, held, edge.revision(), false);
+    store(edge.target(), rule.choose(original, held));
   }
 
   void rename(List<Alias.Action> actions, boolean forced, List<Copy> caughtUp) {
@@ -278,10 +290,12 @@ final class ModelCluster {
   private void check(NameGate.Departure departure) {
     Copy edge = departure.toHome();
     DocumentCopier.Rule rule =
-        CatchUpRule.of(catalog(), edge).checkingClientsSince(departure.since());
-    documents(edge.source())
-        .forEach(
-            (id, original) -> store(edge.target(), rule.choose(original, read(edge.target(), id))));
+        CatchUpRule.of(catalog(), edge).checkingClientsSince(departure.retired());
+    for (Change original : documents(edge.source()).values()) {
+      if (Comparison.viewOf(original) >= departure.named()) {
+        store(edge.target(), rule.choose(original, read(edge.target(), original.key().id())));
+      }
+    }
   }
 
   /** It is left to the controllers to refuse what needs one that has failed. */
@@ -305,7 +319,7 @@ final class ModelCluster {
     order(new Command.OnShards(command));
   }
 
-  private long viewOf(int index) {
+  long viewOf(int index) {
     return ledger.groups().list().stream()
         .filter(group -> group.shards().contains(index))
         .findFirst()
