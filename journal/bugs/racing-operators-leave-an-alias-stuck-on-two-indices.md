@@ -8,4 +8,6 @@ An alias was added to a former home beside the present one. Removing it from eit
 
 **Fix.** Only what clients have written to the guest since it became one is looked for.
 
-**Test.** `CopyHistoryTest.aFormerHomeThatIsAddedBesideThePresentOneCanBeRemovedAgain`.
+In a second form, a swap of the home made the guest a home too, and neither could then become the write index. It now stays a guest.
+
+**Test.** `CopyHistoryTest.aGuestStaysOneAcrossASwapOfTheHome` and `CopyHistoryTest.aFormerHomeThatIsAddedBesideThePresentOneCanBeRemovedAgain`.

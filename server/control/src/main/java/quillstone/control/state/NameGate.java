@@ -183,6 +183,9 @@ public final class NameGate {
     for (int to : have) {
       List<Integer> kin = oldHomes.stream().filter(home -> copies.areKin(home, to)).toList();
       boolean promoted = takesWrites(to, name, after) && !takesWrites(to, name, before);
+      if (!promoted && !oldHomes.contains(to) && isPassedOver(name, to, have)) {
+        continue;
+      }
       if (promoted) {
         lastHolders(name, have)
             .filter(from -> from != to)
@@ -220,6 +223,13 @@ public final class NameGate {
     homesAfter.put(name, newHomes);
   }
 
+  /** Whether a guest stays one, since the name is given to a relative of its. */
+  private boolean isPassedOver(String name, int guest, Set<Integer> holders) {
+    Set<Integer> chosen = added.getOrDefault(name, Set.of());
+    return !chosen.contains(guest)
+        && chosen.stream().anyMatch(id -> holders.contains(id) && copies.areKin(id, guest));
+  }
+
   /** A deleted home's writes may also come by way of a copy that lacked none of them. */
   private int heirOf(int home, int to) {
     if (catalog.isListed(home) || copies.edge(home, to) != null) {
@@ -229,8 +239,8 @@ public final class NameGate {
         .filter(NameGate::lackedNothing)
         .filter(
             edge ->
-                copies.edge(edge.target(), to) instanceof Copy next
-                    && next.since() > edge.revision())
+                copies.from(edge.target()).stream()
+                    .anyMatch(next -> next.target() == to && next.since() > edge.revision()))
         .map(Copy::target)
         .findFirst()
         .orElse(home);

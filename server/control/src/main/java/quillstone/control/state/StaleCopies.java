@@ -65,7 +65,7 @@ final class StaleCopies {
   }
 
   private static <K> Map<K, ShardSet> pruned(
-      TreeMap<K, ShardSet> sets, Predicate<K> kept, ShardSet living) {
+      Map<K, ShardSet> sets, Predicate<K> kept, ShardSet living) {
     var left = new TreeMap<>(sets);
     left.replaceAll((key, all) -> kept.test(key) ? all.intersect(living) : ShardSet.EMPTY);
     left.values().removeIf(ShardSet::isEmpty);

@@ -614,6 +614,18 @@ class CopyHistoryTest {
     assertThatCode(() -> cluster.delete(a)).doesNotThrowAnyException();
   }
 
+  @Test
+  void aGuestStaysOneAcrossASwapOfTheHome() {
+    cluster.reindex(a, b);
+    swap(a, b);
+    cluster.reindex(b, c);
+    cluster.change(add(a));
+    edit(cluster, b);
+    swap(b, c);
+    cluster.change(new Alias.Add(c, "live", "", true));
+    assertThat(cluster.texts(c)).isEqualTo(EDITED);
+  }
+
   /** That release told the controllers nothing of a reindex with {@code lineage=separate}. */
   @Test
   @KnownBug("a-copy-made-before-the-upgrade-is-swapped-in-without-its-writes")
