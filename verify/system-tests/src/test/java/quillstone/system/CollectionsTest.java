@@ -109,7 +109,6 @@ class CollectionsTest {
     assertThat(one.post("/_aliases" + WAIT, move.replace('\'', '"')).text())
         .contains("would join two lineages");
     ok(one.get("/v2/_doc/old" + WAIT));
-    acknowledged(one, "POST", "/v1,v2/_lineage", "");
     var swapped = new AtomicBoolean();
     var writer =
         CompletableFuture.supplyAsync(
@@ -123,6 +122,8 @@ class CollectionsTest {
               return landed;
             });
 
+    await().atMost(PATIENCE).until(() -> one.get("/v1/_doc/w0" + WAIT).status() == 200);
+    acknowledged(one, "POST", "/v1,v2/_lineage", "");
     acknowledged(one, "POST", "/_aliases", move);
     assertThat(ok(put(two, "current", "after", "text", "tax")).get("_index").asText())
         .isEqualTo("v2");

@@ -23,6 +23,7 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.EndedLineage;
 import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Codec;
 
@@ -115,9 +116,21 @@ class CatalogTransitionTest {
     assertThat(create("last", 1).id()).isEqualTo(1_000_004);
     apply(CollectionCommand.Rename.deleting(List.of(1_000_004)));
     settle(1_000_004, false);
-    // The records of ended lineages and of unpurged shards have bounds of their own.
-    CollectionCatalog rest =
-        ledger.catalog().with(ledger.catalog().identities(), List.of()).withRemains(List.of());
+    for (Member node : NODES) {
+      long serial = ledger.shards().formerHolders().serial();
+      var purged = new ShardCommand.Purged(node.id(), ledger.catalog().dropped(), serial);
+      ledger = ledger.apply(new Command.OnShards(purged)).ledger();
+    }
+    // The next change of the catalog forgets what was purged.
+    apply(new CollectionCommand.Shut(List.of(0), true));
+    apply(new CollectionCommand.Shut(List.of(0), false));
+
+    // A restore must know each ended lineage, by a name and a mark, however many shards it had.
+    assertThat(ledger.catalog().ended())
+        .hasSize(101)
+        .allSatisfy(
+            ended -> assertThat(Codec.of(EndedLineage.class).encode(ended)).hasSizeLessThan(40));
+    CollectionCatalog rest = ledger.catalog().with(ledger.catalog().identities(), List.of());
     assertThat(Codec.of(CollectionCatalog.class).encode(rest)).hasSizeLessThan(bytes + 10);
   }
 
