@@ -22,6 +22,8 @@ A pattern, or a list with `ignore_unavailable`, that had *gained* an index was s
 
 **Fix.** Such a search also reads the catalog, while it runs. If the controllers have not answered by its deadline, it gives its hits and is marked partial. A named index needs no such read. Nor does an alias, since all its indices change when it does.
 
+A tester of the fix, a model, then showed that a point in time pinned the one index that its pattern was known to fit (`a-point-in-time-of-a-pattern-lacks-an-index-and-is-marked-complete`). Opening one on a pattern now needs the controllers.
+
 **Options that were dropped.** Moving every index to a new view at each creation costs a fence for each, and would restart their rebuilds. Making a creation wait for a majority of every set of replicas would block it whenever one shard is lost, which is when an operator needs a new index to restore into. One of the two must give way: on a cut that leaves a coordinator with the replicas of the old index, and the controllers with other nodes, either the creation waits or the pattern is unsure.
 
 **Cost.** A second read of the controllers for each search of a pattern, and no complete answer for one while they have no majority.

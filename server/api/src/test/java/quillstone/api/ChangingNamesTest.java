@@ -61,6 +61,7 @@ class ChangingNamesTest {
     "GET /new/_search, 404",
     "GET /new/_search?ignore_unavailable=true, 200",
     "GET /ne*/_count, 200",
+    "POST /arch*/_search/point_in_time?keep_alive=1m, 200",
     "GET /ne*/_mapping, 200"
   })
   void onlyTheControllersCanSayThatANameIsAbsent(String line, int ifAbsent) throws IOException {

@@ -58,6 +58,9 @@ class AliasFiltersTest {
           d | {'range': {'at': {'lte': 3}}}                | '10'          | 10
           e | {'query_string': {'query': 'at:<=now'}}      | '03/01/2099'  | '2099-03-01'
           f | {'query_string': {'query': 'NOT at:>now'}}   | 4000000000000 | '2099-03-01'
+          g | {'query_string': {'query': 'NOT at:>2024-01-01'}} | 4000000000000 | '2099-03-01'
+          h | {'bool': {'must_not': {'range': {'at': {'gt': 'now'}}}}} | {'day': 1} | '2099-03-01'
+          i | {'range': {'at': {'lte': 'Jan 1 2024', 'format': 'MMM d yyyy'}}} | '' | '2099-03-01'
           """)
   void noPutGivesAFieldATypeThatSpoilsAFilter(
       String index, String filter, String bad, String good) {

@@ -94,7 +94,7 @@ public final class IndexNames {
   }
 
   /** Call it before an answer rests on a name's absence, which only the controllers can know. */
-  void requireConfirmed() {
+  public void requireConfirmed() {
     if (!confirmed) {
       throw new ApiException(
           503,

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Alias;
+import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.Query;
@@ -25,7 +26,6 @@ import quillstone.model.search.QueryDraft;
 public final class AliasFilters {
   private static final Pattern DATE_MATH = Pattern.compile("(?i)now([-+/].*)?|\\d.*\\|\\|.*");
   private static final Pattern DATE_OR_NUMBER = Pattern.compile("[-+]?\\d.*");
-  private static final String MISTYPED = "alias_filter_parsing_exception";
 
   private AliasFilters() {}
 
@@ -36,14 +36,9 @@ public final class AliasFilters {
 
   /** Gives the later mapping, unless it would spoil a filter that the earlier one can run. */
   public static Mapping requireUnspoilt(Mapping before, Mapping after, Map<String, Alias> aliases) {
-    Mapping probe = withNewNumbersAsKeywords(before, after);
     aliases.forEach(
         (name, alias) -> {
-          ApiException probed = faultOf(probe, alias.filter());
-          ApiException fault =
-              probed != null && probed.type().equals(MISTYPED)
-                  ? probed
-                  : faultOf(after, alias.filter());
+          ApiException fault = faultOf(after, alias.filter());
           if (fault != null && faultOf(before, alias.filter()) == null) {
             throw ApiException.badRequest(
                 "the filter of alias [%s] would not fit the new mapping, so map its fields first: %s"
@@ -54,12 +49,17 @@ public final class AliasFilters {
   }
 
   /** See {@link QueryParser#limited}. */
-  static Query limit(Query query, String json, Mapping mapping, Function<JsonNode, Query> parser) {
+  static Query limit(Query query, String json, Context context, Function<JsonNode, Query> parser) {
     JsonNode clause =
         Options.parse("alias", ("{\"filter\":" + json + "}").getBytes(UTF_8))
             .requiredNode("filter");
-    Query filter = QueryLimits.normalized(() -> parser.apply(clause));
-    checkRanges(filter, mapping);
+    Query filter =
+        context
+            .expansion()
+            .checkingRanges(
+                range -> check(range, context.mapping()),
+                () -> QueryLimits.normalized(() -> parser.apply(clause)));
+    checkRanges(filter, context.mapping());
     return new QueryDraft.Shown(filter)
         .around(
             QueryLimits.normalized(
@@ -75,26 +75,30 @@ public final class AliasFilters {
     }
   }
 
-  /** A lenient query string drops a number's comparison with {@code now}. A keyword's is kept. */
-  private static Mapping withNewNumbersAsKeywords(Mapping before, Mapping after) {
-    List<Field> fields =
-        after.fields().stream()
-            .map(
-                field ->
-                    field.type().isTextual()
-                            || field.type().isDate()
-                            || before.field(field.name()) != null
-                        ? field
-                        : Field.of(field.name(), Mapping.Type.KEYWORD))
-            .toList();
-    return new Mapping(
-        fields,
-        after.k1(),
-        after.b(),
-        after.disabled(),
-        true,
-        after.unindexed(),
-        after.analysisSettings());
+  /** These leave no trace in the query: each would just match nothing, or drop its format. */
+  private static void check(FieldExpansion.NamedRange range, Mapping mapping) {
+    Field field = mapping.field(range.name());
+    if (field == null) {
+      String within = range.name() + ".";
+      if (mapping.fields().stream().anyMatch(each -> each.name().startsWith(within))) {
+        throw mistyped(range.name(), "a bound, so that field must not be an object");
+      }
+    } else if (range.hasFormat() && field.type().isTextual()) {
+      throw mistyped(range.name(), "a bound that has a [format], so that field must be a date");
+    } else {
+      try {
+        var _ = ValueQueries.range(field, range.from(), range.to(), range.dates());
+      } catch (InvalidValueException unfit) {
+        throw mistyped(range.name(), "a bound that does not fit it: " + unfit.getMessage());
+      }
+    }
+  }
+
+  private static ApiException mistyped(String field, String bound) {
+    return new ApiException(
+        400,
+        "alias_filter_parsing_exception",
+        "an alias's filter compares [%s] with %s".formatted(field, bound));
   }
 
   private static void checkRanges(Query query, Mapping mapping) {
@@ -122,11 +126,10 @@ public final class AliasFilters {
     }
     boolean isMath = DATE_MATH.matcher(bound).matches();
     if (isMath || (field.type() == Mapping.Type.TEXT && DATE_OR_NUMBER.matcher(bound).matches())) {
-      throw new ApiException(
-          400,
-          MISTYPED,
-          "an alias's filter compares [%s] with [%s], so that field must be a %s"
-              .formatted(field.name(), bound, isMath ? "date" : "date, a number or a keyword"));
+      throw mistyped(
+          field.name(),
+          "[%s], so that field must be a %s"
+              .formatted(bound, isMath ? "date" : "date, a number or a keyword"));
     }
   }
 }

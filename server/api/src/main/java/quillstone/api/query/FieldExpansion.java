@@ -3,6 +3,10 @@ package quillstone.api.query;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.query.ValueQueries.Bound;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
@@ -29,6 +33,10 @@ public final class FieldExpansion {
   private int clauses;
   private long chars;
   private int patterns;
+  private @Nullable Consumer<NamedRange> rangeCheck;
+
+  /** A range as it was written, before any field has read it. */
+  record NamedRange(String name, Bound from, Bound to, DateMath dates, boolean hasFormat) {}
 
   public FieldExpansion(Mapping mapping) {
     this.mapping = mapping;
@@ -60,6 +68,22 @@ public final class FieldExpansion {
           "a query may have at most "
               + MAX_CHARS
               + " characters, counted once for each field that is searched: name fewer fields");
+    }
+  }
+
+  /** Reads a query, whose ranges must pass the check. */
+  <T> T checkingRanges(Consumer<NamedRange> check, Supplier<T> read) {
+    rangeCheck = check;
+    try {
+      return read.get();
+    } finally {
+      rangeCheck = null;
+    }
+  }
+
+  void check(NamedRange range) {
+    if (rangeCheck != null) {
+      rangeCheck.accept(range);
     }
   }
 

@@ -111,7 +111,7 @@ public final class QueryParser {
       return query;
     }
     return AliasFilters.limit(
-        query, filter, context.mapping(), node -> clause("filter", node, Share.NOTHING));
+        query, filter, context, node -> clause("filter", node, Share.NOTHING));
   }
 
   /** What is wrong with the query that was read, if it proves to match nothing. */

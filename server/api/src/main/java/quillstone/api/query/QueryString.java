@@ -245,6 +245,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
       boolean toIncluded) {
     var lower = new Bound(from, fromIncluded);
     var upper = new Bound(to, toIncluded);
+    if (name != null && !name.equals(getField())) {
+      context.expansion().check(new FieldExpansion.NamedRange(name, lower, upper, dates, false));
+    }
     return best(
         fieldsOf(name),
         (from == null ? 0 : from.length()) + (to == null ? 0 : to.length()),

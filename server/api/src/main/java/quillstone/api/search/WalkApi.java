@@ -54,6 +54,9 @@ record WalkApi(Indices indices) {
     Parameters url = request.parameters();
     SearchPolicy.requireEveryShard(url);
     IndexSelection selection = IndexSelection.of(url);
+    if (selection.isOpenEnded(names)) {
+      names.requireConfirmed();
+    }
     List<Index> chosen = names.toSearch(selection, request.caller());
     var _ = url.timeout(PitId.KEEP_ALIVE, Limits.TIMEOUT);
     if (request.body().length > 0) {
