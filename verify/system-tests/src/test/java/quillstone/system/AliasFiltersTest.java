@@ -115,7 +115,7 @@ class AliasFiltersTest {
             .formatted(prefix);
     String cursor =
         calls.ok("POST /" + alias + "/_search", search).requiredAt("/hits/hits/0/sort/2").asText();
-    byte[] counts = Base64.getUrlDecoder().decode(cursor.substring(cursor.lastIndexOf('.') + 1));
+    byte[] counts = Base64.getUrlDecoder().decode(cursor.replaceFirst(".*?s1\\.([^.]+).*", "$1"));
     return new WireReader(ByteBuffer.wrap(counts, counts.length - 1, 1).slice()).number();
   }
 }

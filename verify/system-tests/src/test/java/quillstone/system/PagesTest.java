@@ -326,6 +326,20 @@ class PagesTest {
     assertThat(count("formats-*", range + ", 'format': 'dd/MM/yyyy'}")).isEqualTo(2);
   }
 
+  @Test
+  void nowIsOneMomentForAllIndices() {
+    create("now-1", "'f': {'type': 'date'}");
+    create("now-2", "'f': {'type': 'date'}");
+    fill("now-2", List.of("1"), _ -> "{'f': 0}");
+    String body =
+        "'sort': {'f': 'desc'}, 'search_after': ['now'],"
+            + " 'aggs': {'a': {'date_range': {'field': 'f', 'ranges': [{'to': 'now'}]}}}";
+
+    for (int i = 0; i < 50; i++) {
+      assertThat(namesIn(search("now-*", body))).containsExactly("now-2/1");
+    }
+  }
+
   private static int count(String index, String aggregation) {
     return search(index, "'aggs': {'a': {" + aggregation + "}}").findValues("doc_count").stream()
         .mapToInt(JsonNode::asInt)

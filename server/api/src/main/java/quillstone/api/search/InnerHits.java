@@ -56,7 +56,7 @@ record InnerHits(
             options.text("name", field),
             from,
             size,
-            Sorting.parse(mapping, NO_URL, options),
+            Sorting.parse(mapping, NO_URL, options, /* nowMillis= */ 0),
             fields,
             SearchParser.fetch(
                 mapping, queries, fields == null ? source : fields.fetched(), options),

@@ -28,13 +28,15 @@ import quillstone.model.search.Slice;
  *
  * @param searched has the fields of all the indices that the request names
  * @param filter the JSON of a query that every hit must match too, or empty
+ * @param clockMillis this node's time, read once for all those indices
  */
 record SearchParser(
     Mapping declared,
     Mapping searched,
     String filter,
     RegularExpressions regexps,
-    LikenessSource likenesses) {
+    LikenessSource likenesses,
+    long clockMillis) {
   /** What {@link SearchPolicy} reads, and options that cannot change an answer. */
   static final String POLICY_PARAMETERS =
       "timeout search_type allow_partial_search_results preference routing request_cache"
@@ -66,12 +68,12 @@ record SearchParser(
   /** For a search of one index. */
   SearchParser(
       Mapping declared, String filter, RegularExpressions regexps, LikenessSource likenesses) {
-    this(declared, declared, filter, regexps, likenesses);
+    this(declared, declared, filter, regexps, likenesses, System.currentTimeMillis());
   }
 
   /** The same for one of a request's several searches. */
   SearchParser sharing(RegularExpressions ofRequest) {
-    return new SearchParser(declared, searched, filter, ofRequest, likenesses);
+    return new SearchParser(declared, searched, filter, ofRequest, likenesses, clockMillis);
   }
 
   /** Reads a search, or one page of the scroll whose search it is. */
@@ -84,12 +86,12 @@ record SearchParser(
       throw ApiException.badRequest(
           "from + size may be at most " + MAX_WINDOW + ": use [search_after] to page further");
     }
-    Sorting sorting = Sorting.parse(mapping, url, body);
+    Sorting sorting = Sorting.parse(mapping, url, body, clockMillis);
     if (sorting.after() != null && from > 0) {
       throw ApiException.badRequest("[from] must be 0 when [search_after] is used");
     }
     PitId pit = PitId.of(body);
-    long nowMillis = pit == null ? System.currentTimeMillis() : pit.nowMillis();
+    long nowMillis = pit == null ? clockMillis : pit.nowMillis();
     nowMillis = scroll == null ? nowMillis : scroll.nowMillis();
     var parser = new QueryParser(mapping, nowMillis, regexps, likenesses).among(searched);
     var aggregations =
@@ -101,7 +103,7 @@ record SearchParser(
         throw ApiException.badRequest(
             "[scroll] cannot go with [from], a [size] of 0, [search_after] or [pit]");
       }
-      sorting = sorting.forScroll(scroll.after());
+      sorting = sorting.forScroll(scroll.after(), nowMillis);
       if (!scroll.isOpening()) {
         aggregations = SearchAggregations.NONE;
         countUpTo = 0;
@@ -251,8 +253,7 @@ record SearchParser(
   /** A search that counts every match and returns none. */
   SearchRequest count(Parameters url, Options body, SearchPolicy policy) {
     var parser =
-        new QueryParser(mappingFor(url, body), System.currentTimeMillis(), regexps, likenesses)
-            .among(searched);
+        new QueryParser(mappingFor(url, body), clockMillis, regexps, likenesses).among(searched);
     Query query = limited(query(parser, url, body));
     body.finish();
     var search = new Search(query, 0, List.of(), null, COUNT_ALL, List.of(), Fetch.NOTHING);
@@ -261,7 +262,7 @@ record SearchParser(
 
   /** The filter goes by this node's clock, since a walk's comes from the client. */
   private Query limited(Query query) {
-    return new QueryParser(declared, System.currentTimeMillis(), regexps).limited(query, filter);
+    return new QueryParser(declared, clockMillis, regexps).limited(query, filter);
   }
 
   private Mapping mappingFor(Parameters url, Options body) {

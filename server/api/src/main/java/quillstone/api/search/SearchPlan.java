@@ -53,9 +53,14 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
     // A field that one of them maps matches nothing in the others. Any other must pass the rule of
     // each, so that a lenient index never hides a mistyped name from a strict one.
     List<Mapping> unions = MappingUnions.of(indices);
+    long clockMillis = System.currentTimeMillis();
     List<SearchRequest> checked =
         unions.stream()
-            .map(union -> parse.apply(new SearchParser(union, "", regexps, LikenessSource.NOTHING)))
+            .map(
+                union ->
+                    parse.apply(
+                        new SearchParser(
+                            union, union, "", regexps, LikenessSource.NOTHING, clockMillis)))
             .toList();
     Mapping all = unions.getFirst();
     SearchRequest whole = checked.getFirst();
@@ -74,7 +79,8 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
                   all,
                   index.filter(),
                   regexps,
-                  likenesses.apply(index)));
+                  likenesses.apply(index),
+                  clockMillis));
       requireComparable(whole, all, own, index);
       Search search = SharedIds.resume(own.search(), index.name(), own.sorting().placeCursor());
       parts.add(new JoinedSearches.Part(index, search.shownFrom(0)));

@@ -73,7 +73,9 @@ record SortedField(Field field, boolean descending, Mapping.Type ifUnmapped, boo
    */
   Function<Value, String> exactTexts(boolean throughClient) {
     boolean digitsMislead =
-        throughClient && field.type().isDate() && dateOf(Long.toString(SOME_MILLIS)) != SOME_MILLIS;
+        throughClient
+            && field.type().isDate()
+            && dateOf(Long.toString(SOME_MILLIS), SOME_MILLIS) != SOME_MILLIS;
     return value ->
         switch (value) {
           case Value.Text(String text) when wasMissing(text) -> text;
@@ -92,7 +94,7 @@ record SortedField(Field field, boolean descending, Mapping.Type ifUnmapped, boo
    *
    * @param exact from {@link #exactTexts}. It counts unless the client has chosen another value.
    */
-  Value read(JsonNode node, String exact) {
+  Value read(JsonNode node, String exact, long nowMillis) {
     if (node.isContainerNode()) {
       throw new InvalidValueException("a value cannot be an object or an array");
     }
@@ -113,7 +115,8 @@ record SortedField(Field field, boolean descending, Mapping.Type ifUnmapped, boo
     if (field.type() != Mapping.Type.DOUBLE && text.equals(spelledLast())) {
       return new Value.Numeric(lastOf(field.type()));
     }
-    long number = field.type().isDate() && !node.isNumber() ? dateOf(text) : numberOf(text);
+    long number =
+        field.type().isDate() && !node.isNumber() ? dateOf(text, nowMillis) : numberOf(text);
     return number == lastOf(field.type()) ? new Value.Missing() : new Value.Numeric(number);
   }
 
@@ -133,14 +136,13 @@ record SortedField(Field field, boolean descending, Mapping.Type ifUnmapped, boo
   }
 
   /** Some clients send each number of a hit's {@code sort} back as a string. */
-  private long dateOf(String text) {
+  private long dateOf(String text, long nowMillis) {
     boolean mayBeShown = text.matches("0|-?\\d{5,}");
     if (mayBeShown && (field.format().isEmpty() || numberOf(text) == lastOf(field.type()))) {
       return numberOf(text);
     }
     try {
-      return DateMath.of(DateFormat.DEFAULT, null, System.currentTimeMillis())
-          .parse(field, text, false);
+      return DateMath.of(DateFormat.DEFAULT, null, nowMillis).parse(field, text, false);
     } catch (InvalidValueException notOfItsFormat) {
       if (mayBeShown) {
         return numberOf(text);

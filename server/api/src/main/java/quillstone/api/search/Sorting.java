@@ -39,7 +39,7 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
   private static final List<SortedField> BY_SCORE =
       List.of(SortedField.builtIn(SortKey.SCORE, true));
 
-  static Sorting parse(Mapping mapping, Parameters url, Options body) {
+  static Sorting parse(Mapping mapping, Parameters url, Options body, long nowMillis) {
     var keys = new ArrayList<SortedField>();
     for (JsonNode node : body.nodes("sort")) {
       if (node.isTextual()) {
@@ -67,17 +67,18 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
     if (body.node("search_after") == null) {
       return keys.equals(BY_SCORE) ? NONE : new Sorting(keys, keys.size(), null, "");
     }
-    return new Sorting(keys, keys.size(), null, "").startingAfter(body.nodes("search_after"));
+    return new Sorting(keys, keys.size(), null, "")
+        .startingAfter(body.nodes("search_after"), nowMillis);
   }
 
   /** The same order with no ties, after a hit with these values unless there are none. */
-  Sorting forScroll(List<JsonNode> last) {
+  Sorting forScroll(List<JsonNode> last, long nowMillis) {
     var all = new ArrayList<>(keys.isEmpty() ? BY_SCORE : keys);
     if (!endsWithId()) {
       all.add(BY_ID);
     }
     var whole = new Sorting(all, shown, null, "");
-    return last.isEmpty() ? whole : whole.startingAfter(last);
+    return last.isEmpty() ? whole : whole.startingAfter(last, nowMillis);
   }
 
   /** What the shards sort by. */
@@ -222,7 +223,7 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
         field == null ? Mapping.Field.of(name, type) : field, descending, type, field != null);
   }
 
-  private Sorting startingAfter(List<JsonNode> nodes) {
+  private Sorting startingAfter(List<JsonNode> nodes, long nowMillis) {
     boolean hasCursor = nodes.size() == keys.size() + 1 && !nodes.getLast().asText().isEmpty();
     if (keys.isEmpty() || (nodes.size() != keys.size() && !hasCursor)) {
       throw ApiException.badRequest("[search_after] needs a [sort], and one value for each key");
@@ -235,7 +236,7 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
     var values = new ArrayList<Value>();
     for (int i = 0; i < keys.size(); i++) {
       try {
-        Value value = keys.get(i).read(nodes.get(i), place.exactAt(i));
+        Value value = keys.get(i).read(nodes.get(i), place.exactAt(i), nowMillis);
         if (keys.get(i).indexed()) {
           values.add(value);
         } else if (!(value instanceof Value.Missing)) {
