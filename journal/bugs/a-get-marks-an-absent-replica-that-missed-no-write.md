@@ -9,9 +9,9 @@ A survey's reply now says which versions both peers have. If both replies show t
 
 An earlier try had such a GET make a weaker mark, which was unsafe after a move. This one changes no mark, and a move begins a view in which nothing is known yet.
 
-That knowledge ended with its view, so a restart of one of the two brought the mark back. [`DecidedVersions`](../conditional-writes.md#deciding-in-the-background) now keeps it for good.
+That knowledge ended with its view, so a restart of one of the two brought the mark back. [`DecidedVersions`](../conditional-writes.md#deciding-in-the-background) now keeps it for good, and [in the log](../decisions-outlast-a-restart.md), so both may restart (`ReadMarksTest.norIfBothOthersHave`).
 
-**Still open.** The mark is still made where it cannot be known to be needless: for a version written in the last few seconds before the replica left, and once both other members have restarted since. `ReadMarksTest.norIfBothOthersHave` shows that.
+**Still open.** The mark is still made where it cannot be known to be needless: for a version written in the last few seconds before the replica left. `ReadMarksTest.norForAVersionOfTheMomentBeforeItLeft` shows that. So it is if both others have restarted, and one of them on a damaged log.
 
 **Cost.** A byte for each id in a survey's reply, which earlier builds skip. 512 KB on each data node, and two updates for each logged change. None of it was timed.
 

@@ -8,15 +8,14 @@ With room that succeeds, once for each document, and changes neither its source 
 
 **Fix.** A replica that has restarted takes both peers' open promises, and then their changes (`PromiseBriefing`). It then knows of every rival that can still win, and nothing is stored again. That covers a rolling restart.
 
-If the restart comes while the other replica is away already, the third [has decided](../conditional-writes.md#deciding-in-the-background) all but the last few seconds' versions.
+If the restart comes while the other replica is away already, the third [has decided](../conditional-writes.md#deciding-in-the-background) all but the last few seconds' versions. If both restart, they [recall that from their logs](../decisions-outlast-a-restart.md).
 
-**Still open** for those, in a shard that has a promise whose write never came, and if both running replicas have restarted since the first left. Plain documents can have rivals too, so they now fare the same there.
+**Still open** for those, in a shard that has a promise whose write never came, and if both running replicas have restarted since the first left, one of them on a damaged log. Plain documents can have rivals too, so they now fare the same there.
 It needs a log record that raises a ballot and has no body: the reserve is kept for deletes and takedowns.
 
 | weighed, and not built | against it |
 | --- | --- |
 | That record | The store would have to change a row's version without indexing it again, and peers would have to fetch it as a change of its own. |
-| Logging `DecidedVersions` among a frame's claims | It mends only the two restarts. A claim that outlived an override or an old disk would give a wrong answer, where today there is a refusal. |
 | More of the reserve | These stores may already use as much of it as puts under way. A walk over all documents would use up any share. |
 
-**Tests.** `BallotRulesTest.aGetNeedsNoRoomWhileOneReplicaIsDownAndAnotherHasRestarted` and the two after it, of which the last is expected to fail.
+**Tests.** `BallotRulesTest.aGetNeedsNoRoomWhileOneReplicaIsDownAndAnotherHasRestarted` and the three after it, of which the last is expected to fail.

@@ -44,7 +44,6 @@ class ReadMarksTest {
   }
 
   @Test
-  @KnownBug("a-get-marks-an-absent-replica-that-missed-no-write")
   void norIfBothOthersHave() {
     leaveAloneAfter(
         () -> {
@@ -54,6 +53,17 @@ class ReadMarksTest {
           trio.awaitServing(A, B);
           trio.get("old");
         });
+
+    assertThat(trio.groups().getFirst().seats()).allMatch(seat -> seat.mark() == null);
+  }
+
+  @Test
+  @KnownBug("a-get-marks-an-absent-replica-that-missed-no-write")
+  void norForAVersionOfTheMomentBeforeItLeft() {
+    trio.mustWrite(Trio.put("new", "text"));
+    var _ = trio.world.fabric().isolate(C);
+
+    trio.get("new");
 
     assertThat(trio.groups().getFirst().seats()).allMatch(seat -> seat.mark() == null);
   }

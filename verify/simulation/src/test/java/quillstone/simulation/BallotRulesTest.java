@@ -432,9 +432,19 @@ class BallotRulesTest {
   }
 
   @Test
-  @KnownBug("a-get-that-must-store-again-fails-on-full-disks")
   void norIfBothOthersDid() {
     restartWhileAIsDown(B, C);
+
+    assertFoundOnFullDisks();
+  }
+
+  @Test
+  @KnownBug("a-get-that-must-store-again-fails-on-full-disks")
+  void norForAVersionOfTheMomentBeforeTheFirstWentDown() {
+    script.acknowledge(script.put());
+    script.crash(A);
+    script.restart(B);
+    script.await(() -> script.serves(B));
 
     assertFoundOnFullDisks();
   }

@@ -269,6 +269,7 @@ final class VersionRound {
     var holders = new ArrayList<NodeId>(REPLICAS);
     var standings = new ArrayList<Reply.Standing>(REPLICAS);
     int everywhere = 0;
+    int recalled = 0;
     for (var entry : replies.entrySet()) {
       VersionsRead reply = entry.getValue();
       if (reply.heads().get(index).equals(read)) {
@@ -276,8 +277,14 @@ final class VersionRound {
         everywhere += reply.isEverywhere(index) ? 1 : 0;
         if (!reply.standings().isEmpty()) {
           standings.add(reply.standings().get(index));
+          if (reply.isRecalled(index) && standings.getLast() != Reply.Standing.CHALLENGED) {
+            recalled++;
+          }
         }
       }
+    }
+    if (recalled >= MAJORITY) {
+      standings.add(Reply.Standing.DECIDED);
     }
     boolean settled =
         everywhere == replies.size()

@@ -23,6 +23,8 @@ public sealed interface Reply {
    * @param granted for each claim, whether it was
    * @param standings one for each head, or none if only plain writes asked
    * @param ageNanos for each head, the least time for which it has been here, if that was asked
+   * @param recalled for each head, whether its log from before a restart calls it decided. Empty if
+   *     it says so of none
    */
   @Tag(1)
   record VersionsRead(
@@ -32,10 +34,15 @@ public sealed interface Reply {
       @Added(1) List<Boolean> everywhere,
       @Added(2) List<Boolean> granted,
       @Added(3) List<Standing> standings,
-      @Added(4) List<Long> ageNanos)
+      @Added(4) List<Long> ageNanos,
+      @Added(5) List<Boolean> recalled)
       implements Reply {
     public boolean isEverywhere(int index) {
       return index < everywhere.size() && everywhere.get(index);
+    }
+
+    public boolean isRecalled(int index) {
+      return index < recalled.size() && recalled.get(index);
     }
   }
 

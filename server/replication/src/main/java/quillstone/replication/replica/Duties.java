@@ -79,6 +79,10 @@ final class Duties {
     local.earlierOverrides.review(this::reconcile);
     local.intake.promises().noteSeats(local.self, local.seating().groups(), local.serving());
     local.intake.decided().keepOnly(local.serving());
+    local
+        .intake
+        .decided()
+        .noteEpochs(local.placement.groups().revision(), local.seating().groups());
     carryCopies();
     var wanted = new LinkedHashMap<Post, Group>();
     for (Group group : local.seating().groups()) {

@@ -32,6 +32,7 @@ import quillstone.replication.log.Frame;
 import quillstone.replication.log.LogReader;
 import quillstone.replication.log.LogReader.Opened;
 import quillstone.replication.log.Pieces;
+import quillstone.replication.storage.DecidedVersions;
 import quillstone.replication.storage.History;
 import quillstone.replication.storage.Holdings;
 
@@ -53,6 +54,7 @@ public final class Replica implements Prover {
   private final History history;
   private final Holdings holdings;
   private final CompletableFuture<ReplicaContext> started = new CompletableFuture<>();
+  private final DecidedVersions decidedEarlier = DecidedVersions.forReplay();
   private ShardSet replayed = ShardSet.EMPTY;
 
   /** The shards into which the replay has put changes from before they were rebuilt. */
@@ -182,6 +184,7 @@ public final class Replica implements Prover {
     @Override
     public void accept(List<Frame> frames, List<Frame> strays, Runnable next) {
       frames.forEach(history::add);
+      frames.forEach(decidedEarlier::replay);
       var batches = new ArrayList<Frame.Batch>();
       for (Frame frame : Stream.concat(frames.stream(), strays.stream()).toList()) {
         for (Frame.Batch batch : frame.batches()) {
@@ -272,6 +275,9 @@ public final class Replica implements Prover {
     // A blank seat's recovery may have been cut short just after it took a peer's files. And
     // peers that compared a shard after its rebuild have not seen what the replay revived.
     boolean suspect = booted.diskIsOld() || opened.damaged();
+    if (!suspect && pieces == null && !opened.ofEarlierRelease()) {
+      local.intake.decided().recall(decidedEarlier.summarize());
+    }
     local.intake.recordRebuilt(
         suspect ? holdings.held() : local.seating().blank().union(revived),
         () -> {

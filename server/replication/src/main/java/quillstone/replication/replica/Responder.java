@@ -28,6 +28,7 @@ import quillstone.replication.message.Reply.Obstacle;
 import quillstone.replication.message.Request;
 import quillstone.replication.message.Request.Claim;
 import quillstone.replication.message.Request.Intent;
+import quillstone.replication.storage.DecidedVersions;
 import quillstone.replication.storage.History;
 import quillstone.replication.storage.Promises;
 
@@ -169,7 +170,8 @@ final class Responder {
                         standings(heads, readVersions, askedAt),
                         readVersions.ages()
                             ? keys.stream().map(local.intake::unchangedNanos).toList()
-                            : List.of()));
+                            : List.of(),
+                        recalled(heads)));
         if (readVersions.intent() == Intent.PUT) {
           local.screen.readVersions(readVersions.keys(), then, () -> decline(Obstacle.NOT_READY));
         } else {
@@ -212,6 +214,13 @@ final class Responder {
       return own != Reply.Standing.CHALLENGED && local.intake.decided().covers(head)
           ? Reply.Standing.DECIDED
           : own;
+    }
+
+    private List<Boolean> recalled(List<Head> heads) {
+      DecidedVersions decided = local.intake.decided();
+      return heads.stream().anyMatch(decided::recalls)
+          ? heads.stream().map(decided::recalls).toList()
+          : List.of();
     }
 
     /** Even a change that is screened out counts, since this replica has it or a greater one. */

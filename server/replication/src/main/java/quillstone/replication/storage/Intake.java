@@ -82,6 +82,7 @@ public final class Intake {
   private LogPosition durable;
   private LogPosition end;
   private boolean writing;
+  private boolean decidedIsDue;
   private long lastTicket;
   private long durableTicket;
   private long confirmedTicket;
@@ -272,7 +273,8 @@ public final class Intake {
 
   /** Does the same if it has changed. Cursors that a crash forgets are simply earned again. */
   public void recordKnowledgeIfChanged() {
-    if (unfinished.isEmpty() && !holdings.knowledge().equals(loggedKnowledge)) {
+    decidedIsDue = decided.hasGrown();
+    if (unfinished.isEmpty() && (decidedIsDue || !holdings.knowledge().equals(loggedKnowledge))) {
       recordKnowledge(() -> {});
     }
   }
@@ -357,7 +359,10 @@ public final class Intake {
     CopyClaims knowledge = holdings.knowledge();
     boolean repeats = !log.atSegmentStart() && knowledge.equals(loggedKnowledge);
     loggedKnowledge = knowledge;
-    return new Frame(previous, written, repeats ? null : knowledge, draft.rebuilt, batches);
+    Frame.Decided summary = decidedIsDue || log.atSegmentStart() ? decided.summarize() : null;
+    decidedIsDue = false;
+    return new Frame(
+        previous, written, repeats ? null : knowledge, draft.rebuilt, batches, summary);
   }
 
   private void apply(Draft draft, Frame frame) {

@@ -45,7 +45,8 @@ class LogTest {
         new LogPosition(1, offset),
         CopyClaims.NONE,
         ShardSet.EMPTY,
-        List.of(new Frame.Batch(ShardSet.of(0), List.of(change))));
+        List.of(new Frame.Batch(ShardSet.of(0), List.of(change))),
+        null);
   }
 
   /** An id whose UTF-8 is a whole frame, with both its checksums. */
@@ -263,7 +264,9 @@ class LogTest {
     CopyClaims known = CopyClaims.NONE.withRecovered(ShardSet.of(0));
     var end = new LogPosition(1, 1);
     append(
-        1, LogFormat.encode(new Frame(LogPosition.START, end, known, ShardSet.EMPTY, List.of())));
+        1,
+        LogFormat.encode(
+            new Frame(LogPosition.START, end, known, ShardSet.EMPTY, List.of(), null)));
     append(1, new byte[100]);
 
     world.await(new Fence(disk).moveTo(end));
