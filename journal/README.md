@@ -40,6 +40,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Keeping clusters, and processes, apart](cluster-identity.md)
 - [Room for collections, and for upgrades](collections-and-feature-version.md)
 - [Collections, lineages and aliases](collections.md)
+- [One resolver for lists of names](lists-of-names.md)
 - [Mappings that grow](growing-mappings.md)
 - [Reindexing under load](reindexing.md)
 - [The record of copies](record-of-copies.md)
@@ -124,6 +125,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Short sources have a dictionary of their segment](source-dictionaries.md)
 - [What a bulk load costs](load-speed.md)
 - [What a load may keep in the heap](heap-in-a-load.md)
+- [A data node counts what it builds](a-data-node-counts-what-it-builds.md)
 - [Searching with less memory than the files take](memory-cap.md)
 - [What a stalled disk does to a mapped search](stalled-mapped-reads.md)
 - [Searching memory that the node owns](owned-memory.md)
@@ -153,6 +155,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Search defaults, and fields that the mapping lacks](search-defaults-and-unmapped-fields.md)
 - [Finding text as people type it](folded-text.md)
 - [Analyzers that a mapping defines](custom-analyzers.md)
+- [Stored analyzers keep their reading](stored-analyzers-keep-their-reading.md)
 - [Paging by score while the statistics move](paging-by-score.md)
 - [Keeping a part from passing for the whole](parts-and-wholes.md)
 - [Fuzzy terms, and other clauses that depend on the whole collection](fuzzy-terms.md)
@@ -179,6 +182,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Checks side by side, each on cores of its own](checks-side-by-side.md)
 - [Mutants that name their tests](mutants-that-name-their-tests.md)
 - [Fault tests on busy machines](tests-on-busy-machines.md)
+- [Making loosened tests strict again](loosened-tests.md)
 - [A layout that shows the design](layout.md)
 - [Every parameter is read, or cannot change the result](parameters-checked.md)
 

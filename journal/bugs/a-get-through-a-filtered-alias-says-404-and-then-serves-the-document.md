@@ -6,4 +6,6 @@
 
 **Fix.** A document is hidden only if a second search finds the very source that was read outside the filter. If neither finds it, the read starts again, and gets 429 after eight tries. Only the id's own shard must be covered. A hidden document costs one more search.
 
+Starting again also answers `gets-through-a-filtered-alias-get-429-while-the-document-is-edited`. There, under 20 edits a second, 8 of 336 `GET`s got 429, since the read gave up at the first difference.
+
 **Test.** `ChangingNamesTest.onlyTheVersionThatWasReadCanBeHiddenByAFilter`.
