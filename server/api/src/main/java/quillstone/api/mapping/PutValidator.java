@@ -6,8 +6,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.CacheLoader;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
@@ -31,11 +34,15 @@ public final class PutValidator {
   private static final int KEPT_EXTENSIONS = 16;
 
   private final Mapping mapping;
-  private final Map<String, Alias> aliases;
+  private final FilterReach filters;
   private final SourceParser parser;
   private final @Nullable UnknownFields unknown;
   private final LoadingCache<ObjectNode, PutValidator> extensions = cacheOf(this::with);
   private final LoadingCache<Integer, SourceParser> earlierParsers;
+
+  /** Sets of new fields that filters read, and that are known to spoil none. */
+  private final Set<ObjectNode> harmless =
+      Collections.newSetFromMap(smallCache().<ObjectNode, Boolean>build().asMap());
 
   /** For an index with no aliases. */
   public PutValidator(Mapping mapping) {
@@ -44,7 +51,11 @@ public final class PutValidator {
 
   /** It refuses a put whose new fields would spoil the filter of one of these aliases. */
   public PutValidator(Mapping mapping, Map<String, Alias> aliases) {
-    this.aliases = aliases;
+    this(mapping, new FilterReach(mapping, aliases));
+  }
+
+  private PutValidator(Mapping mapping, FilterReach filters) {
+    this.filters = filters;
     this.mapping = mapping;
     parser = new SourceParser(mapping);
     unknown = mapping.rules().heedsUnknown() ? new UnknownFields(mapping) : null;
@@ -121,7 +132,25 @@ public final class PutValidator {
           "[%s] cannot be mapped as its dynamic template says"
               .formatted(properties.fieldNames().next()));
     }
-    return new PutValidator(AliasFilters.requireUnspoilt(mapping, extended, aliases), aliases);
+    requireFiltersUnspoilt(properties, extended);
+    return new PutValidator(extended, filters);
+  }
+
+  /** An index may have thousands of filters, and each document of a bulk other new fields. */
+  private void requireFiltersUnspoilt(ObjectNode properties, Mapping extended) {
+    ObjectNode read = JsonNodeFactory.instance.objectNode();
+    var readers = new HashMap<String, Alias>();
+    for (var property : properties.properties()) {
+      Map<String, Alias> own = filters.readersOf(property.getKey());
+      if (!own.isEmpty()) {
+        read.set(property.getKey(), property.getValue());
+        readers.putAll(own);
+      }
+    }
+    if (!readers.isEmpty() && !harmless.contains(read)) {
+      var _ = AliasFilters.requireUnspoilt(mapping, extended, readers);
+      harmless.add(read);
+    }
   }
 
   private static void validate(SourceParser parser, Consumer<SourceParser> validation) {
@@ -133,6 +162,10 @@ public final class PutValidator {
   }
 
   private static <K, V> LoadingCache<K, V> cacheOf(CacheLoader<K, V> loader) {
-    return Caffeine.newBuilder().executor(Runnable::run).maximumSize(KEPT_EXTENSIONS).build(loader);
+    return smallCache().build(loader);
+  }
+
+  private static Caffeine<Object, Object> smallCache() {
+    return Caffeine.newBuilder().executor(Runnable::run).maximumSize(KEPT_EXTENSIONS);
   }
 }

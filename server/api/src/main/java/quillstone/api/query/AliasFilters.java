@@ -31,7 +31,21 @@ public final class AliasFilters {
 
   /** Throws unless the mapping can run the filter. */
   public static void requireReadable(Mapping mapping, String filter) {
-    var _ = new QueryParser(mapping, System.currentTimeMillis()).limited(Queries.ALL, filter);
+    var _ = read(mapping, filter, System.currentTimeMillis());
+  }
+
+  /** Whether both mappings can run the filter, and make the same query of it. */
+  public static boolean readsAlike(Mapping one, Mapping other, String filter) {
+    long nowMillis = System.currentTimeMillis();
+    try {
+      return read(one, filter, nowMillis).equals(read(other, filter, nowMillis));
+    } catch (ApiException _) {
+      return false;
+    }
+  }
+
+  private static Query read(Mapping mapping, String filter, long nowMillis) {
+    return new QueryParser(mapping, nowMillis).limited(Queries.ALL, filter);
   }
 
   /** Gives the later mapping, unless it would spoil a filter that the earlier one can run. */
