@@ -6,6 +6,6 @@
 
 **Cause.** Prefixes and fuzzy words were expanded over the whole index, whatever the filter.
 
-**Fix.** A query through a filter carries a `QueryDraft.Shown`, and the shards then choose and count terms only among the filter's matches. A filter's own fuzzy words are resolved in a round before. Hiding the cursor would not have done, since scores and misses tell the same. Such a search now runs its filter twice, and a data node of the last release still expands over everything.
+**Fix.** A query through a filter carries a `QueryDraft.Shown`, and the shards then choose terms only among the filter's matches. A filter's own fuzzy words are resolved in a round before. Hiding the cursor would not have done, since scores and misses tell the same. Such a search now runs its filter twice, and a data node of the last release still expands over everything.
 
 **Test.** `AliasFiltersTest.hiddenWordsUseUpNoExpansions` and `aCursorCountsNoHiddenWordForAPrefix`; random filters in `AgainstBruteForceTest`.

@@ -106,6 +106,23 @@ class AliasFiltersTest {
     assertThat(lastCount(alias, "seals")).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'match': {'body': {'query': 'buyz', 'fuzziness': 1}}}",
+        "{'match_phrase_prefix': {'body': {'query': 'zorbz buy', 'slop': 2}}}",
+        "{'span_near': {'clauses': [{'span_multi': {'match': {'fuzzy': {'body': 'buyz'}}}},"
+            + " {'span_term': {'body': 'zorbz'}}]}}"
+      })
+  void aShownWordIsScoredByAllItsHolders(String query) {
+    String call = "POST /%s/_search?search_type=dfs_query_then_fetch";
+    String filtered = "{'query': {'bool': {'must': %s, 'filter': %s}}}".formatted(query, EMBARGO);
+
+    assertThat(calls.ok(call.formatted("public"), "{'query': " + query + "}").findValues("_score"))
+        .hasSize(1)
+        .isEqualTo(calls.ok(call.formatted("news"), filtered).findValues("_score"));
+  }
+
   /** That of the prefix, which sorts after the search's other words. */
   private static long lastCount(String alias, String prefix) {
     String search =

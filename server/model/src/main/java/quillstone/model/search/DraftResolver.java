@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,6 +69,24 @@ public final class DraftResolver {
     return first.isEmpty()
         ? new Task.Expand(patternsOf(drafts), filter)
         : new Task.Expand(patternsOf(first), null);
+  }
+
+  /**
+   * What must be measured to stand in for an expansion's answer, if anything. Terms that were found
+   * among a filter's matches are scored by all their holders, even in shards that show none.
+   */
+  public static Task.@Nullable Measure recountOf(
+      Search search, Task.Expand expansion, Statistics found) {
+    if (expansion.among() == null || !ScoredTerms.hasScores(search)) {
+      return null;
+    }
+    var chosen = new LinkedHashSet<Query.Term>();
+    for (WordPattern pattern : expansion.patterns()) {
+      for (Variant variant : pattern.choose(found.documentFrequencies().keySet())) {
+        chosen.add(new Query.Term(pattern.field(), variant.text()));
+      }
+    }
+    return chosen.isEmpty() ? null : new Task.Measure(List.copyOf(chosen));
   }
 
   private static @Nullable Query filterIn(List<QueryDraft> drafts) {

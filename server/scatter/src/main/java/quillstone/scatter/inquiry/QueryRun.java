@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -186,10 +187,28 @@ final class QueryRun {
    * new document may be the first to hold a term.
    */
   private void expand(Task.Expand expansion, ShardSet over) {
+    measure(
+        expansion,
+        over,
+        (found, expanded) -> {
+          Task recount = DraftResolver.recountOf(search, expansion, found);
+          if (recount == null) {
+            resolve(found, expanded);
+          } else {
+            measure(
+                recount,
+                expanded,
+                (whole, counted) ->
+                    resolve(new Statistics(found.fields(), whole.documentFrequencies()), counted));
+          }
+        });
+  }
+
+  private void measure(Task task, ShardSet over, BiConsumer<Statistics, ShardSet> then) {
     long nowNanos = context.loop.nanos();
     var round =
         new Round(
-            expansion,
+            task,
             over,
             evidence,
             nowNanos + (long) (EXPANSION_SHARE * (deadlineNanos() - nowNanos)),
@@ -198,7 +217,7 @@ final class QueryRun {
             ended -> {
               Part part = ended.exact();
               if (part.finding() instanceof Finding.Measured(Statistics found)) {
-                resolve(found, part.shards());
+                then.accept(found, part.shards());
               } else {
                 offer(part);
               }

@@ -95,8 +95,11 @@ public final class BruteForce {
 
   /** What resolves the search's drafts among these documents, on these statistics. */
   public DraftResolver resolver(Search search, Statistics given, Collection<Change> documents) {
-    return new DraftResolver(
-        given, expand(DraftResolver.expansionOf(DraftResolver.draftsOf(search)), documents));
+    Task.Expand expansion = DraftResolver.expansionOf(DraftResolver.draftsOf(search));
+    Statistics found = expand(expansion, documents);
+    Task.Measure recount = DraftResolver.recountOf(search, expansion, found);
+    Statistics whole = recount == null ? found : measure(recount.terms(), documents);
+    return new DraftResolver(given, new Statistics(found.fields(), whole.documentFrequencies()));
   }
 
   private Vocabulary list(int slice, Collection<Change> documents) {
