@@ -141,6 +141,11 @@ final class FieldGuesser {
     return fromTemplate(path, OBJECT);
   }
 
+  /** Whether what {@link #ofObject} gave has the type of an object, and not of a value. */
+  static boolean isObject(ObjectNode definition) {
+    return definition.path("type").asText().equals(OBJECT);
+  }
+
   /** For the string, number or Boolean that the parser is at. */
   ObjectNode ofValue(String path, JsonParser json) throws IOException {
     String format = null;

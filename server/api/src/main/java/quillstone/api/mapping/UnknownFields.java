@@ -143,14 +143,22 @@ final class UnknownFields {
       }
     }
 
-    /** Null if a template defines the object. Its members wait until the mapping has that. */
-    private @Nullable Parent enter(Parent parent, String path) {
+    /**
+     * Null if a template defines the object: its members wait until the mapping has that. Null too
+     * if it could not be mapped, but has no value that needs it to be.
+     */
+    private @Nullable Parent enter(Parent parent, String path) throws IOException {
       if (found.has(path)) {
         return null;
       }
       if (!isKnown(path)) {
-        requireDepth(parent, path);
         ObjectNode definition = guesser.ofObject(path);
+        boolean unfit =
+            parent.depth >= MAX_DEPTH || (definition != null && !FieldGuesser.isObject(definition));
+        if (unfit && !skipFindingValue()) {
+          return null;
+        }
+        requireDepth(parent, path);
         if (definition != null) {
           add(path, definition);
           return null;
@@ -158,6 +166,23 @@ final class UnknownFields {
       }
       Dynamic own = rules.getOrDefault(path, Dynamic.INHERITED);
       return new Parent(path, parent.depth + 1, own == Dynamic.INHERITED ? parent.rule : own);
+    }
+
+    /** Skips what the parser is at, and tells whether any of it calls for a field. */
+    private boolean skipFindingValue() throws IOException {
+      if (!json.currentToken().isStructStart()) {
+        return !json.hasToken(JsonToken.VALUE_NULL);
+      }
+      boolean any = false;
+      while (!json.nextToken().isStructEnd()) {
+        if (!json.hasToken(JsonToken.FIELD_NAME)) {
+          any |= skipFindingValue();
+        } else if (!canName(json.currentName(), /* atRoot= */ false)) {
+          json.nextToken();
+          json.skipChildren();
+        }
+      }
+      return any;
     }
 
     private void add(String path, ObjectNode definition) {
@@ -180,10 +205,12 @@ final class UnknownFields {
           "mapping set to strict, dynamic introduction of [%s] within [%s] is not allowed"
               .formatted(name, parent.depth == 0 ? "_doc" : parent.path));
     }
+    return parent.rule == Dynamic.TRUE && canName(key, parent.depth == 0);
+  }
+
+  private static boolean canName(String key, boolean atRoot) {
     // A short name stands for the parent's, which has been checked.
-    return parent.rule == Dynamic.TRUE
-        && Mapping.isFieldName(parent.depth == 0 ? key : "parent." + key)
-        && UnicodeUtil.validUTF16String(key);
+    return Mapping.isFieldName(atRoot ? key : "parent." + key) && UnicodeUtil.validUTF16String(key);
   }
 
   private static void requireDepth(Parent parent, String path) {

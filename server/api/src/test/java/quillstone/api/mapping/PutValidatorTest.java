@@ -84,6 +84,21 @@ class PutValidatorTest {
     assertThat(PutValidator.extendedFor(mapping, List.of(put(source)))).isEqualTo(mapping);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "[{},{}]", "{'b':null,'c':[],'d':{'e':[{}]},'f*':1}"})
+  void anObjectWithNoValueFitsAnyTemplateAndDepth(String empty) {
+    Mapping before =
+        mapping("{'dynamic_templates':[{'t':{'match':'a','mapping':{'type':'keyword'}}}]}");
+    String deep = "{'o':".repeat(22) + empty + "}".repeat(22);
+    Write put =
+        put("{'a':%s,'o':%s,'%sp':%s,'z':1}".formatted(empty, deep, "p.".repeat(22), empty));
+
+    Mapping after = PutValidator.extendedFor(before, List.of(put));
+
+    assertThat(after.added()).containsExactly("z");
+    assertThat(new PutValidator(after).check(put).fields()).isEqualTo(1);
+  }
+
   @Test
   void stopsAtTheLimitOfFields() {
     List<Write> puts =
