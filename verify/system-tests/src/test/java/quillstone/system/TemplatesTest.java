@@ -1,7 +1,6 @@
 package quillstone.system;
 
 import static java.util.concurrent.CompletableFuture.supplyAsync;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.system.harness.JsonCalls.json;
 
@@ -119,15 +118,30 @@ class TemplatesTest {
 
   @Test
   void aBulkCallsNoIndexAbsentThatItMayCreate() {
-    String puts = IntStream.range(0, 34).mapToObj(day -> put("auto-day" + day)).collect(joining());
+    List<String> left = IntStream.range(0, 34).mapToObj(day -> put("auto-day" + day)).toList();
+    for (int round = 0; round < 10 && !left.isEmpty(); round++) {
+      left = toSendAgain(left);
+    }
 
-    assertThat(calls.ok("POST /_bulk", puts).findValuesAsText("status"))
-        .hasSize(34)
-        .isSubsetOf("201", "503");
+    assertThat(left).isEmpty();
+    for (int day = 0; day < 34; day++) {
+      assertThat(calls.ids("auto-day" + day, "{}")).containsExactly("1");
+    }
+  }
+
+  /** Sends the puts in one bulk, and gives those that got a 503. */
+  private static List<String> toSendAgain(List<String> puts) {
+    List<String> statuses =
+        calls.ok("POST /_bulk", String.join("", puts)).findValuesAsText("status");
+    assertThat(statuses).hasSameSizeAs(puts).isSubsetOf("201", "503");
+    return IntStream.range(0, puts.size())
+        .filter(i -> statuses.get(i).equals("503"))
+        .mapToObj(puts::get)
+        .toList();
   }
 
   private static String put(String index) {
-    return "{'index': {'_index': '" + index + "'}}\n{'pages': 1}\n";
+    return "{'index': {'_index': '" + index + "', '_id': '1'}}\n{'pages': 1}\n";
   }
 
   /** The statuses of the call at every node, whose name stands for each #. */
