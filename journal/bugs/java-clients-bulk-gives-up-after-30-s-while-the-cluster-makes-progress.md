@@ -8,6 +8,6 @@
 
 **Fix.** `PatientCalls` notes when each patient call moves, and a call's timeout counts from the last move of any before it at its coordinator. Counting every call would let a steady load keep one on a dead connection for ever.
 
-That leaves a bulk behind other clients' bulks. So a node also sends it an interim 102 when the queue moves, at most once a second. Some clients and proxies take a 102 for the answer, so it is asked for by an option of `Connection`, which proxies drop.
+That leaves a bulk behind other clients' bulks. So a node also sends it an interim 102 when the queue moves, at most once a second. Some clients and proxies take a 102 for the answer, so only a client that asks, and is [connected directly](java-bulks-time-out-behind-an-nginx-that-forwards-connection.md), gets one.
 
 **Test.** `PatientCallsTest` and `SlowWriteTest.aBulkThatWaitsForRoomHearsOfOtherClientsProgressOnlyIfItAsks`.

@@ -198,7 +198,7 @@ final class ConnectionPool implements Transport {
       }
       byte[] head;
       try {
-        head = heads.of(exchange);
+        head = heads.of(exchange, channel.localAddress());
       } catch (IllegalArgumentException e) {
         fail(e);
         return;

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +28,7 @@ final class RequestHeads {
   }
 
   /** Throws {@link IllegalArgumentException} if the method or a header is not valid HTTP. */
-  byte[] of(Exchange exchange) {
+  byte[] of(Exchange exchange, @Nullable SocketAddress local) {
     if (invalid != null) {
       throw new IllegalArgumentException("the header " + invalid + " has a forbidden character");
     }
@@ -43,13 +46,18 @@ final class RequestHeads {
         request.target().startsWith("/_search/scroll")
             ? "Quillstone-Call: " + exchange.callId() + "\r\n"
             : "";
+    // By this the node tells that no proxy is in between, which might take a 102 for the answer.
+    String progress =
+        exchange.isPatient() && local instanceof InetSocketAddress own
+            ? "Quillstone-Progress: " + NetUtil.toSocketAddressString(own) + "\r\n"
+            : "";
     String start = HttpMethod.valueOf(request.method()).name() + " " + request.target();
     return (start
             + shared
             + elapsed
             + repeated
             + call
-            + (exchange.isPatient() ? "connection: quillstone-progress\r\n" : "")
+            + progress
             + "content-length: "
             + request.body().length
             + "\r\n\r\n")

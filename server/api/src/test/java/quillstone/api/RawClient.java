@@ -69,6 +69,10 @@ final class RawClient implements AutoCloseable {
     write(request.toByteArray());
   }
 
+  String ownAddress() {
+    return socket.getLocalAddress().getHostAddress() + ":" + socket.getLocalPort();
+  }
+
   void sendHead(String line, long length, String... headers) throws IOException {
     write(head(line, length, headers));
   }

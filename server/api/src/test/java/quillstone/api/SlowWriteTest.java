@@ -73,6 +73,7 @@ class SlowWriteTest {
         var second = served.connect();
         var third = served.connect();
         var patient = served.connect();
+        var proxy = served.connect();
         var stock = served.connect()) {
       var first = new CompletableFuture<Void>();
       served.collection.slowness = first;
@@ -83,15 +84,18 @@ class SlowWriteTest {
       awaitUntil(() -> served.collection.slowWrites.size() == 2);
       third.send("POST /archive/_bulk", bulk(700_000));
       awaitUntil(() -> gauge(served, "quillstone.http.uploads.waiting") == 1);
-      patient.send("POST /archive/_bulk", bulk(700_000), "Connection: quillstone-progress");
+      String asking = "Quillstone-Progress: " + patient.ownAddress();
+      patient.send("POST /archive/_bulk", bulk(700_000), asking);
+      proxy.send("POST /archive/_bulk", bulk(700_000), asking);
       stock.send("POST /archive/_bulk", bulk(700_000));
-      awaitUntil(() -> gauge(served, "quillstone.http.uploads.waiting") == 3);
+      awaitUntil(() -> gauge(served, "quillstone.http.uploads.waiting") == 4);
 
       first.complete(null);
 
       assertThat(patient.read().status()).isEqualTo(102);
       served.collection.slowness.complete(null);
       assertThat(patient.readWhole().status()).isEqualTo(200);
+      assertThat(proxy.readWhole().status()).isEqualTo(200);
       assertThat(stock.readWhole().status()).isEqualTo(200);
     }
   }

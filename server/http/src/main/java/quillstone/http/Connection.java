@@ -249,7 +249,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!unanswered.isEmpty()) {
       unanswered.getLast().behind = Exchange.Behind.REQUESTS;
     }
-    var exchange = new Exchange(head, resources.clock.nanos());
+    var exchange = new Exchange(head, channel.remoteAddress(), resources.clock.nanos());
     holdups.noteHead();
     incoming = exchange;
     unanswered.add(exchange);

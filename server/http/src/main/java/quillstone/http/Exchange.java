@@ -5,13 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.EventExecutor;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +70,8 @@ final class Exchange {
   boolean awaitsContinue;
 
   /**
-   * It asks for a 102 whenever its wait for room shortens. A proxy, which might take that for the
-   * answer, does not pass on the options of {@code Connection}.
+   * It asks for a 102 whenever its wait for room shortens. A proxy might take that for the answer,
+   * and may pass on any header, so the request must name the socket that it comes from.
    */
   final boolean wantsProgress;
 
@@ -89,14 +91,17 @@ final class Exchange {
   /** A handler or a worker may still be using the memory, even if the request is over. */
   private boolean calling;
 
-  Exchange(HttpRequest head, long openedNanos) {
+  Exchange(HttpRequest head, @Nullable SocketAddress peer, long openedNanos) {
     this.openedNanos = openedNanos;
     this.version = head.protocolVersion();
     this.headOnly = head.method().equals(HttpMethod.HEAD);
     this.keepAlive = HttpUtil.isKeepAlive(head);
     this.awaitsContinue = HttpUtil.is100ContinueExpected(head);
+    String asker = head.headers().get("Quillstone-Progress");
     this.wantsProgress =
-        head.headers().containsValue(HttpHeaderNames.CONNECTION, "quillstone-progress", true);
+        asker != null
+            && peer instanceof InetSocketAddress far
+            && asker.equals(NetUtil.toSocketAddressString(far));
   }
 
   Stage stage() {
