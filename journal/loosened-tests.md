@@ -32,5 +32,4 @@ Ten others, and one patch of the checker, no longer applied, and were refitted. 
 | --- | --- | --- |
 | `aMillionNumbersLeaveNoTrace` | It cut the ended lineages and the unpurged shards out of the catalog before measuring it, so either could have grown with the shards, or never been cleared. | The nodes purge, and that record must go by itself. An ended lineage has to stay, for restores, and may take under 40 bytes. |
 | `CollectionsTest` | The join came before the writer began, so no write met its new view. | The join waits for the writer's first put. |
-| The sweep of limits | Takedowns went to one index 50 at a time, so fewer stores had some buffered at once. | They take the indices in turn. |
 | The checker's searches | None used the default `track_total_hits`. | With `--totals` most do, and must be exact. None matches 10,000 documents, so small limits stand in for reaching it. |

@@ -50,6 +50,8 @@ public final class Checker {
           int relays,
       @Option(names = "--faults", split = ",", description = "Some of: ${COMPLETION-CANDIDATES}.")
           @Nullable List<Fault> faults,
+      @Option(names = "--each-fault", description = "Go on past --seconds until each has run.")
+          boolean eachFault,
       @Option(names = "--launcher", defaultValue = "${sys:quillstone.launcher}") Path launcher)
       throws IOException, InterruptedException {
     Path dir = trial.createDir();
@@ -60,7 +62,8 @@ public final class Checker {
               new Nemesis(cluster, workload, history, System.out::println, trial.seed)
                   .run(
                       faults == null ? List.of(Fault.values()) : faults,
-                      Duration.ofSeconds(trial.seconds));
+                      Duration.ofSeconds(trial.seconds),
+                      eachFault);
       var subject =
           new Trial.Subject("archive", cluster::coordinators, cluster::folders, cluster::logs);
       return trial.run(dir, subject, harm) ? 0 : BROKEN;

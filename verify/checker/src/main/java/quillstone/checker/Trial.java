@@ -57,6 +57,9 @@ final class Trial {
   @Option(names = "--reindex", description = "Also replace the index behind an alias in use.")
   boolean reindex;
 
+  @Option(names = "--totals", description = "Let plain searches count hits, most by the default.")
+  boolean totals;
+
   /** Whatever is done to the cluster under load. */
   interface Harm {
     void run(Workload workload, Consumer<Event> history)
@@ -115,7 +118,7 @@ final class Trial {
         new Header(
             Header.FORMAT, tag, allKeys, status.placement().size(), seed, subject.isLocal()));
     var clients = new Clients(subject.collection(), tag, history);
-    var mix = new Mix(seed, allKeys);
+    var mix = new Mix(seed, allKeys, totals);
     var sweep = new Sweep(clients, mix, subject.coordinators(), history);
 
     history.accept(Phase.of("filling"));

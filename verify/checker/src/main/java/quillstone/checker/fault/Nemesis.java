@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -58,12 +59,16 @@ public final class Nemesis {
     maxNodes = cluster.nodes().size() + MAX_ADDED_NODES;
   }
 
-  /** Goes through the faults in their order, and then in shuffled rounds, until time is up. */
-  public void run(List<Fault> faults, Duration duration)
+  /**
+   * Goes through the faults in their order, and then in shuffled rounds, until time is up.
+   *
+   * @param eachFault whether to finish the first round, however long that takes
+   */
+  public void run(List<Fault> faults, Duration duration, boolean eachFault)
       throws IOException, InterruptedException, StuckException {
     Instant end = Instant.now().plus(duration);
     var round = new ArrayList<>(faults);
-    for (int i = 0; Instant.now().isBefore(end); i++) {
+    for (int i = 0; Instant.now().isBefore(end) || (eachFault && i < round.size()); i++) {
       if (i > 0 && i % round.size() == 0) {
         Collections.shuffle(round, random);
       }
@@ -72,7 +77,9 @@ public final class Nemesis {
       Fault fault = round.get(i % round.size());
       String phase = fault.name().toLowerCase(Locale.ROOT).replace('_', ' ');
       strikes = new Strikes(phase, cluster, placement, random, history);
-      inflict(fault);
+      List<String> trio = shuffled(pick(List.copyOf(placement.values())));
+      boolean moves = fault == Fault.DRAIN || fault == Fault.REBUILD_LOST_NODE;
+      inflict(fault, eachFault && moves ? bySizeOfRack(trio) : trio);
       history.accept(Phase.of("healing"));
       status.awaitHealthy();
     }
@@ -88,12 +95,21 @@ public final class Nemesis {
     }
   }
 
-  private void inflict(Fault fault) throws IOException, InterruptedException, StuckException {
-    List<String> trio = shuffled(pick(List.copyOf(placement.values())));
+  /** The last is the victim, and one that is alone in its rack is never drained. */
+  private List<String> bySizeOfRack(List<String> trio) {
+    return trio.stream().sorted(Comparator.comparingInt(name -> rackOf(name).size())).toList();
+  }
+
+  private List<String> rackOf(String name) {
+    return cluster.names(node -> node.rack().equals(cluster.node(name).rack()));
+  }
+
+  private void inflict(Fault fault, List<String> trio)
+      throws IOException, InterruptedException, StuckException {
     String c = trio.getLast();
     List<String> two = trio.subList(0, 2);
     List<String> leader = List.of(status.leader().orElse(c));
-    List<String> rack = cluster.names(node -> node.rack().equals(cluster.node(c).rack()));
+    List<String> rack = rackOf(c);
     switch (fault) {
       case STALE_LEFT_ALONE -> pauseAroundStale(c, two);
       case STALE_WITHOUT_CONTROLLERS ->

@@ -15,6 +15,8 @@ public record LineageStep(
     CREATE_INDEX,
     DELETE_INDEX,
     CHANGE_ALIAS,
+    /** Of the first index and the second, so that the alias may move. */
+    JOIN,
     PUT,
     TAKEDOWN,
     GET,

@@ -5,12 +5,23 @@ package quillstone.checker.history;
  *
  * @param colour the only colour that matches, or {@link #ANY_COLOUR}
  * @param strict whether a partial answer is forbidden
+ * @param countUpTo its {@code track_total_hits}, unless the shape has an exact total
  */
 public record Search(
-    Shape shape, int firstKey, int span, int colour, int size, int timeoutMillis, boolean strict) {
+    Shape shape,
+    int firstKey,
+    int span,
+    int colour,
+    int size,
+    int timeoutMillis,
+    boolean strict,
+    int countUpTo) {
   public static final int ANY_COLOUR = -1;
   public static final int NARROW = 8;
   public static final int WIDE = 64;
+
+  /** How far a search counts if it does not say. */
+  public static final int DEFAULT_COUNT = 10_000;
 
   /** How the search is put. Each shape takes another path through a search engine. */
   public enum Shape {
@@ -49,7 +60,12 @@ public record Search(
 
   /** Asks patiently for all of the {@link #WIDE} documents from a key, or nothing. */
   public static Search ofWholeBlock(int firstKey) {
-    return new Search(Shape.MATCH, firstKey, WIDE, ANY_COLOUR, WIDE + 1, 5000, /* strict= */ true);
+    return new Search(
+        Shape.MATCH, firstKey, WIDE, ANY_COLOUR, WIDE + 1, 5000, /* strict= */ true, 0);
+  }
+
+  public boolean needsExactTotal() {
+    return shape.hasExactTotal() || countUpTo == DEFAULT_COUNT;
   }
 
   /** The first key that can be a hit. A second page starts half way. */

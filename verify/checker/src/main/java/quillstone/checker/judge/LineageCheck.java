@@ -5,6 +5,7 @@ import static quillstone.checker.history.Promise.TAKEDOWNS_STAY_IN_THEIR_LINEAGE
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import quillstone.checker.history.Event.IndicesChanged;
 import quillstone.checker.history.LineageStep;
@@ -46,8 +47,7 @@ final class LineageCheck {
   private void judge(LineageStep step, String family) {
     Optional<LineageStep> binding =
         acknowledgedBefore(step, Kind.TAKEDOWN, step.document())
-            .filter(
-                other -> areRelated(other, step, acknowledgedBefore(step, Kind.CHANGE_ALIAS, 0)))
+            .filter(other -> areRelated(other, step, kind -> acknowledgedBefore(step, kind, 0)))
             .findFirst();
     if (binding.isPresent()) {
       bound++;
@@ -57,7 +57,7 @@ final class LineageCheck {
             () -> "in %s, %s follows %s".formatted(family, step, binding.orElseThrow()));
       }
     } else if (possiblyBefore(step, Kind.TAKEDOWN, step.document())
-        .noneMatch(other -> areRelated(other, step, possiblyBefore(step, Kind.CHANGE_ALIAS, 0)))) {
+        .noneMatch(other -> areRelated(other, step, kind -> possiblyBefore(step, kind, 0)))) {
       spared += acknowledgedBefore(step, Kind.TAKEDOWN, step.document()).limit(1).count();
       if (step.status() == 410 || (step.status() == 404 && mustExist(step))) {
         violations.add(
@@ -85,13 +85,15 @@ final class LineageCheck {
   }
 
   private static boolean areRelated(
-      LineageStep one, LineageStep other, Stream<LineageStep> aliasChanges) {
+      LineageStep one, LineageStep other, Function<Kind, Stream<LineageStep>> changes) {
     Name first = one.name() == Name.MOVING ? Name.FIRST : one.name();
     Name second = other.name() == Name.MOVING ? Name.FIRST : other.name();
     return first == second
         || (first != Name.STRANGER
             && second != Name.STRANGER
-            && aliasChanges.anyMatch(change -> change.name() == Name.MOVING));
+            && Stream.of(Kind.CHANGE_ALIAS, Kind.JOIN)
+                .flatMap(changes)
+                .anyMatch(change -> change.name() == Name.MOVING));
   }
 
   private Stream<LineageStep> acknowledgedBefore(LineageStep step, Kind kind, int document) {

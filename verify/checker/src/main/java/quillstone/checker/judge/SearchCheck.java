@@ -107,7 +107,7 @@ record SearchCheck(
   }
 
   private void checkTotal() {
-    if (search.shape().hasExactTotal() && !page.exact() && !page.coverage().partial()) {
+    if (search.needsExactTotal() && !page.exact() && !page.coverage().partial()) {
       violations.add(Promise.COUNTS_AND_FACETS, () -> "the total is only a lower bound");
     }
     int least = 0;

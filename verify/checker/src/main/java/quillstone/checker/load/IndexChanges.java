@@ -45,6 +45,9 @@ public final class IndexChanges {
   private final Queue<LineageStep> steps = new ConcurrentLinkedQueue<>();
   private final AtomicLong ids = new AtomicLong(IDS_PER_CHANGE);
   private volatile boolean over;
+  private boolean joined;
+
+  private record Taken(LineageStep step, String reason) {}
 
   IndexChanges(String name, Dispatcher dispatcher) {
     this.family = PREFIX + name;
@@ -112,12 +115,20 @@ public final class IndexChanges {
     boolean mayBeMade = false;
     while (dispatcher.goesOn()) {
       pause(OPERATOR_PAUSE_MILLIS, random);
-      LineageStep step = take(kind, name, 0, call, random);
+      Taken taken = take(kind, name, 0, call, random);
+      LineageStep step = taken.step;
+      if (name == MOVING && !joined && taken.reason.contains("would join two lineages")) {
+        // As the manual advises, if one index has taken down an id that the other serves.
+        joined = true;
+        String path = "/%s,%s/_lineage".formatted(text(FIRST), text(SECOND));
+        change(Kind.JOIN, MOVING, new Call("POST", path, ""), random);
+        continue;
+      }
       boolean refused = step.status() == 400 || step.status() == 404;
       if (refused && !mayBeMade) {
         dispatcher
             .history()
-            .accept(new Event.Garbled(0, "a valid change was refused", step + " of " + family));
+            .accept(new Event.Garbled(0, "a valid change was refused", taken + " of " + family));
       }
       if (step.succeeded() || refused) {
         ids.addAndGet(IDS_PER_CHANGE);
@@ -149,14 +160,15 @@ public final class IndexChanges {
     }
   }
 
-  private LineageStep take(Kind kind, Name name, int id, Call call, SplittableRandom random) {
+  private Taken take(Kind kind, Name name, int id, Call call, SplittableRandom random) {
     long sentAt = time.incrementAndGet();
-    int status = statusOf(kind, dispatcher.send(call, random));
+    Clients.Answered answer = dispatcher.send(call, random);
+    int status = statusOf(kind, answer);
     var step = new LineageStep(kind, name, id, sentAt, time.incrementAndGet(), status);
     if (status != Event.NOT_SENT) {
       steps.add(step);
     }
-    return step;
+    return new Taken(step, answer.body().at("/error/reason").asText());
   }
 
   private static int statusOf(Kind kind, Clients.Answered answer) {

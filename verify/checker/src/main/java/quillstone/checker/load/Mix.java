@@ -26,9 +26,11 @@ public final class Mix {
   private final int[] externalByKey;
   private final int[] recentKeys = new int[1 << RECENT_BITS];
   private final Search[] earlier = new Search[256];
+  private final boolean totals;
   private long written;
 
-  public Mix(long seed, int keys) {
+  public Mix(long seed, int keys, boolean totals) {
+    this.totals = totals;
     random = new SplittableRandom(seed);
     externalByKey = new int[keys];
   }
@@ -99,7 +101,13 @@ public final class Mix {
         chance(25) ? 1 + nextInt(5) : 20,
         // With more time a search gets to its last resort, the replica that is most likely stale.
         chance(5) ? 1500 : 250,
-        chance(shape == Shape.COUNT ? 30 : 3));
+        chance(shape == Shape.COUNT ? 30 : 3),
+        totals ? countUpTo(span) : 0);
+  }
+
+  /** No search matches 10,000 documents, so only a small limit is ever reached. */
+  private int countUpTo(int span) {
+    return chance(60) ? Search.DEFAULT_COUNT : nextInt(span + 1);
   }
 
   private int batchSize(int most) {

@@ -15,11 +15,6 @@ import quillstone.checker.load.Endpoint.Call;
 record Requests(String collection, Documents documents) {
   private static final String ABSENT_WORDS =
       IntStream.range(0, 900).mapToObj(i -> " qabsent" + i).collect(joining());
-  private static final String TOTAL = "\"track_total_hits\":true";
-
-  /** With nothing to count the shards skip what cannot be a hit, and that must be checked too. */
-  private static final String LEAST_TOTAL = "\"track_total_hits\":0";
-
   private static final String BY_DATE = "\"sort\":[{\"published\":\"desc\"},\"_id\"]";
   private static final String HIGHLIGHT =
       "\"highlight\":{\"number_of_fragments\":0,\"fields\":{\"body\":{}}}";
@@ -114,13 +109,17 @@ record Requests(String collection, Documents documents) {
           case PAGE -> String.join(",", HIGHLIGHT, FACET);
           case NEWEST_FIRST_PAGE -> String.join(",", HIGHLIGHT, FACET, BY_DATE);
         };
-    return "{\"timeout\":\"%dms\",\"size\":%d,\"query\":%s,%s,%s}"
-        .formatted(
-            search.timeoutMillis(),
-            search.size(),
-            query(search),
-            search.shape().hasExactTotal() ? TOTAL : LEAST_TOTAL,
-            options);
+    return "{\"timeout\":\"%dms\",\"size\":%d,\"query\":%s,%s%s}"
+        .formatted(search.timeoutMillis(), search.size(), query(search), total(search), options);
+  }
+
+  /** With nothing to count the shards skip what cannot be a hit, and that must be checked too. */
+  private static String total(Search search) {
+    if (search.shape().hasExactTotal()) {
+      return "\"track_total_hits\":true,";
+    }
+    int most = search.countUpTo();
+    return most == Search.DEFAULT_COUNT ? "" : "\"track_total_hits\":" + most + ",";
   }
 
   private String query(Search search) {

@@ -43,6 +43,13 @@ class LineageCheckTest {
   }
 
   @Test
+  void orOnceAJoinIs() {
+    add(Kind.TAKEDOWN, SECOND, 1, 200);
+    add(Kind.JOIN, MOVING, 0, 200);
+    breaks(TAKEDOWNS_HOLD_IN_THEIR_LINEAGE, Kind.SEARCH, FIRST, 200);
+  }
+
+  @Test
   void aMoveThatWasRefusedJoinsNothing() {
     add(Kind.TAKEDOWN, MOVING, 1, 200);
     add(Kind.CHANGE_ALIAS, MOVING, 0, 503);

@@ -63,6 +63,16 @@ class SearchCheckTest {
   }
 
   @Test
+  void soDoesASearchThatCountsAsByDefault() {
+    var search = new Search(Shape.MATCH, 0, 1, ANY_COLOUR, 20, 250, false, Search.DEFAULT_COUNT);
+    var hits = List.of(Story.hit(put(1)));
+    story.ask(search, new Page(1, COMPLETE, 1, true, hits, List.of()));
+    story.breaks(
+        COUNTS_AND_FACETS,
+        () -> story.ask(search, new Page(1, COMPLETE, 1, false, hits, List.of())));
+  }
+
+  @Test
   void aSearchShowsADeletedDocument() {
     long request = story.send(delete(2));
     story.find();
@@ -107,7 +117,7 @@ class SearchCheckTest {
 
   @Test
   void aPartialAnswerWasForbidden() {
-    var strict = new Search(Shape.MATCH, 0, 1, ANY_COLOUR, 20, 250, true);
+    var strict = new Search(Shape.MATCH, 0, 1, ANY_COLOUR, 20, 250, true, 0);
     story.breaks(HONEST_COVERAGE, () -> story.ask(strict, page(WITHOUT_SHARD_0)));
   }
 

@@ -50,7 +50,7 @@ final class Story {
   }
 
   static Search search(Shape shape, int colour, int size) {
-    return new Search(shape, 0, Search.NARROW, colour, size, 250, false);
+    return new Search(shape, 0, Search.NARROW, colour, size, 250, false, 0);
   }
 
   static Page page(Coverage coverage, Write... puts) {
