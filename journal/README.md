@@ -15,6 +15,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Ordering writes against what an override left out](epochs.md)
 - [Conditional writes without a leader](conditional-writes.md)
 - [A noop is stored again under a ballot](final-noops.md)
+- [Decided versions outlast a restart](decisions-outlast-a-restart.md)
 - [Which cursors a damaged log may keep](damaged-logs.md)
 - [What a job relies on](what-a-job-relies-on.md)
 - [Seeing a hang-up behind a pipeline](pipelined-writes.md)
