@@ -6,6 +6,6 @@
 
 **Cause.** `LooseWords` spared only single words that a field omits.
 
-**Fix.** It spares any clause whose words the field all omits.
+**Fix.** It spares any clause whose words the field all omits. `the -storm` found nothing either, so an exclusion now counts as the other clause that a spared word needs.
 
 **Test.** `SearchBoxPropertiesTest.aGroupOfStopWordsIsAsOneOfThem`.

@@ -4,6 +4,6 @@
 
 **Cause.** The last term that the analyzer left became a prefix, whatever followed it.
 
-**Fix.** `TextQueries.wordsSoFar` makes a prefix only of a term that ends where the text does.
+**Fix.** `TextQueries.wordsSoFar` makes a prefix only of a term that ends where the text does, or that ends a graph of tokens. Without the latter, `irs.` lost hits that it had in `5c2822c0`.
 
 **Test.** `QueryTermsTest.aFinishedWordIsNoPrefix`.

@@ -6,6 +6,6 @@
 
 **Cause.** `HitWriter` always writes `_version`, even for `"version": false`.
 
-**Fix.** `version` is honoured, and is false by default in a scroll or a point in time. Other searches still show it unasked, since the manuals of released versions promise that.
+**Fix.** `version` is honoured, and is false by default in a scroll or a point in time. `elasticdump`, which dumps versions without asking, gets it. Other searches still show it unasked, since the manuals of released versions promise that.
 
 **Test.** `PagesTest.anExportShowsVersionsOnlyIfAsked`.

@@ -130,6 +130,14 @@ class ExportTest {
   }
 
   @Test
+  void elasticdumpGetsVersionsUnasked() throws IOException {
+    Reply first = ok(client.call(OPEN, "{'size':40}", "User-Agent: elasticdump"));
+
+    assertThat(first.at("/hits/hits").findValues("_version")).hasSize(40);
+    assertThat(ok(next(first)).at("/hits/hits").findValues("_version")).isNotEmpty();
+  }
+
+  @Test
   void elasticdumpGetsNoTotalToStopAt() throws IOException {
     String agent = "User-Agent: elasticdump";
     Reply first = ok(client.call(OPEN, "{'size':40,'track_total_hits':true}", agent));

@@ -126,6 +126,7 @@ class QueryTermsTest {
       assertThat(index.hits("{'match_bool_prefix':{'f':'car'}}")).containsExactly(0);
       assertThat(index.hits("{'match':{'f':{'query':'car','fuzziness':1}}}")).containsExactly(0);
       assertThat(index.hits("{'match_bool_prefix':{'f':'irs'}}")).containsExactly(2, 4);
+      assertThat(index.hits("{'match_bool_prefix':{'f':'irs.'}}")).containsExactly(2, 4);
       assertThat(index.hits("{'match':{'f':{'query':'irs','minimum_should_match':2}}}")).isEmpty();
     }
   }

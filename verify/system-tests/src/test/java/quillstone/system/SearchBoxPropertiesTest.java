@@ -159,6 +159,9 @@ class SearchBoxPropertiesTest {
     for (String typed : List.of("notice to OR by tenant", "(§ OR ¶) 5", "notice (by the)^2")) {
       assertThat(found("groups", BOX.formatted(typed))).as(typed).containsExactly("0");
     }
+    for (String form : FORMS) {
+      assertThat(found("groups", form.formatted("the -storm"))).containsExactly("0");
+    }
   }
 
   @Test

@@ -86,6 +86,7 @@ final class LooseWords {
           new BoostQuery(resolved(boosted.getQuery(), counted), boosted.getBoost());
       case BooleanQuery group when hasWords(group) -> {
         List<BooleanClause> clauses = counted ? group.clauses() : flattened(group);
+        boolean excludes = clauses.stream().anyMatch(LooseWords::isExclusion);
         var built = new BooleanQuery.Builder();
         for (Occur occur : Occur.values()) {
           List<Query> peers =
@@ -94,7 +95,7 @@ final class LooseWords {
                   .map(BooleanClause::query)
                   .toList();
           if (occur == Occur.MUST || (counted && occur == Occur.SHOULD)) {
-            addNeeded(peers, occur, built);
+            addNeeded(peers, occur, excludes && occur == Occur.MUST, built);
           } else {
             peers.forEach(peer -> built.add(resolved(peer, false), occur));
           }
@@ -107,11 +108,12 @@ final class LooseWords {
 
   /**
    * A document may hold a word in a field that does not index it, so it need not be found by that
-   * word. It must still be found by one of the clauses.
+   * word. It must still be found by one of the clauses, unless an exclusion stands beside them.
    */
-  private static void addNeeded(List<Query> peers, Occur occur, BooleanQuery.Builder built) {
+  private static void addNeeded(
+      List<Query> peers, Occur occur, boolean excludes, BooleanQuery.Builder built) {
     List<Query> wanted = peers.stream().filter(peer -> !onlyExcludes(peer)).toList();
-    var omissions = new Omissions(wanted.stream().map(LooseWords::omittersOf).toList());
+    var omissions = new Omissions(wanted.stream().map(LooseWords::omittersOf).toList(), excludes);
     int excused = 0;
     for (Query peer : peers) {
       var excuse = omissions.mayHold(omittersOf(peer));
@@ -119,7 +121,7 @@ final class LooseWords {
       built.add(excuse == null ? found : anyOf(List.of(found, LuceneRewrite.embed(excuse))), occur);
       excused += excuse == null ? 0 : 1;
     }
-    if (excused > 0 && (excused == wanted.size() || occur == Occur.SHOULD)) {
+    if (!excludes && excused > 0 && (excused == wanted.size() || occur == Occur.SHOULD)) {
       built.add(anyOf(wanted.stream().map(peer -> resolved(peer, false)).toList()), Occur.FILTER);
     }
   }
@@ -146,6 +148,11 @@ final class LooseWords {
       case BooleanQuery group -> group.clauses().stream().anyMatch(each -> hasWords(each.query()));
       default -> query instanceof LooseWord;
     };
+  }
+
+  private static boolean isExclusion(BooleanClause clause) {
+    return clause.isProhibited()
+        || (clause.query() instanceof BooleanQuery && onlyExcludes(clause.query()));
   }
 
   private static boolean onlyExcludes(Query query) {

@@ -105,11 +105,17 @@ final class TextQueries {
       @Nullable UnaryOperator<Query> open) {
     List<List<Token>> parts = TermGraph.parts(tokens(field, Analyzers.ofQueries(field), text));
     var clauses = new ArrayList<Query>(parts.size());
+    // OpenSearch does not ask whether the last word of a graph is finished.
+    boolean isGraph =
+        open != null
+            && parts.stream()
+                .flatMap(List::stream)
+                .anyMatch(token -> token.end() - token.position() > 1);
     for (List<Token> part : parts) {
       boolean isOpen =
           open != null
               && clauses.size() == parts.size() - 1
-              && Analyzers.endsInOpenWord(field, text);
+              && (isGraph || Analyzers.endsInOpenWord(field, text));
       if (part.size() == 1 && !isOpen) {
         clauses.add(near.apply(part.getFirst().term()));
       } else if (TermGraph.isOfSynonyms(part)) {

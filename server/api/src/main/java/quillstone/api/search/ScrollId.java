@@ -45,15 +45,19 @@ record ScrollId(
   /**
    * The URL of a search, as its client needs it read. Elasticdump asks for only as many pages as
    * the total fills, which is too few once documents are added. With no total it reads to the end.
+   * It also dumps versions without asking for them.
    */
   static Parameters urlOf(Request request) {
     Parameters url = request.parameters();
-    if (url.text(PARAMETER) == null || !request.agent().startsWith("elasticdump")) {
+    if (!request.agent().startsWith("elasticdump")) {
       return url;
     }
-    var uncounted = new HashMap<>(url.values());
-    uncounted.put("track_total_hits", "false");
-    return new Parameters(uncounted);
+    var changed = new HashMap<>(url.values());
+    changed.putIfAbsent("version", "true");
+    if (url.text(PARAMETER) != null) {
+      changed.put("track_total_hits", "false");
+    }
+    return new Parameters(changed);
   }
 
   /** What the first page is asked for with. No client sees it. */
