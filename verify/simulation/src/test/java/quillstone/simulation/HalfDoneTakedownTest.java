@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.http.ApiException;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
@@ -177,6 +178,29 @@ class HalfDoneTakedownTest {
     script.fabric.heal();
     script.await(() -> service(Y).catalog().unsettled().isEmpty());
     assertThat(isServedBy("new")).isFalse();
+  }
+
+  @Test
+  void anAliasThatWaitsInVainForAJoinGets500IfItMadeThatAndElse503() {
+    create("old");
+    create("new");
+    var name = new Alias.Add(entry("old").id(), "current", "", null);
+    assertThat(script.world.await(service(Y).changeAliases(List.of(name), false, TERMS))).isTrue();
+    script.fabric.drop(Script.any(Request.ReadVersions.class));
+    List<Alias.Action> move =
+        List.of(
+            new Alias.Remove(entry("old").id(), "current"),
+            new Alias.Add(entry("new").id(), "current", "", null));
+
+    for (int status : List.of(500, 503)) {
+      var answer = service(Y).changeAliases(move, false, TERMS);
+      script.await(answer::isDone);
+      assertThat(answer.exceptionNow())
+          .isInstanceOfSatisfying(
+              ApiException.class, no -> assertThat(no.status()).isEqualTo(status));
+      assertThat(entry("new").lineage()).isEqualTo(entry("old").lineage());
+      assertThat(entry("old").aliases()).containsKey("current");
+    }
   }
 
   private Fabric.Rule leaveHalfDone() {

@@ -1,5 +1,6 @@
 package quillstone.api.index;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -60,11 +61,19 @@ record NewIndex(CollectionSpec spec, List<AliasJson> aliases) {
         .changeAliases(aliases.stream().map(alias -> alias.addTo(created)).toList(), false, terms)
         .exceptionally(
             failure -> {
-              throw failure.getCause() instanceof IllegalArgumentException refusal
+              Throwable cause = requireNonNull(failure.getCause());
+              boolean unavailable = cause instanceof ApiException api && api.status() == 503;
+              if (unavailable
+                  && aliases.stream()
+                      .map(AliasJson::name)
+                      .allMatch(created.aliases()::containsKey)) {
+                return false;
+              }
+              throw unavailable || cause instanceof IllegalArgumentException
                   ? ApiException.badRequest(
                       "[%s] was created without its aliases: %s"
-                          .formatted(spec.name(), refusal.getMessage()))
-                  : new CompletionException(failure.getCause());
+                          .formatted(spec.name(), cause.getMessage()))
+                  : new CompletionException(cause);
             });
   }
 }

@@ -96,7 +96,7 @@ class IndexNamesTest {
         .toList();
   }
 
-  private static CollectionEntry entry(String name, int first, Map<String, Alias> aliases) {
+  static CollectionEntry entry(String name, int first, Map<String, Alias> aliases) {
     return CollectionCatalog.of(new CollectionSpec(name, 1, Mapping.DEFAULT, first))
         .entries()
         .getFirst()

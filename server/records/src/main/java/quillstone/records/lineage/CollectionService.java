@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,6 +23,7 @@ import quillstone.control.CollectionOrders;
 import quillstone.control.ControlClient;
 import quillstone.control.state.AliasChange;
 import quillstone.control.state.CollectionCommand;
+import quillstone.http.ApiException;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -173,13 +175,17 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
         .thenCompose(_ -> call.prepare(actions, rename.separate()))
         .thenCompose(
             _ ->
-                call.awaitSettled(
+                call.requireSettled(
                     actions.stream()
                         .filter(Alias.Add.class::isInstance)
                         .map(Alias.Action::collection)
                         .toList()))
         .thenCompose(_ -> call.finishTakedownsBefore(actions))
-        .thenCompose(_ -> call.rename(rename));
+        .thenCompose(_ -> call.rename(rename))
+        .exceptionally(
+            failure -> {
+              throw call.explain(failure);
+            });
   }
 
   /** Whether this node already knows that the whole lineage has a member's takedown. */
@@ -240,6 +246,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   private final class Call {
     private final CollectionOrders orders;
     private final long deadlineNanos;
+    private volatile boolean joined;
 
     Call(Terms terms) {
       orders = new CollectionOrders(means.controllers, terms.requester());
@@ -292,6 +299,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
                     _ ->
                         orders.give(
                             new CollectionCommand.JoinAsSeen(ids, catalog.revisionsOf(ids))))
+                .thenRun(() -> joined = true)
                 .thenCompose(_ -> awaitSettled(ids));
       }
       return steps;
@@ -362,6 +370,29 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
 
     CompletableFuture<Boolean> awaitSettled(List<Integer> ids) {
       return await(ids, entry -> catalog().unsettled().contains(entry.lineage()));
+    }
+
+    /** A 503 would say that nothing has changed, and a join cannot be undone. */
+    RuntimeException explain(Throwable failure) {
+      return joined && failure.getCause() instanceof ApiException api && api.status() == 503
+          ? new ApiException(
+              500,
+              api.type(),
+              "the lineages are joined, and no alias has moved yet, since " + api.getMessage())
+          : new CompletionException(failure.getCause());
+    }
+
+    CompletableFuture<Void> requireSettled(List<Integer> ids) {
+      return awaitSettled(ids)
+          .thenAccept(
+              settled -> {
+                if (!settled) {
+                  throw new ApiException(
+                      503,
+                      "unavailable_shards_exception",
+                      "an index is still taking in the takedowns of its lineage: send the request again once its shards answer");
+                }
+              });
     }
 
     /** Waits until each of the collections is gone, or no longer pending. */
