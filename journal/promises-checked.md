@@ -36,7 +36,7 @@ Names in capitals are [the checker's](../docs/internals/checker.md). *New* marks
 | 1 | A coordinator that got no answer from the controllers in 150 ms said 404 of an index that existed. To a delete, that reads as an acknowledgement. A pattern gave a complete, empty answer. | Seed 42 | Fixed in `a3c09692` |
 | 2 | A scroll or point in time through an alias stayed on the old index after a swap, and showed deleted and redacted documents. | `EXPORTS`, in its first run | Fixed in `a3c09692` |
 | 3 | A coordinator that was cut from the controllers alone searched by an old alias or filter for as long as the cut lasted, and showed deleted and embargoed documents. | A script, after a sentence of the manual that contradicted the promises | Fixed in `b209006a` |
-| 4 | [Deleting an index while a node is away holds up every receipt.](bugs/deleting-an-index-while-a-node-is-away-holds-up-every-receipt.md) | Seed 105 | Open |
+| 4 | [Deleting an index while a node is away holds up every receipt.](bugs/deleting-an-index-while-a-node-is-away-holds-up-every-receipt.md) | Seed 105 | Fixed in `2c5ce774` |
 | 5 | Such a coordinator said that a deleted index already exists. | Seed 109 | Fixed in `783aeed5` |
 | 6 | A write with an external version can get 500 with one node down, while indices are created and deleted every few milliseconds. | [The simulation](#the-simulation) | [Fixed](bugs/a-versioned-write-gets-500-when-views-interrupt-it.md) |
 | 7 | After `override accept-loss`, a replica can stay at "recovered, and waiting to record it". The other two serve. | [The simulation](#the-simulation) | [Fixed](bugs/a-replica-stays-stuck-after-accept-loss.md) |
