@@ -1,6 +1,7 @@
 package quillstone.consensus;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.File;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -30,21 +32,33 @@ import quillstone.model.runtime.DurableFiles;
 
 /** Feeds the controller's machine from Ratis's log, and keeps its snapshots. */
 final class RatisMachine extends BaseStateMachine {
+  private static final SnapshotRetentionPolicy LAST_TWO =
+      new SnapshotRetentionPolicy() {
+        @Override
+        public int getNumSnapshotsRetained() {
+          return 2;
+        }
+      };
+
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final Consensus.Machine machine;
   private final LogFolder folder;
+  private final LogBudget budget;
   private final Runnable onApplied;
   private final Consumer<Throwable> onBrokenEntry;
   private volatile Position snapshotPosition = Position.START;
   private volatile boolean logFailed;
+  private volatile RaftServer.@Nullable Division division;
 
   RatisMachine(
       Consensus.Machine machine,
       LogFolder folder,
+      LogBudget budget,
       Runnable onApplied,
       Consumer<Throwable> onBrokenEntry) {
     this.machine = machine;
     this.folder = folder;
+    this.budget = budget;
     this.onApplied = onApplied;
     this.onBrokenEntry = onBrokenEntry;
   }
@@ -62,6 +76,7 @@ final class RatisMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, group, raftStorage);
+    division = server.getDivision(group);
     storage.init(raftStorage);
     reinitialize();
   }
@@ -111,10 +126,12 @@ final class RatisMachine extends BaseStateMachine {
     TermIndex last = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     folder.passGate();
-    FileInfo info = writeSnapshot(file.toPath(), machine.snapshot());
+    byte[] state = machine.snapshot();
+    FileInfo info = writeSnapshot(file.toPath(), state);
     folder.syncAll();
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
     snapshotPosition = new Position(last.getTerm(), last.getIndex());
+    budget.renew(state.length);
     return last.getIndex();
   }
 
@@ -157,13 +174,33 @@ final class RatisMachine extends BaseStateMachine {
     }
     updateLastAppliedTermIndex(position.term(), position.index());
     onApplied.run();
+    budget.applied(entry.length);
+    if (budget.isSpent() && getLifeCycleState() == LifeCycle.State.RUNNING) {
+      compact();
+    }
+  }
+
+  /**
+   * Ratis would take a snapshot only once it has applied all that is committed. And it evicts
+   * nothing that it replays after a start, so only a purge on the way frees that heap.
+   */
+  private void compact() {
+    try {
+      long covered = takeSnapshot();
+      storage.cleanupOldSnapshots(LAST_TWO);
+      var _ = requireNonNull(division).getRaftLog().purge(covered - budget.keptEntries());
+    } catch (IOException e) {
+      LOG.error("The controllers' log could not be shortened: {}", e.toString());
+    }
   }
 
   private void loadSnapshot() throws IOException {
     noteLatestSnapshot();
     SingleFileSnapshotInfo latest = storage.getLatestSnapshot();
     if (latest != null) {
-      machine.restore(Files.readAllBytes(latest.getFile().getPath()));
+      byte[] state = Files.readAllBytes(latest.getFile().getPath());
+      machine.restore(state);
+      budget.renew(state.length);
       setLastAppliedTermIndex(latest.getTermIndex());
     }
   }

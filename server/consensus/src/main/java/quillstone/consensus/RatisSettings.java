@@ -22,23 +22,17 @@ final class RatisSettings {
   /** With a quarter of this kept behind it, the log holds 5,120 entries and a segment at most. */
   static final int ENTRIES_PER_SNAPSHOT = 4096;
 
-  /**
-   * A controller applies nothing while it takes a snapshot. Each has a period of its own, shorter
-   * by so many entries for each place in their order, so that one of the others can answer reads.
-   */
-  private static final int ENTRIES_PER_PLACE = 199;
-
   /** The least time that a follower waits for its leader, and a candidate for its votes. */
   static final long TIMEOUT_MILLIS = 150;
 
   private RatisSettings() {}
 
-  static RaftProperties properties(Path root, int place) {
+  static RaftProperties properties(Path root) {
     var properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new NetworkRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(root.toFile()));
     setTimes(properties);
-    setLog(properties, place);
+    setLog(properties);
     ThreadPool.setProxySize(properties, 1);
     ThreadPool.setServerSize(properties, 2);
     ThreadPool.setClientSize(properties, 1);
@@ -69,7 +63,7 @@ final class RatisSettings {
     RetryCache.setExpiryTime(properties, millis(1000));
   }
 
-  private static void setLog(RaftProperties properties, int place) {
+  private static void setLog(RaftProperties properties) {
     // By default each commit is itself logged, which doubles the fsyncs.
     Log.setLogMetadataEnabled(properties, false);
     // StoredLog has dealt with damage. The other policy cuts or deletes a file at any failed read.
@@ -80,14 +74,10 @@ final class RatisSettings {
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf("3MB"));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("256KB"));
-    // By default the log keeps whatever an absent controller has not seen.
-    Log.setPurgeUptoSnapshotIndex(properties, true);
-    Log.setPurgePreservationLogNum(properties, ENTRIES_PER_SNAPSHOT / 4);
-    Snapshot.setAutoTriggerEnabled(properties, true);
-    Snapshot.setAutoTriggerThreshold(
-        properties, ENTRIES_PER_SNAPSHOT - (long) place * ENTRIES_PER_PLACE);
-    Snapshot.setTriggerWhenStopEnabled(properties, false);
-    Snapshot.setRetentionFileNum(properties, 2);
+    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(LogBudget.KEPT_BYTES));
+    // Ratis counts only entries, so RatisMachine takes the snapshots and says what to purge.
+    Snapshot.setAutoTriggerEnabled(properties, false);
+    Log.setPurgeGap(properties, 1);
   }
 
   private static TimeDuration millis(long millis) {

@@ -99,7 +99,8 @@ final class Session {
     var progress = new Progress();
     var pace = new ElectionPace(folder::writeNanos);
     var rpc = new NetworkRpc(calls, vetting, progress, pace);
-    var machine = new RatisMachine(fed, folder, rpc::announceCommit, onBrokenEntry);
+    var budget = new LogBudget(controllers.indexOf(rpc.self()));
+    var machine = new RatisMachine(fed, folder, budget, rpc::announceCommit, onBrokenEntry);
     folder.checkWritable();
     StoredLog stored;
     try {
@@ -138,8 +139,7 @@ final class Session {
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(machine)
             .setThreadGroup(threadsThatFail(machine))
-            .setProperties(
-                RatisSettings.properties(folder.ratisRoot(), controllers.indexOf(rpc.self())))
+            .setProperties(RatisSettings.properties(folder.ratisRoot()))
             .setParameters(NetworkRpcType.parametersFor(rpc))
             .build();
     try {
