@@ -9,9 +9,9 @@
 | A new component of `AnalyzerSpec`, in every new mapping | No index with any custom analyzer could be made during a rolling upgrade, and every stored field would differ from its own mapping sent again. |
 | Mark only the definitions that are read differently (chosen) | All others stay the same, byte for byte. |
 
-`Revision` puts the mark under `version`, which older nodes skip. That is harmless in an analyzer of queries. One that indexes is refused until the feature version is 5.
+`Revision` puts the mark under `version`, which older nodes skip. A mapping in which any field has such an analyzer, or newly takes `default_search_quoted`, is refused until the feature version is 5. We first thought the mark harmless in an analyzer of queries, but an older coordinator builds that too, and reads it anew at a change of settings.
 
-An index keeps the old reading as a whole, since its analyzers of queries must fit its terms. `AnalysisSettings.of` tells such an index by reading its settings again and comparing. Any other index gets the new reading for its queries at its next change of settings. A reindex or a restore analyzes the sources again, and so takes the new one.
+An index keeps the old reading as a whole, since its analyzers of queries must fit its terms. `AnalysisSettings.of` tells such an index by reading its settings again and comparing. In any other index, a stored analyzer of queries keeps its reading until its own settings, or those of one of its parts, are sent. A reindex or a restore analyzes the sources again, and so takes the new one. But a backup, a stored template or the mapping file of an existing cluster that is sound only under the old reading gets that, as a whole.
 
 ## The other settings
 

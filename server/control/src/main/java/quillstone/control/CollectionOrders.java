@@ -19,7 +19,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
-import quillstone.model.schema.Mapping;
+import quillstone.model.schema.analysis.Revision;
 import quillstone.model.store.CollectionAdmin;
 
 /**
@@ -85,23 +85,24 @@ public record CollectionOrders(ControlClient client, Requester requester) {
 
   private Command withinHeap(CollectionCommand command) {
     boolean understood = client.state().featureVersion() >= FeatureVersion.PROVENANCE;
-    if (!understood && indexesByRevision(command)) {
+    if (!understood && needsRevision(command)) {
       throw new IllegalArgumentException(
-          "nodes of the earlier release would index other terms with this mapping's analyzers: upgrade every node first");
+          "nodes of the earlier release would misread this mapping's analyzers: upgrade every node first");
     }
     return new Command.OnCollections(command, understood ? client.heapBytes() : 0);
   }
 
-  private static boolean indexesByRevision(CollectionCommand command) {
-    List<Mapping.Field> fields =
-        switch (command) {
-          case CollectionCommand.Create create -> create.spec().mapping().fields();
-          case CollectionCommand.Remap remap -> remap.mapping().fields();
-          default -> List.of();
-        };
-    return fields.stream()
-        .map(Mapping.Field::analyzer)
-        .anyMatch(own -> own != null && own.isRevised());
+  private boolean needsRevision(CollectionCommand command) {
+    return switch (command) {
+      case CollectionCommand.Create create ->
+          Revision.isNeededBy(create.spec().mapping().declared(), List.of());
+      case CollectionCommand.Remap remap -> {
+        CollectionEntry stored = client.state().catalog().ownerOf(remap.id());
+        yield stored != null
+            && Revision.isNeededBy(remap.mapping().declared(), stored.spec().mapping().declared());
+      }
+      default -> false;
+    };
   }
 
   private CompletableFuture<Boolean> tookEffect(Command remap) {

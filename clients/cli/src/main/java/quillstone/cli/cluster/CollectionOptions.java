@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 import quillstone.api.mapping.MappingJson;
 import quillstone.cli.text.TextLines;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.FieldRules.Dynamic;
 import quillstone.model.schema.Mapping;
 
 /** The options that define the collection. They count only when a cluster is created. */
@@ -43,7 +44,12 @@ final class CollectionOptions {
   /** The content of each mapping file. A pipe can be read only once. */
   private final Map<Path, byte[]> contents = new HashMap<>();
 
-  CollectionSpec spec() throws IOException {
+  /**
+   * The collection that they define.
+   *
+   * @param exists whether the cluster does, so that an earlier release may have accepted the file
+   */
+  CollectionSpec spec(boolean exists) throws IOException {
     if (!name.matches("[a-z0-9][a-z0-9_.-]{0,254}")) {
       throw new IllegalArgumentException(
           "a collection's name is lower-case letters, digits, '_', '.' and '-', and starts with a letter or digit");
@@ -51,7 +57,8 @@ final class CollectionOptions {
     if (copysets < 0) {
       throw new IllegalArgumentException("--copysets must be 0 or more");
     }
-    return new CollectionSpec(name, shards, mapping == null ? Mapping.DEFAULT : read(mapping));
+    return new CollectionSpec(
+        name, shards, mapping == null ? Mapping.DEFAULT : read(mapping, exists || restoring));
   }
 
   byte[] mappingJson(Path file) throws IOException {
@@ -64,12 +71,13 @@ final class CollectionOptions {
   }
 
   boolean hasMappingOf(Path file) throws IOException {
-    return spec().mapping().equals(read(file));
+    return spec(true).mapping().equals(read(file, true));
   }
 
-  private Mapping read(Path file) throws IOException {
+  private Mapping read(Path file, boolean stored) throws IOException {
     try {
-      return MappingJson.parse(mappingJson(file));
+      byte[] json = mappingJson(file);
+      return stored ? MappingJson.parseStored(json, Dynamic.FALSE) : MappingJson.parse(json);
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }

@@ -215,7 +215,7 @@ final class NodeOptions {
         forClients,
         folder,
         addresses,
-        collection.spec(),
+        collection.spec(DataFolder.clusterOf(folder).isPresent()),
         foundingNodes,
         collection.copysets,
         collection.restoring,

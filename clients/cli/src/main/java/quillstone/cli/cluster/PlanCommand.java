@@ -76,7 +76,8 @@ final class PlanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var _ = collection.spec(); // Refuses a bad definition before anything is written.
+    // Refuses a bad definition before anything is written.
+    var _ = collection.spec(Files.exists(out.resolve(MAPPING)));
     NodeOptions.requireKnown(extra);
     HostList list = HostList.read(hosts, port);
     List<Layout.Place> places = list.places();

@@ -168,7 +168,7 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private void create() throws IOException {
-    var _ = collection.spec(); // Refuses a bad definition before anything is written.
+    var _ = collection.spec(false); // Refuses a bad definition before anything is written.
     if (racks < 1 || port < 1 || port + 2L * nodes > 65_536) {
       throw new IllegalArgumentException(
           "--racks must be 1 or more, and the ports must lie from 1 to 65535");

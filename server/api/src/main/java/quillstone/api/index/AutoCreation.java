@@ -99,6 +99,7 @@ public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
                 NewIndex.parse(
                         Names.requireIndexName(name),
                         IndexTemplate.applyTo(name, new byte[0], catalog),
+                        /* stored= */ true,
                         catalog)
                     .create(admin, access, CollectionAdmin.Purpose.PLAIN, terms),
             Indices.OFF_LOOP)

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import quillstone.api.input.Names;
 import quillstone.api.input.Options;
+import quillstone.api.mapping.MappingJson;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Limits;
@@ -62,7 +63,8 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin, AliasApi.Swi
         purpose.restoring()
             ? request.body()
             : IndexTemplate.applyTo(name, request.body(), names.catalog());
-    return NewIndex.parse(name, definition, names.catalog())
+    boolean stored = purpose.restoring() || !definesAnalysis(request.body());
+    return NewIndex.parse(name, definition, stored, names.catalog())
         .create(admin, indices.access(), purpose, IndexChanges.termsOf(request))
         .thenApply(
             created ->
@@ -81,6 +83,12 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin, AliasApi.Swi
               }
               return ControlFailures.explain(failure);
             });
+  }
+
+  private static boolean definesAnalysis(byte[] body) {
+    return MappingJson.flatSettings(Options.parse("create index", body).object("settings"))
+        .propertyStream()
+        .anyMatch(setting -> setting.getKey().startsWith("analysis."));
   }
 
   private static boolean isOrWasInUse(String name, IndexNames names) {

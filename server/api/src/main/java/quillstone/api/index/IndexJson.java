@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.MappingJson;
@@ -19,6 +20,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 
 /** An index's definition in OpenSearch's JSON, as far as that is more than its mapping. */
 public final class IndexJson {
@@ -50,7 +52,7 @@ public final class IndexJson {
     return HexFormat.fromHexDigits(uuid, 0, 2 * Integer.BYTES);
   }
 
-  static Definition parse(String name, byte[] body) {
+  static Definition parse(String name, byte[] body, Function<byte[], Mapping> reader) {
     Options root = Options.parse("create index", body);
     ObjectNode settings = MappingJson.flatSettings(root.object("settings"));
     int shards = (int) Options.of("settings", settings).number(SHARDS, 1, 1, ShardSet.MAX_SHARDS);
@@ -65,9 +67,7 @@ public final class IndexJson {
     root.finish();
     try {
       return new Definition(
-          new CollectionSpec(
-              name, shards, MappingJson.parseCreated(rest.toString().getBytes(UTF_8))),
-          aliases);
+          new CollectionSpec(name, shards, reader.apply(rest.toString().getBytes(UTF_8))), aliases);
     } catch (IllegalArgumentException e) {
       throw new ApiException(400, "mapper_parsing_exception", String.valueOf(e.getMessage()));
     }

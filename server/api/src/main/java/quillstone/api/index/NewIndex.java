@@ -14,6 +14,7 @@ import quillstone.http.ApiException;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.FieldRules.Dynamic;
 import quillstone.model.store.CollectionAccess;
 import quillstone.model.store.CollectionAdmin;
 
@@ -22,8 +23,19 @@ record NewIndex(CollectionSpec spec, List<AliasJson> aliases) {
   /** Each is false if that step has yet to reach every coordinator. */
   record Created(boolean opened, boolean aliased) {}
 
-  static NewIndex parse(String name, byte[] body, CollectionCatalog catalog) {
-    IndexJson.Definition definition = IndexJson.parse(name, body);
+  /**
+   * Reads a request to create an index.
+   *
+   * @param stored whether its analyzers come from a backup or a stored template
+   */
+  static NewIndex parse(String name, byte[] body, boolean stored, CollectionCatalog catalog) {
+    IndexJson.Definition definition =
+        IndexJson.parse(
+            name,
+            body,
+            stored
+                ? json -> MappingJson.parseStored(json, Dynamic.TRUE)
+                : MappingJson::parseCreated);
     var aliases = new ArrayList<AliasJson>();
     for (String alias : definition.aliases().otherKeys()) {
       if (alias.equals(name) || catalog.named(alias) != null) {

@@ -52,7 +52,9 @@ public record TemplateApi(Indices indices, CollectionAdmin admin) {
     String name = Names.requireIndexName(request.parameters().required("name"));
     IndexTemplate template = IndexTemplate.parse(name, Options.parse("template", request.body()));
     // Its faults are named now, and not when the first index meets it.
-    NewIndex sample = NewIndex.parse("", template.definition().toString().getBytes(UTF_8), catalog);
+    NewIndex sample =
+        NewIndex.parse(
+            "", template.definition().toString().getBytes(UTF_8), /* stored= */ false, catalog);
     var _ = MappingJson.requireOneSimilarity(sample.spec().mapping(), _ -> true);
     template.requireUsablePatterns();
     boolean create = request.parameters().flag("create", false);

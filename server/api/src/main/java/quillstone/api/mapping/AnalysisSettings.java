@@ -1,5 +1,7 @@
 package quillstone.api.mapping;
 
+import static quillstone.model.schema.analysis.Revision.OF_PHRASES;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -7,10 +9,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import quillstone.api.input.Options;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
@@ -28,8 +34,6 @@ final class AnalysisSettings {
   /** Of all definitions together. Every node builds them, and holds one for each field. */
   static final int MAX_CHARS = 4_000_000;
 
-  private static final String OF_PHRASES = "default_search_quoted";
-
   private static final Pattern KEY =
       Pattern.compile(
           "analysis\\.(analyzer|normalizer|tokenizer|char_filter|filter)\\.(.+)\\.([^.]+)");
@@ -41,16 +45,15 @@ final class AnalysisSettings {
 
   private long resolvedChars;
 
-  /** False for an index that release 5c2822c0 read otherwise. It keeps that reading. */
-  private final boolean revises;
+  private final Reading reading;
 
-  private AnalysisSettings(ObjectNode defined, boolean revises) {
+  private AnalysisSettings(ObjectNode defined, Reading reading) {
     this.defined = defined;
-    this.revises = revises;
+    this.reading = reading;
   }
 
   /** Takes its own from settings that have dotted names. Their order makes no difference. */
-  static AnalysisSettings take(Options settings, boolean revises) {
+  static AnalysisSettings take(Options settings, Reading reading) {
     ObjectNode defined = JsonNodeFactory.instance.objectNode();
     for (String key : new TreeSet<>(settings.otherKeys())) {
       Matcher parts = KEY.matcher(key);
@@ -61,20 +64,48 @@ final class AnalysisSettings {
             .set(parts.group(3), settings.node(key));
       }
     }
-    return new AnalysisSettings(defined, revises);
+    return new AnalysisSettings(defined, reading);
   }
 
   static AnalysisSettings of(Mapping mapping) {
     ObjectNode defined = FieldJson.objectOf(mapping.analysisSettings());
-    return new AnalysisSettings(defined, new AnalysisSettings(defined, true).agreesWith(mapping));
+    return new AnalysisSettings(
+        defined, new AnalysisSettings(defined, Reading.NEW).readingOf(mapping));
   }
 
-  boolean revises() {
-    return revises;
+  /** How they are read once these settings, which have dotted names, are laid over them. */
+  Reading readingWith(ObjectNode changes) {
+    Set<List<String>> sent =
+        changes
+            .propertyStream()
+            .map(change -> KEY.matcher(change.getKey()))
+            .filter(Matcher::matches)
+            .map(parts -> List.of(parts.group(1), parts.group(2)))
+            .collect(Collectors.toSet());
+    return new Reading(
+        reading.revises(), reading.kept(), (kind, name) -> sent.contains(List.of(kind, name)));
   }
 
   String defaultOfPhrases() {
-    return revises ? OF_PHRASES : "";
+    return reading.revises() ? OF_PHRASES : "";
+  }
+
+  private Reading readingOf(Mapping mapping) {
+    Set<String> kept =
+        mapping.declared().stream()
+            .flatMap(field -> Stream.of(field.searchAnalyzer(), field.quoteAnalyzer()))
+            .filter(Objects::nonNull)
+            .distinct()
+            .filter(stored -> wasReadOtherwise(ANALYZER, stored))
+            .map(AnalyzerSpec::name)
+            .collect(Collectors.toSet());
+    return new Reading(agreesWith(mapping), kept, (_, _) -> false);
+  }
+
+  private boolean wasReadOtherwise(String kind, AnalyzerSpec stored) {
+    return defined.path(kind).get(stored.name()) instanceof ObjectNode given
+        && !stored.isRevised()
+        && !stored.definition().equals(whole(kind, given, true));
   }
 
   private boolean agreesWith(Mapping mapping) {
@@ -85,10 +116,7 @@ final class AnalysisSettings {
       if (kind.equals(ANALYZER) && field.quoteAnalyzer() == null && defines(kind, OF_PHRASES)) {
         return false;
       }
-      if (own != null
-          && defines(kind, own.name())
-          && seen.add(List.of(kind, own.name()))
-          && !own.definition().equals(definition(kind, own.name()))) {
+      if (own != null && seen.add(List.of(kind, own.name())) && wasReadOtherwise(kind, own)) {
         return false;
       }
     }
@@ -104,7 +132,10 @@ final class AnalysisSettings {
     return defined.path(kind).has(name);
   }
 
-  /** Builds each definition, and each part by itself, so that no fault hides another. */
+  /**
+   * Builds each definition that is sent, and each such part by itself, so that no fault hides
+   * another. The stored ones only count toward the limit.
+   */
   void check(Faults faults) {
     for (var kind : defined.properties()) {
       for (var named : kind.getValue().properties()) {
@@ -115,17 +146,33 @@ final class AnalysisSettings {
 
   private void check(String kind, String name) {
     if (kind.equals(ANALYZER) || kind.equals(NORMALIZER)) {
-      var _ = spec(kind, name);
-    } else {
-      ObjectNode alone =
-          JsonNodeFactory.instance.objectNode().put(TOKENIZER, "whitespace").put(kind, name);
-      explained(kind, name, () -> AnalyzerSpec.build(resolved(ANALYZER, alone))).close();
+      var _ = isSent(kind, name) ? spec(kind, name).definition() : definition(kind, name);
+      return;
     }
+    ObjectNode alone =
+        JsonNodeFactory.instance.objectNode().put(TOKENIZER, "whitespace").put(kind, name);
+    String definition = explained(kind, name, () -> resolved(ANALYZER, alone));
+    if (reading.isSent().test(kind, name)) {
+      explained(kind, name, () -> AnalyzerSpec.build(definition)).close();
+    }
+  }
+
+  /** Whether the request has this analyzer or normalizer, or any of its parts. */
+  private boolean isSent(String kind, String name) {
+    Options given = Options.of(kind, definitionOf(kind, name));
+    return reading.isSent().test(kind, name)
+        || Stream.concat(Stream.of(TOKENIZER), FILTERS.stream())
+            .anyMatch(
+                parts ->
+                    given.nodes(parts).stream()
+                        .anyMatch(part -> reading.isSent().test(parts, part.asText())));
   }
 
   /** The whole definition of an analyzer or normalizer that is defined or built in. */
   String definition(String kind, String name) {
-    return explained(kind, name, () -> resolved(kind, definitionOf(kind, name)));
+    boolean kept = kind.equals(ANALYZER) && reading.kept().contains(name) && !isSent(kind, name);
+    return explained(
+        kind, name, () -> resolved(kind, definitionOf(kind, name), reading.revises() && !kept));
   }
 
   /** The same once it has been built, and so is known to be sound. */
@@ -143,6 +190,22 @@ final class AnalysisSettings {
    * The definition of an analyzer or normalizer, with those of its parts in place of their names.
    */
   String resolved(String kind, ObjectNode given) {
+    return resolved(kind, given, reading.revises());
+  }
+
+  private String resolved(String kind, ObjectNode given, boolean revises) {
+    String definition = resolvedChars > MAX_CHARS ? "" : whole(kind, given, revises);
+    resolvedChars += definition.length();
+    if (resolvedChars > MAX_CHARS) {
+      throw new InvalidValueException(
+          "all definitions together, with their parts, may have at most "
+              + MAX_CHARS
+              + " characters");
+    }
+    return definition;
+  }
+
+  private String whole(String kind, ObjectNode given, boolean revises) {
     ObjectNode whole = given.deepCopy();
     if (whole.has(TOKENIZER)) {
       whole.putIfAbsent("type", whole.textNode("custom"));
@@ -161,16 +224,20 @@ final class AnalysisSettings {
         whole.putArray(filters).addAll(names.stream().map(name -> part(filters, name)).toList());
       }
     }
-    String definition =
-        resolvedChars > MAX_CHARS ? "" : (revises ? Revision.of(whole) : whole).toString();
-    resolvedChars += definition.length();
-    if (resolvedChars > MAX_CHARS) {
-      throw new InvalidValueException(
-          "all definitions together, with their parts, may have at most "
-              + MAX_CHARS
-              + " characters");
+    return (revises ? Revision.of(whole, shortenEdgeGrams(given, whole)) : whole).toString();
+  }
+
+  /** OpenSearch's ready-made filter lacks the default of its type. Says whether it is used. */
+  private boolean shortenEdgeGrams(ObjectNode given, ObjectNode whole) {
+    List<JsonNode> names = Options.of(ANALYZER, given).nodes("filter");
+    boolean any = false;
+    for (int i = 0; i < names.size(); i++) {
+      if (names.get(i).asText().equals("edge_ngram") && !defines("filter", "edge_ngram")) {
+        ((ObjectNode) whole.get("filter").get(i)).put("max_gram", 1);
+        any = true;
+      }
     }
-    return definition;
+    return any;
   }
 
   private ObjectNode definitionOf(String kind, String name) {
@@ -193,11 +260,7 @@ final class AnalysisSettings {
     if (defines(kind, name)) {
       return defined.get(kind).get(name);
     }
-    ObjectNode builtIn = JsonNodeFactory.instance.objectNode().put("type", name);
-    // OpenSearch's ready-made filter of this name lacks the default of its type.
-    return revises && kind.equals("filter") && name.equals("edge_ngram")
-        ? builtIn.put("max_gram", 1)
-        : builtIn;
+    return JsonNodeFactory.instance.objectNode().put("type", name);
   }
 
   private static <T> T explained(String kind, String name, Supplier<T> step) {

@@ -34,17 +34,39 @@ public final class MappingJson {
    * @throws IllegalArgumentException naming everything that is wrong or not supported
    */
   public static Mapping parse(byte[] json) {
-    return read(json, false, Dynamic.FALSE);
+    return read(json, false, Dynamic.FALSE, Reading.NEW);
   }
 
   /** The same for an index that a request creates, which by default maps unknown fields. */
   public static Mapping parseCreated(byte[] json) {
-    return read(json, false, Dynamic.TRUE);
+    return read(json, false, Dynamic.TRUE, Reading.NEW);
   }
 
   /** The same for what a cluster says of an index, which has more in it, such as its shards. */
   public static Mapping parseDescribed(byte[] json) {
-    return read(json, true, Dynamic.FALSE);
+    return readStored(json, true, Dynamic.FALSE);
+  }
+
+  /**
+   * The same for a definition that release 5c2822c0 may have accepted, such as a backup's. If its
+   * analyzers are sound only as they were read then, they are read so.
+   *
+   * @param usual what becomes of unknown fields if the mapping does not say
+   */
+  public static Mapping parseStored(byte[] json, Dynamic usual) {
+    return readStored(json, false, usual);
+  }
+
+  private static Mapping readStored(byte[] json, boolean described, Dynamic usual) {
+    try {
+      return read(json, described, usual, Reading.NEW);
+    } catch (IllegalArgumentException refusal) {
+      try {
+        return read(json, described, usual, Reading.OLD);
+      } catch (IllegalArgumentException _) {
+        throw refusal;
+      }
+    }
   }
 
   /**
@@ -59,9 +81,9 @@ public final class MappingJson {
     }
   }
 
-  private static Mapping read(byte[] json, boolean described, Dynamic usual) {
+  private static Mapping read(byte[] json, boolean described, Dynamic usual, Reading reading) {
     try {
-      return new MappingReader(Options.parse("mapping", json), true).read(described, usual);
+      return new MappingReader(Options.parse("mapping", json), reading).read(described, usual);
     } catch (ApiException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -73,8 +95,9 @@ public final class MappingJson {
    */
   public static Mapping withSettings(Mapping base, ObjectNode changes) {
     ObjectNode settings = flatSettings(Options.of("settings", formatSettings(base)));
-    Mapping before = reread(base, settings);
-    Mapping after = reread(base, settings.setAll(changes));
+    AnalysisSettings stored = AnalysisSettings.of(base);
+    Mapping before = reread(base, settings, stored.readingWith(changes.objectNode()));
+    Mapping after = reread(base, settings.setAll(changes), stored.readingWith(changes));
     if (!after.continues(before) || !after.added().equals(before.added())) {
       throw ApiException.badRequest(
           "these settings would change how the present fields are indexed or scored, which only a reindex can");
@@ -162,11 +185,10 @@ public final class MappingJson {
         .getBytes(UTF_8);
   }
 
-  private static Mapping reread(Mapping mapping, ObjectNode settings) {
+  private static Mapping reread(Mapping mapping, ObjectNode settings, Reading reading) {
     try {
       Options root = Options.parse("mapping", definitionOf(mapping, settings));
-      return new MappingReader(root, AnalysisSettings.of(mapping).revises())
-          .read(false, Dynamic.TRUE);
+      return new MappingReader(root, reading).read(false, Dynamic.TRUE);
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }

@@ -82,13 +82,13 @@ final class MappingReader {
   private final boolean ignoresMalformed;
   private long nameChars;
 
-  MappingReader(Options root, boolean revisesAnalyzers) {
+  MappingReader(Options root, Reading reading) {
     this.root = root;
     settings =
         faults.orElse(
             Options.empty("settings"),
             () -> Options.of("settings", MappingJson.flatSettings(root.object("settings"))));
-    analysis = AnalysisSettings.take(settings, revisesAnalyzers);
+    analysis = AnalysisSettings.take(settings, reading);
     ignoresMalformed = flag(settings, "mapping.ignore_malformed", false);
   }
 

@@ -4,12 +4,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.stream.Stream;
+import quillstone.model.schema.Mapping;
 
 /**
  * Marks a new definition that release 5c2822c0 would have misread. A stored definition must give
  * the same terms for ever, so one without the mark is still read as it was then.
  */
 public final class Revision {
+  /** The analyzer of phrases that a field takes by default, which it did not then. */
+  public static final String OF_PHRASES = "default_search_quoted";
+
   /** Nodes of that release skip this key. */
   static final String KEY = "version";
 
@@ -30,10 +34,14 @@ public final class Revision {
 
   private Revision() {}
 
-  /** The definition as it is stored today. Most stay as they are. */
-  public static ObjectNode of(ObjectNode definition) {
+  /**
+   * The definition as it is stored today. Most stay as they are.
+   *
+   * @param otherParts whether that release took other parts for the same names
+   */
+  public static ObjectNode of(ObjectNode definition, boolean otherParts) {
     ObjectNode revised = definition.deepCopy();
-    boolean differs = false;
+    boolean differs = otherParts;
     boolean keepsUnfolded = false;
     for (ObjectNode part : partsOf(revised)) {
       String type = part.path("type").asText();
@@ -49,6 +57,24 @@ public final class Revision {
       revised.put(KEY, MARK);
     }
     return revised;
+  }
+
+  /**
+   * Whether a node of that release would index, search or change these fields otherwise.
+   *
+   * @param stored the fields that the index has so far
+   */
+  public static boolean isNeededBy(List<Mapping.Field> fields, List<Mapping.Field> stored) {
+    return (takesDefaultOfPhrases(fields) && !takesDefaultOfPhrases(stored))
+        || fields.stream()
+            .flatMap(it -> Stream.of(it.analyzer(), it.searchAnalyzer(), it.quoteAnalyzer()))
+            .anyMatch(spec -> spec != null && spec.isRevised());
+  }
+
+  private static boolean takesDefaultOfPhrases(List<Mapping.Field> fields) {
+    return fields.stream()
+        .map(Mapping.Field::quoteAnalyzer)
+        .anyMatch(spec -> spec != null && spec.name().equals(OF_PHRASES));
   }
 
   static boolean isMarked(String definition) {

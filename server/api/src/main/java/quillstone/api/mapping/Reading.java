@@ -1,0 +1,16 @@
+package quillstone.api.mapping;
+
+import java.util.Set;
+import java.util.function.BiPredicate;
+
+/**
+ * How an index's analysis settings are read. See {@link quillstone.model.schema.analysis.Revision}.
+ *
+ * @param revises false if all are read as release 5c2822c0 read them
+ * @param kept analyzers of queries that keep that reading until they or their parts are sent
+ * @param isSent by kind and name, whether a definition comes with the request, and not from storage
+ */
+record Reading(boolean revises, Set<String> kept, BiPredicate<String, String> isSent) {
+  static final Reading NEW = new Reading(true, Set.of(), (_, _) -> true);
+  static final Reading OLD = new Reading(false, Set.of(), (_, _) -> true);
+}
