@@ -18,3 +18,7 @@ They now name a `timeout` of a minute, and `Served.quickRefusal` holds the worke
 
 **`SearchLimitsTest`** gave a costly search 2 s of the clock beside four endless phrases, and failed one loaded run in four. The phrases must first overrun their turns, which are counted in processor time and take 0.6 to 1.3 s of it, so half a core was too little.
 We tried holding the processor time of each search thread to the 2 s. A model that had not written that judged it laxer, since it misses a wait while those threads rest, and the old test is back. It still needs a machine with time to spare.
+
+## A command that takes effect twice
+
+`LeadershipTest.everyNodeReadsWhatWasCommitted` failed once, on 32 cores with a load of 140: it read revision 3 after committing 2. By reading, its command had been sent again, which `Controllers.submit` allows. The test was wrong to ask for equality. It now asks that the reads never fall, and lie between that commit and the next.

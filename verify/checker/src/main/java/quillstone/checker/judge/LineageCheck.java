@@ -32,6 +32,13 @@ final class LineageCheck {
     for (LineageStep step : steps) {
       if (step.document() == 0) {
         changes += step.succeeded() ? 1 : 0;
+        if (step.kind() == Kind.JOIN && !mayTakeDownADocument(step)) {
+          violations.add(
+              TAKEDOWNS_STAY_IN_THEIR_LINEAGE,
+              () ->
+                  "in %s, no takedown explains the refusal before %s"
+                      .formatted(event.family(), step));
+        }
       } else if (step.kind() != Kind.TAKEDOWN
           && (step.succeeded() || step.status() == 404 || step.status() == 410)) {
         judge(step, event.family());
@@ -65,6 +72,20 @@ final class LineageCheck {
             () -> "in %s, no takedown of its lineage explains %s".formatted(family, step));
       }
     }
+  }
+
+  /** The operator joins by hand only once the alias's own join has been refused for this. */
+  private boolean mayTakeDownADocument(LineageStep join) {
+    return steps.stream()
+        .filter(step -> step.kind() == Kind.TAKEDOWN && step.name() != Name.STRANGER)
+        .filter(down -> down.mayHaveTakenEffect() && down.sentAt() < join.sentAt())
+        .anyMatch(
+            down ->
+                possiblyBefore(join, Kind.PUT, down.document())
+                    .anyMatch(
+                        put ->
+                            put.name() != Name.STRANGER
+                                && (put.name() == Name.SECOND) != (down.name() == Name.SECOND)));
   }
 
   /** Whether the id was put under this name, and nothing may have removed or moved that since. */

@@ -117,7 +117,10 @@ public final class IndexChanges {
       pause(OPERATOR_PAUSE_MILLIS, random);
       Taken taken = take(kind, name, 0, call, random);
       LineageStep step = taken.step;
-      if (name == MOVING && !joined && taken.reason.contains("would join two lineages")) {
+      if (name == MOVING
+          && !joined
+          && step.status() == 400
+          && taken.reason.contains("would join two lineages")) {
         // As the manual advises, if one index has taken down an id that the other serves.
         joined = true;
         String path = "/%s,%s/_lineage".formatted(text(FIRST), text(SECOND));
