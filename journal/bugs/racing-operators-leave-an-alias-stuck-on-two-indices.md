@@ -8,6 +8,6 @@ An alias was added to a former home beside the present one. Removing it from eit
 
 **Fix.** Only what clients have written to the guest since it became one is looked for.
 
-In a second form, a swap of the home made the guest a home too, and neither could then become the write index. It now stays a guest.
+**Open** in a second form. A swap of the home catches the guest up too, and makes it a second home. With no edge between the two, either becomes the write index only with `catch_up=false`. Leaving it a guest was tried and undone: the alias then led to an index that lacked writes, in 7 of 42 seeds of `SwapSequencesTest`.
 
-**Test.** `CopyHistoryTest.aGuestStaysOneAcrossASwapOfTheHome` and `CopyHistoryTest.aFormerHomeThatIsAddedBesideThePresentOneCanBeRemovedAgain`.
+**Test.** The `@KnownBug` `CopyHistoryTest.aCopyThatIsSwappedInBesideAGuestCanBecomeTheWriteIndex`, and `CopyHistoryTest.aFormerHomeThatIsAddedBesideThePresentOneCanBeRemovedAgain`.

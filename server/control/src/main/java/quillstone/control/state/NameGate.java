@@ -183,9 +183,6 @@ public final class NameGate {
     for (int to : have) {
       List<Integer> kin = oldHomes.stream().filter(home -> copies.areKin(home, to)).toList();
       boolean promoted = takesWrites(to, name, after) && !takesWrites(to, name, before);
-      if (!promoted && !oldHomes.contains(to) && isPassedOver(name, to, have)) {
-        continue;
-      }
       if (promoted) {
         lastHolders(name, have)
             .filter(from -> from != to)
@@ -221,13 +218,6 @@ public final class NameGate {
         .filter(id -> takesWrites(id, name, after) || !followsAny(id, strangers))
         .forEach(newHomes::add);
     homesAfter.put(name, newHomes);
-  }
-
-  /** Whether a guest stays one, since the name is given to a relative of its. */
-  private boolean isPassedOver(String name, int guest, Set<Integer> holders) {
-    Set<Integer> chosen = added.getOrDefault(name, Set.of());
-    return !chosen.contains(guest)
-        && chosen.stream().anyMatch(id -> holders.contains(id) && copies.areKin(id, guest));
   }
 
   /** A deleted home's writes may also come by way of a copy that lacked none of them. */

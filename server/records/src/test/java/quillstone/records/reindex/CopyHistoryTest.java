@@ -615,14 +615,16 @@ class CopyHistoryTest {
   }
 
   @Test
-  void aGuestStaysOneAcrossASwapOfTheHome() {
+  @KnownBug("racing-operators-leave-an-alias-stuck-on-two-indices")
+  void aCopyThatIsSwappedInBesideAGuestCanBecomeTheWriteIndex() {
     cluster.reindex(a, b);
     swap(a, b);
     cluster.reindex(b, c);
     cluster.change(add(a));
     edit(cluster, b);
     swap(b, c);
-    cluster.change(new Alias.Add(c, "live", "", true));
+    assertThatCode(() -> cluster.change(new Alias.Add(c, "live", "", true)))
+        .doesNotThrowAnyException();
     assertThat(cluster.texts(c)).isEqualTo(EDITED);
   }
 
