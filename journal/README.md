@@ -178,6 +178,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [An independent check of the promises](independent-checker.md)
 - [The checker fails disks, hangs up and replays commands](checker-disk-errors-and-late-requests.md)
 - [Checking lineages from outside](checking-lineages.md)
+- [Random sequences of operators' requests](random-sequences.md)
 - [Every promise, checked under faults](promises-checked.md)
 - [Checking for the exact top 20 while writes stream in](auditing-answers.md)
 - [Checks side by side, each on cores of its own](checks-side-by-side.md)
