@@ -39,7 +39,7 @@ class NewIndexTest {
             "create", completedFuture(false),
             "changeAliases", failedFuture(new ApiException(503, "unavailable", "not yet")).copy());
     var access = Map.of("catalog", catalogOf(IndexNamesTest.entry("slow", 0, granted)));
-    return NewIndex.parse("slow", "{\"aliases\":{\"live\":{}}}".getBytes(UTF_8), catalogOf())
+    return NewIndex.parse("slow", "{\"aliases\":{\"live\":{}}}".getBytes(UTF_8), false, catalogOf())
         .create(
             answering(CollectionAdmin.class, admin),
             answering(CollectionAccess.class, access),
