@@ -78,6 +78,14 @@ class OperatorSlipsTest {
             .isEqualTo(1);
       }
       assertThat(dir.resolve("n1.properties")).hasContent(before);
+
+      // An earlier release took this file, which a new cluster would refuse.
+      Path kept =
+          Files.writeString(
+              dir.resolve("mapping.json"),
+              "{\"settings\":{\"mapping.total_fields.limit\":5},\"mappings\":{\"dynamic\":true}}");
+      quillstone("cluster", "down", "--dir", dir).expectSuccess();
+      quillstone("cluster", "up", "--dir", dir, "--mapping", kept).expectSuccess();
     } finally {
       quillstone("cluster", "down", "--dir", dir).expectSuccess();
     }

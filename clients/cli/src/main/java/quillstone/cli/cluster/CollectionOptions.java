@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,9 @@ final class CollectionOptions {
   }
 
   boolean hasMappingOf(Path file) throws IOException {
-    return spec(true).mapping().equals(read(file, true));
+    // The same text needs no reading, which may be stricter than when the cluster was created.
+    return (mapping != null && Arrays.equals(mappingJson(mapping), mappingJson(file)))
+        || spec(true).mapping().equals(read(file, true));
   }
 
   private Mapping read(Path file, boolean stored) throws IOException {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -190,9 +189,7 @@ final class NodeOptions {
   NodeConfig config() throws IOException {
     Path folder = required(data, "--data").toAbsolutePath();
     // Only a new cluster takes its fields from the file.
-    if (collection.mapping != null
-        && Files.notExists(collection.mapping)
-        && DataFolder.clusterOf(folder).isPresent()) {
+    if (collection.mapping != null && DataFolder.clusterOf(folder).isPresent()) {
       collection.mapping = null;
     }
     var addresses = new LinkedHashMap<NodeId, Address>();
@@ -215,7 +212,7 @@ final class NodeOptions {
         forClients,
         folder,
         addresses,
-        collection.spec(DataFolder.clusterOf(folder).isPresent()),
+        collection.spec(false),
         foundingNodes,
         collection.copysets,
         collection.restoring,
