@@ -26,7 +26,7 @@ import quillstone.system.harness.RunningCluster;
 
 /** Pages add up to the whole, and a value that an answer gives can be sent back. */
 class PagesTest {
-  private record Kind(String definition, List<String> values) {
+  record Kind(String definition, List<String> values) {
     Kind(String type, String format, String values) {
       this(
           "{'type': '" + type + (format.isEmpty() ? "'}" : "', 'format': '" + format + "'}"),
