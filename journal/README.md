@@ -205,6 +205,7 @@ and [the layout](layout.md) lists those that have changed since.
 
 The records behind [the manual's figures](../docs/performance.md), and the older runs.
 
+- [The main job, before and after the latest fixes](runs/cost-of-the-fixes.md)
 - [Goodput on one machine](runs/one-machine.md)
 - [Goodput and faults on separate machines](runs/separate-machines.md)
 - [Overload and late answers](runs/overload.md)

@@ -8,4 +8,6 @@ An index and its copy could not trade their aliases in one request. The second f
 
 **Fix.** A trade opens it, if the copy has no other source (`CopyRecord.edgeForTrade`).
 
-**Test.** `CopyHistoryTest.anIndexAndItsCopyTradeTheirAliases`.
+**Test.** `CopyHistoryTest.anIndexAndItsCopyTradeTheirAliasesOnlyWhileTheyAgree`.
+
+Carrying writes in a trade [lost data, and was undone](a-refused-trade-leaves-the-copys-deletes-in-the-live-index.md).

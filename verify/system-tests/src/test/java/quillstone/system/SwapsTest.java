@@ -1,6 +1,7 @@
 package quillstone.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +35,14 @@ class SwapsTest {
   @BeforeAll
   static void start() {
     cluster = new RunningCluster(folder.resolve("cluster"), 3, 1);
+  }
+
+  /** For a moment after a long pause, a node takes any write for one that the pause held up. */
+  @AfterEach
+  void awaitWritesAtThePausedNode() {
+    await()
+        .atMost(RunningCluster.PATIENCE)
+        .until(() -> one.http().send("PUT", "/archive/_doc/probe", "{}").status() < 300);
   }
 
   @AfterAll

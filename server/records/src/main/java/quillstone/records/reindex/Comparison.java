@@ -98,10 +98,7 @@ record Comparison(Copy edge, Change original, Change held) {
   boolean mayStrip() {
     Version version = original.version();
     boolean sentWhole = !version.isCopied() && (!version.hasBallot() || version.isNumbered());
-    return original.action() == Action.PUT
-        && held.action() == Action.PUT
-        && !isSources()
-        && !sentWhole;
+    return original.action() == Action.PUT && held.action() == Action.PUT && !sentWhole;
   }
 
   /** A write with no number inherits one, which says nothing of when it was made. */

@@ -65,7 +65,12 @@ public record Swaps(CollectionService collections, Indices indices, Listings lis
     for (NameGate.Pass pass : gate.passes()) {
       Copy edge = gate.edgeFor(pass);
       if (edge != null && steps.get(edge) != Step.FOLLOW) {
-        steps.put(edge, mayCarry && pass.deliberate() && edge.whole() ? Step.FOLLOW : Step.CHECK);
+        // Both are in service, so neither may be written before the whole trade is known to pass.
+        boolean traded =
+            gate.passes().stream()
+                .anyMatch(other -> other.from() == pass.to() && other.to() == pass.from());
+        boolean carries = mayCarry && !traded && pass.deliberate() && edge.whole();
+        steps.put(edge, carries ? Step.FOLLOW : Step.CHECK);
       }
     }
     return steps;

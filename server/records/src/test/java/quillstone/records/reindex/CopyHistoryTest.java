@@ -500,20 +500,29 @@ class CopyHistoryTest {
   }
 
   @Test
-  void anIndexAndItsCopyTradeTheirAliases() {
+  void anIndexAndItsCopyTradeTheirAliasesOnlyWhileTheyAgree() {
     cluster.change(new Alias.Add(b, "staging", "", null));
     cluster.reindex(a, b);
-    for (int[] turn : new int[][] {{a, b}, {b, a}, {a, b}, {b, a}}) {
-      cluster.update(turn[0], "edited", "live in " + turn[0]);
-      cluster.update(turn[1], "draft", "staged in " + turn[1]);
-      cluster.change(
-          remove(turn[0]),
-          add(turn[1]),
-          new Alias.Remove(turn[1], "staging"),
-          new Alias.Add(turn[0], "staging", "", null));
-      assertThat(cluster.texts(turn[1])).containsEntry("edited", "live in " + turn[0]);
-      assertThat(cluster.texts(turn[0])).containsEntry("draft", "staged in " + turn[1]);
-    }
+    trade(a, b);
+    trade(b, a);
+    Map<String, String> live = cluster.texts(a);
+
+    edit(cluster, b);
+
+    assertRefused(() -> trade(a, b), "");
+    assertThat(cluster.texts(a)).isEqualTo(live);
+  }
+
+  @Test
+  void aSwapBackStripsNoDocumentThatOnceCameFromTheTrimmedIndex() {
+    cluster.reindex(a, b);
+    swap(a, b);
+    cluster.finish(cluster.begin(List.of(b), a, ModelCluster.TRIMMING), Mode.INTERNAL, false);
+    swap(b, a);
+    cluster.update(a, "edited", "part");
+
+    assertRefused(() -> swap(a, b), "only part");
+    assertThat(cluster.texts(b)).containsEntry("edited", "original");
   }
 
   @Test
@@ -652,6 +661,14 @@ class CopyHistoryTest {
 
   private void part(int source, int target) {
     cluster.finish(cluster.begin(List.of(source), target, 1), Mode.INTERNAL, false);
+  }
+
+  private void trade(int live, int staging) {
+    cluster.change(
+        remove(live),
+        add(staging),
+        new Alias.Remove(staging, "staging"),
+        new Alias.Add(live, "staging", "", null));
   }
 
   private void swap(int from, int to) {

@@ -44,6 +44,7 @@ class LineageCheckTest {
 
   @Test
   void orOnceAJoinIs() {
+    add(Kind.PUT, FIRST, 1, 201);
     add(Kind.TAKEDOWN, SECOND, 1, 200);
     add(Kind.JOIN, MOVING, 0, 200);
     breaks(TAKEDOWNS_HOLD_IN_THEIR_LINEAGE, Kind.SEARCH, FIRST, 200);
