@@ -521,8 +521,27 @@ class CopyHistoryTest {
     swap(b, a);
     cluster.update(a, "edited", "part");
 
-    assertRefused(() -> swap(a, b), "only part");
+    assertRefused(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW), "only part");
     assertThat(cluster.texts(b)).containsEntry("edited", "original");
+  }
+
+  @Test
+  @KnownBug("merging-a-rollovers-remapped-indices-undoes-a-redaction")
+  void aMergeOfARolloversCopiesKeepsTheLaterText() {
+    int newest = cluster.create("newest");
+    cluster.change(new Alias.Add(a, "live", "", false), new Alias.Add(b, "live", "", true));
+    cluster.write(b, "edited", "redacted");
+    cluster.change(new Alias.Add(b, "live", "", false), new Alias.Add(newest, "live", "", true));
+    int b2 = cluster.create("b2");
+    cluster.reindex(b, b2);
+    swap(b, b2);
+    int a2 = cluster.create("a2");
+    cluster.reindex(a, a2);
+    swap(a, a2);
+
+    cluster.finish(cluster.begin(List.of(a2, b2, newest), c, 0), Mode.INTERNAL, false);
+
+    assertThat(cluster.texts(c)).containsEntry("edited", "redacted");
   }
 
   @Test
