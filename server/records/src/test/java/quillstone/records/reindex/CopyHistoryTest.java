@@ -538,6 +538,7 @@ class CopyHistoryTest {
     int a2 = cluster.create("a2");
     cluster.reindex(a, a2);
     swap(a, a2);
+    cluster.give(new CollectionCommand.Join(List.of(a2, b2, newest)));
 
     cluster.finish(cluster.begin(List.of(a2, b2, newest), c, 0), Mode.INTERNAL, false);
 
