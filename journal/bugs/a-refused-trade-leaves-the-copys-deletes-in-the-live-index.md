@@ -8,6 +8,6 @@
 
 **Fix.** That part of it is undone, since a refusal is the lesser bug. A trade only compares.
 
-**Still open.** A trade is refused once either index has been written. Carrying one way, and only comparing the other, has not been tried.
+**Still open.** A trade is refused once either index has been written, and the refusal wrongly advises a move in one request. Write the id alike in both. Carrying one way, and only comparing the other, has not been tried.
 
 **Test.** `CopyHistoryTest.anIndexAndItsCopyTradeTheirAliasesOnlyWhileTheyAgree`, which replaces one that expected the writes to be carried.

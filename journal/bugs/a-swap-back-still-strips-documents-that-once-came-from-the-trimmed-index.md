@@ -8,6 +8,6 @@
 
 **Fix.** It excuses none.
 
-**Cost.** A swap back is also refused for a document that it has carried over whole, and that is updated again meanwhile. Put that one whole.
+**Cost.** A swap back is also refused for a document that it, or a reindex back, has carried over whole, and that is updated again afterwards. Put that one whole.
 
 **Test.** `CopyHistoryTest.aSwapBackStripsNoDocumentThatOnceCameFromTheTrimmedIndex`.
