@@ -1,11 +1,20 @@
-# Erasure starves on full cores
+# Erasure starved on full cores
 
-Open. `taskset -c 0,1 bin/test promises-with-relays` shows it: four nodes fill two cores, and health says for minutes that erasure is overdue.
+**Found by** the promise checker: `taskset -c 0,1 bin/test promises promises-with-relays`. Four nodes filled two cores, and health said for minutes that erasure was overdue. Both runs failed `PROGRESS` before their first fault.
 
-Flushes, merges and commits run at niceness 10, and the loops at -5. In three minutes each waiting thread of upkeep ran for 0.15 to 0.55 s, and waited for a core for 34 to 151 s. No answer is wrong, but `erase-within-seconds` is missed for as long as the cores stay full.
+**Cause.** Flushes, merges and commits ran at niceness 10, and the loops at -5. In three minutes each waiting thread of upkeep ran for 0.15 to 0.55 s, and waited for a core for 34 to 151 s. A late pass stopped resting, which gained it nothing.
+
+**Fix.** `Eraser.haste` rises from 0 to 1 between a quarter and half of the time that a pass has. `Priorities` moves every thread that a pass can wait for by as much, up to the level of the loops.
+A process that may not raise a priority could not undo the lowering. It finds that out at its start, and leaves those threads level with the searches.
 
 | trial, one run each | outcome |
 | --- | --- |
-| As it is | Failed: never green in the first four minutes |
-| Upkeep raised to -5 by hand, after over two minutes of yellow | Green 45 s later, and the run passed |
-| Each thread of upkeep raised until it has a tenth of a core | Green at once at first. The run passed, but its healing took 230 of the 240 s allowed. |
+| Upkeep raised to -5 by hand, after over two minutes of yellow | Green 45 s later, and the run passed. |
+| Each thread of upkeep raised until it has a tenth of a core | The run passed, but its healing took 230 of the 240 s allowed. It also takes that share when nothing is due. |
+| Raised by the pass's own deadline | Chosen. The first fault began 7 s after the load. |
+
+**Cost.** Searches yield to merges while a pass is late: by default, one that has run for over 450 s. Without `LimitNICE` they always share the cores with merges as equals, though merges still rest. Neither was timed.
+
+**Not covered.** The rewriting of superseded text has a day, and no haste of its own. It is raised only while a pass waits for it.
+
+**Tests.** `PrioritiesTest`, `EraserTest.aPassIsInFullHasteWithHalfOfItsTimeLeftAndNoLongerOnceItEnds`, and the two runs above.

@@ -10,9 +10,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * whole core.
  */
 final class CompilerShare {
-  /** The lowest that the sample systemd unit allows. */
-  private static final int LEAST_NICENESS = -8;
-
   /** As for merges. */
   private static final int RESTING_NICENESS = 10;
 
@@ -36,7 +33,9 @@ final class CompilerShare {
     waitedNanos = totalWaitedNanos;
     boolean starved = waited > LONG_WAIT_NANOS && waited > 2 * ran;
     int raise = niceness > STEP ? 2 * STEP : STEP;
-    niceness = Math.clamp(niceness + (starved ? -raise : STEP), LEAST_NICENESS, RESTING_NICENESS);
+    niceness =
+        Math.clamp(
+            niceness + (starved ? -raise : STEP), ThreadTiers.LEAST_NICENESS, RESTING_NICENESS);
     return niceness;
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -50,7 +51,11 @@ final class DataRole {
 
   /** Returns the index once the node takes searches. Its replicas may still be catching up. */
   static IndexRouter start(
-      Machine machine, ControlClient controllers, Duration eraseWithin, CompletableFuture<?> warmUp)
+      Machine machine,
+      ControlClient controllers,
+      Duration eraseWithin,
+      Optional<Priorities> priorities,
+      CompletableFuture<?> warmUp)
       throws IOException {
     var network = machine.network();
     var metrics = machine.metrics();
@@ -123,6 +128,7 @@ final class DataRole {
     var copies = new Copies(index, replica::inUse, replica::trimLog);
     var eraser = Eraser.start(loop, network, copies, replica::watchServing, eraseWithin, metrics);
     controllers.reportProblemsFrom(() -> eraser.problems(replica.keepsDamagedFiles()));
+    priorities.ifPresent(threads -> threads.hurryWith(eraser::haste));
     Purger.start(loop, network.self(), controllers, copies, eraseWithin);
     return index;
   }

@@ -69,7 +69,7 @@ public final class Node {
     serveStatus(config, machine, control, http);
     http.serve(MembershipApi.beforeJoining(control));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
-    Priorities.keep();
+    var priorities = Priorities.keep();
     var warmUp = warmUp(config.self(), machine.cores());
     ClusterState joined = Membership.awaitJoined(control, machine);
     protection.joined(control);
@@ -79,7 +79,8 @@ public final class Node {
 
     var usages = new UsageExchange(machine, controlLoop);
     if (config.self().has(Role.DATA)) {
-      IndexRouter index = DataRole.start(machine, control, config.eraseWithin(), warmUp);
+      IndexRouter index =
+          DataRole.start(machine, control, config.eraseWithin(), priorities, warmUp);
       usages.answerOn(machine.network(), index::sizes);
     } else {
       usages.answerOn(machine.network(), Map::of);

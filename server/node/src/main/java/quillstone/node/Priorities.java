@@ -15,48 +15,27 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has Linux run clients' writes, loops and sockets first, then searches, and last the threads that
- * compute for long stretches. On a busy node of few cores a deadline would otherwise wait behind a
- * load and merges. Each compiler gets what its {@link CompilerShare} asks for. It goes by the
- * threads' names, since Java's priorities do nothing.
+ * Has Linux run the threads in the order of their {@link ThreadTiers}, and each compiler as its
+ * {@link CompilerShare} asks. It goes by the threads' names, since Java's priorities do nothing.
  */
 @SuppressWarnings("restricted") // Only to call getpriority, setpriority and sched_setattr.
 final class Priorities {
   private static final Logger log = LoggerFactory.getLogger(Priorities.class);
   private static final Path THREADS = Path.of("/proc/self/task");
   private static final int BY_ID = 0;
-
-  /** Threads whose names begin so, and what is added to the process's niceness for them. */
-  private record Tier(Pattern names, int niceness) {
-    Tier(String names, int niceness) {
-      this(Pattern.compile(names), niceness);
-    }
-  }
-
-  /** Five steps are a factor of three in share. Only a process that may can go below its own. */
-  private static final List<Tier> TIERS =
-      List.of(
-          // The whole node waits for a collection, while compilers and other programs go on.
-          new Tier("GC Thread|VM Thread", -8),
-          // A burst of writes fills the machine, and one thread at a time indexes them all.
-          new Tier("index-(put|takedown)", -8),
-          new Tier("log-write|index-read|writes-|replica-", -5),
-          // On a level with the searches, these would hold overload's queue in the sockets, where
-          // no window counts it and finished answers wait behind it.
-          new Tier("clients-|searches-|relay-|sockets-|control-|raft-|consensus", -5),
-          new Tier("index-(apply|table)|http-bulk", 5),
-          new Tier("index-(commit|cache|remove|flush|merge|scrub|export|import-check)", 10));
+  private static final int CALLER = 0;
 
   /**
    * Shares decide only the long run. A thread that wakes still waits out the running one's turn, up
@@ -84,18 +63,40 @@ final class Priorities {
       function("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
   private final Map<Path, CompilerShare> compilers = new HashMap<>();
   private Set<Path> known = Set.of();
+  private volatile DoubleSupplier erasureHaste = () -> 0;
 
-  /** Looks for new threads once a second. It does nothing on other systems. */
-  static void keep() {
-    if (Files.isDirectory(THREADS)) {
-      var _ =
-          Executors.newSingleThreadScheduledExecutor(
-                  Thread.ofPlatform().name("priorities").daemon().factory())
-              .scheduleWithFixedDelay(new Priorities()::sweep, 0, 1, TimeUnit.SECONDS);
+  /** That for which the known threads were ranked. */
+  private double haste;
+
+  /** The least that this process may add to its niceness, or 1 if it can undo no lowering. */
+  private final int leastNiceness =
+      CompletableFuture.supplyAsync(this::probe, Thread.ofPlatform().daemon()::start).join();
+
+  /** Looks at the threads once a second. There are none on other systems. */
+  static Optional<Priorities> keep() {
+    if (!Files.isDirectory(THREADS)) {
+      return Optional.empty();
     }
+    var priorities = new Priorities();
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("priorities").daemon().factory())
+            .scheduleWithFixedDelay(priorities::sweep, 0, 1, TimeUnit.SECONDS);
+    return Optional.of(priorities);
+  }
+
+  /** Any thread may call it. */
+  void hurryWith(DoubleSupplier erasureHaste) {
+    this.erasureHaste = erasureHaste;
   }
 
   void sweep() {
+    // A thread that could not be raised again must never be lower than a late erasure needs it.
+    double wanted = leastNiceness > 0 ? 1 : erasureHaste.getAsDouble();
+    if (wanted != haste) {
+      haste = wanted;
+      known = Set.copyOf(compilers.keySet());
+    }
     try (var threads = Files.newDirectoryStream(THREADS)) {
       var seen = new HashSet<Path>();
       for (Path thread : threads) {
@@ -125,7 +126,7 @@ final class Priorities {
       compilers.put(thread, new CompilerShare());
     }
     // A new thread starts with its parent's, so even the usual one must be set.
-    setNiceness(thread, nicenessOf(name));
+    setNiceness(thread, ThreadTiers.nicenessOf(name, haste));
     setTurn(idOf(thread), (int) get.invokeExact(BY_ID, idOf(thread)), SHORT_TURN_NANOS);
     return true;
   }
@@ -140,21 +141,32 @@ final class Priorities {
     setNiceness(compiler, share.niceness(Long.parseLong(times[0]), Long.parseLong(times[1])));
   }
 
+  /** Lowers the calling thread, perhaps for good, and sees how far it can be raised. */
+  private int probe() {
+    try {
+      var _ = trySetting(CALLER, 1);
+      for (int added = ThreadTiers.LEAST_NICENESS; added <= 0; added++) {
+        if (trySetting(CALLER, added)) {
+          return added;
+        }
+      }
+    } catch (Throwable failure) {
+      log.debug("No thread's priority will be raised", failure);
+    }
+    return 1;
+  }
+
   private void setNiceness(Path thread, int added) throws Throwable {
+    var _ = trySetting(idOf(thread), Math.max(added, Math.min(0, leastNiceness)));
+  }
+
+  private boolean trySetting(int id, int added) throws Throwable {
     int usual = (int) get.invokeExact(BY_ID, (int) ProcessHandle.current().pid());
-    var _ = (int) set.invokeExact(BY_ID, idOf(thread), usual + added);
+    return (int) set.invokeExact(BY_ID, id, usual + added) == 0;
   }
 
   private static int idOf(Path thread) {
     return Integer.parseInt(thread.getFileName().toString());
-  }
-
-  private static int nicenessOf(String name) {
-    return TIERS.stream()
-        .filter(tier -> tier.names.matcher(name).lookingAt())
-        .mapToInt(Tier::niceness)
-        .findFirst()
-        .orElse(0);
   }
 
   /** A new thread starts with its parent's. */

@@ -47,6 +47,10 @@ public final class Eraser {
   private final Copies copies;
   private final Duration within;
   private final long periodNanos;
+
+  /** How long a pass may yield to searches. */
+  private final long spareNanos;
+
   private final Counter passes;
 
   /** By shard, what the latest pass to succeed has covered. */
@@ -63,7 +67,7 @@ public final class Eraser {
   private boolean recovered;
   private ShardSet serving = ShardSet.EMPTY;
   private ShardSet wanted = ShardSet.EMPTY;
-  private boolean passing;
+  private volatile boolean passing;
   private long dueNanos;
   private long retryNanos;
 
@@ -80,6 +84,7 @@ public final class Eraser {
     this.within = within;
     // A takedown waits half of its time at most for a pass, which leaves the pass the other half.
     this.periodNanos = within.toNanos() / 2;
+    this.spareNanos = periodNanos / 4;
     this.passes = meters.counter("quillstone.erasure.passes");
     this.coveredNanos = loop.nanos();
     this.dueNanos = loop.nanos() + periodNanos;
@@ -131,6 +136,16 @@ public final class Eraser {
     return List.of();
   }
 
+  /**
+   * How far erasure must come before the node's other work, from 0 to 1. It rises once a pass has
+   * used up its spare time, and is 1 for the second half of the time that the pass has. That counts
+   * from when the pass was due, since one that begins late has no longer. Any thread may call it.
+   */
+  public double haste() {
+    long lateNanos = loop.nanos() - (coveredNanos + periodNanos + spareNanos);
+    return passing ? Math.clamp((double) lateNanos / spareNanos, 0, 1) : 0;
+  }
+
   private void noteServing(ShardSet now) {
     for (int shard : serving.minus(now)) {
       spells.remove(shard);
@@ -173,7 +188,7 @@ public final class Eraser {
     // Lists first and erases afterwards: a pass covers only the takedowns that came before it.
     var found = new TreeMap<Integer, OpenTakedowns>();
     loop.when(
-        list(chosen, found).thenComposeAsync(_ -> copies.erase(chosen, periodNanos / 4), loop),
+        list(chosen, found).thenComposeAsync(_ -> copies.erase(chosen, spareNanos), loop),
         left -> {
           passes.increment();
           found.keySet().removeIf(left::contains);
