@@ -8,13 +8,16 @@ import java.util.stream.Stream;
  */
 public final class FeatureVersion {
   /** This build's. Members that the first release registered have 0. */
-  public static final int LATEST = 5;
+  public static final int LATEST = 6;
 
   /** From here on collections can be created and deleted. */
   public static final int COLLECTIONS = 4;
 
   /** From here on the controllers record, and check, where each collection's documents are from. */
   public static final int PROVENANCE = 5;
+
+  /** From here on the record of copies keeps the order in which collections have served a name. */
+  public static final int SUCCESSION = 6;
 
   private FeatureVersion() {}
 
