@@ -155,7 +155,8 @@ final class CopyRecordDraft {
         Collections.unmodifiableMap(new TreeMap<>(guests)),
         List.copyOf(handovers),
         staleCopies.trailing(kept::contains, listed),
-        staleCopies.stale(name -> holding.containsKey(name) || left.containsKey(name), listed));
+        staleCopies.stale(name -> holding.containsKey(name) || left.containsKey(name), listed),
+        before.firstRecorded());
   }
 
   private Relative relative(int id) {

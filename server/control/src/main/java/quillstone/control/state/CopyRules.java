@@ -12,6 +12,7 @@ import quillstone.control.shards.Group;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.control.state.CollectionCommand.BeginCopy;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -132,6 +133,9 @@ final class CopyRules {
           });
       draft.mixInto(edge, 0);
       draft.staleCopies().copy(source, entry(target), homes);
+      if (ledger.featureVersion() >= FeatureVersion.SUCCESSION) {
+        draft.staleCopies().inherit(source, entry(target), homes);
+      }
       copies.into(target).stream()
           .filter(other -> other.source() != source && catalog.isListed(other.source()))
           .filter(other -> homes.succeeds(other.source(), source))
@@ -154,7 +158,8 @@ final class CopyRules {
   void create(CollectionEntry created, CopyRecordDraft draft) {
     for (int last : copies.left().getOrDefault(created.name(), List.of())) {
       if (!copies.relative(last).isRetired()) {
-        draft.staleCopies().succeed(created.name(), last, ShardSet.EMPTY, created);
+        draft.staleCopies().succeed(created.name(), last, created);
+        draft.staleCopies().putBehind(last, ShardSet.EMPTY, created);
       }
     }
   }
@@ -295,7 +300,9 @@ final class CopyRules {
             && begin.sources().stream().allMatch(id -> id == source || copies.trails(id, source));
     return endsRollover
         || (begin.content() != BeginCopy.Content.NOTHING
-            && (homes.succeeds(source, target) || ledger.restorationOf(target).restore() != null));
+            && (homes.succeeds(source, target)
+                || copies.mayBeUnrecordedKin(source, target)
+                || ledger.restorationOf(target).restore() != null));
   }
 
   /**

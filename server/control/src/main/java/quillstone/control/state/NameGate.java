@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.CollectionCommand.Rename;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
@@ -47,23 +48,35 @@ public final class NameGate {
    */
   public record Departure(Copy toHome, long named, long retired) {}
 
-  /** A name's way from one of its homes to any other collection. */
-  private record Succession(String name, int from, int to) {}
+  /**
+   * A name's way from one of its homes to any other collection.
+   *
+   * @param onward false if that only stays, and has the name's earlier writes
+   */
+  public record Succession(String name, int from, int to, boolean onward) {}
 
   private final CollectionCatalog catalog;
+  private final boolean keepsOrder;
   private final CopyRecord copies;
   private final NameHomes homes;
   private final AliasChange change;
   private final List<Pass> passes = new ArrayList<>();
   private final List<Departure> departures = new ArrayList<>();
   private final List<Succession> successions = new ArrayList<>();
+  private final List<Succession> unrecorded = new ArrayList<>();
   private final Map<Integer, Set<Integer>> predecessors = new TreeMap<>();
   private final Map<String, Set<Integer>> added = new TreeMap<>();
   private final Map<String, Set<Integer>> homesAfter = new TreeMap<>();
 
   /** Throws an {@link IllegalArgumentException} if the actions cannot be taken. */
   public NameGate(CollectionCatalog catalog, List<Alias.Action> actions) {
+    this(catalog, actions, FeatureVersion.LATEST);
+  }
+
+  /** A logged command must take effect as it did at the cluster's feature version of the time. */
+  NameGate(CollectionCatalog catalog, List<Alias.Action> actions, int featureVersion) {
     this.catalog = catalog;
+    keepsOrder = featureVersion >= FeatureVersion.SUCCESSION;
     copies = catalog.copies();
     homes = new NameHomes(catalog);
     change = new AliasChange(catalog, actions, Long.MAX_VALUE);
@@ -86,6 +99,21 @@ public final class NameGate {
 
   public List<Departure> departures() {
     return List.copyOf(departures);
+  }
+
+  /** The moves that may be passes, along a copy that an earlier release kept no record of. */
+  public List<Succession> unrecorded() {
+    return List.copyOf(unrecorded);
+  }
+
+  /** Whether another name passes the other way. */
+  public boolean isTraded(Pass pass) {
+    return passes.stream().anyMatch(other -> other.from == pass.to && other.to == pass.from);
+  }
+
+  /** Whether it is the half of a trade that counts as the swap: from an index to its copy. */
+  public boolean leadsTrade(Pass pass) {
+    return isTraded(pass) && copies.supersedes(pass.from, pass.to);
   }
 
   /** The finished copies of the collections that are to be deleted, if they stay themselves. */
@@ -145,12 +173,15 @@ public final class NameGate {
     }
     for (Pass pass : passes) {
       concerned.addAll(List.of(pass.from, pass.to));
-      draft.relate(
-          pass.from, was -> new Relative(was.family(), was.filled(), view, was.promoted()));
-      draft.relate(pass.to, was -> new Relative(was.family(), was.filled(), was.retired(), view));
+      if (!(keepsOrder && isTraded(pass) && copies.supersedes(pass.to, pass.from))) {
+        draft.relate(
+            pass.from, was -> new Relative(was.family(), was.filled(), view, was.promoted()));
+        draft.relate(pass.to, was -> new Relative(was.family(), was.filled(), was.retired(), view));
+      }
       Copy edge = edgeFor(pass);
       if (edge != null && hasCaughtUp(edge, rename)) {
         openWayBack(edge, view, draft);
+        openWaysAcross(pass, view, draft);
       } else if (edge != null) {
         // An earlier try of this swap may still be copying.
         draft.edit(edge, Copy.Draft::unwatch);
@@ -158,7 +189,10 @@ public final class NameGate {
     }
     for (Succession next : successions) {
       ShardSet shards = catalog.isListed(next.from) ? entry(next.from).shards() : ShardSet.EMPTY;
-      draft.staleCopies().succeed(next.name, next.from, shards, entry(next.to));
+      draft.staleCopies().succeed(next.name, next.from, entry(next.to));
+      if (next.onward || !keepsOrder) {
+        draft.staleCopies().putBehind(next.from, shards, entry(next.to));
+      }
     }
     predecessors.forEach(
         (to, all) -> all.forEach(from -> draft.begin(new CopyRecord.Handover(from, to, view))));
@@ -179,9 +213,15 @@ public final class NameGate {
     Set<Integer> have = new TreeSet<>(idsOf(after));
     Set<Integer> oldHomes = new TreeSet<>(homes.of(name));
     Set<Integer> newHomes = new TreeSet<>(oldHomes);
+    boolean writesStay =
+        have.stream().anyMatch(id -> takesWrites(id, name, before) && takesWrites(id, name, after));
     var strangers = new ArrayList<Integer>();
     for (int to : have) {
-      List<Integer> kin = oldHomes.stream().filter(home -> copies.areKin(home, to)).toList();
+      List<Integer> kin =
+          oldHomes.stream()
+              .filter(home -> copies.areKin(home, to))
+              .filter(home -> !(writesStay && oldHomes.contains(to) && onlyShareACopy(home, to)))
+              .toList();
       boolean promoted = takesWrites(to, name, after) && !takesWrites(to, name, before);
       if (promoted) {
         lastHolders(name, have)
@@ -191,7 +231,15 @@ public final class NameGate {
       for (int from : oldHomes) {
         boolean replaced = !have.contains(from) && (had.contains(from) || !had.contains(to));
         if (from != to && (promoted || replaced)) {
-          successions.add(new Succession(name, from, to));
+          boolean earlier =
+              !takesWrites(to, name, after)
+                  && !kin.isEmpty()
+                  && kin.stream().allMatch(home -> servedBefore(name, home, from));
+          var next = new Succession(name, from, to, !earlier);
+          successions.add(next);
+          if ((promoted || !had.contains(to)) && isFirstMoveOfOldIndices(from, to)) {
+            unrecorded.add(next);
+          }
         }
       }
       for (int from : kin) {
@@ -218,6 +266,31 @@ public final class NameGate {
         .filter(id -> takesWrites(id, name, after) || !followsAny(id, strangers))
         .forEach(newHomes::add);
     homesAfter.put(name, newHomes);
+  }
+
+  /** Of two unrelated homes. Where the record is silent, the older one did. */
+  private boolean servedBefore(String name, int home, int other) {
+    return !copies.areKin(home, other)
+        && !copies.trails(other, home)
+        && (copies.trails(home, other)
+            || home < other
+            || takesWrites(other, name, homes.holders(name)));
+  }
+
+  /** Whether both are originals, so that neither has a document of the other. */
+  private boolean onlyShareACopy(int one, int other) {
+    return keepsOrder
+        && one != other
+        && Math.max(one, other) >= copies.firstRecorded()
+        && Stream.of(one, other)
+            .allMatch(id -> copies.relative(id).filled() == 0 && copies.swappedAt(id) == 0)
+        && copies.from(one).stream().anyMatch(edge -> copies.edge(other, edge.target()) != null);
+  }
+
+  private boolean isFirstMoveOfOldIndices(int from, int to) {
+    return catalog.isListed(from)
+        && copies.mayBeUnrecordedKin(from, to)
+        && !copies.trails(from, to);
   }
 
   /** A deleted home's writes may also come by way of a copy that lacked none of them. */
@@ -271,7 +344,7 @@ public final class NameGate {
   }
 
   private @Nullable Copy wayOf(Pass pass) {
-    return passes.stream().anyMatch(other -> other.from == pass.to && other.to == pass.from)
+    return isTraded(pass)
         ? copies.edgeForTrade(pass.from, pass.to)
         : copies.edge(pass.from, pass.to);
   }
@@ -321,6 +394,29 @@ public final class NameGate {
       draft.put(edge.reversed(view));
     } else if (edge.whole()) {
       draft.edit(known, back -> back.ownSince = view);
+    }
+  }
+
+  /** Two that get a name from one home are both its homes, until it passes between them. */
+  private void openWaysAcross(Pass pass, long view, CopyRecordDraft draft) {
+    for (Pass other : passes) {
+      if (keepsOrder
+          && other.name.equals(pass.name)
+          && other.from == pass.from
+          && other.to != pass.to
+          && copies.edge(pass.to, other.to) == null
+          && Stream.of(pass, other)
+              .map(this::edgeFor)
+              .allMatch(way -> way != null && way.whole())) {
+        draft.put(
+            Copy.of(pass.to, other.to, view)
+                .with(
+                    across -> {
+                      across.scope = Scope.MIXED;
+                      across.ownSince = 0;
+                      across.swapped = view;
+                    }));
+      }
     }
   }
 

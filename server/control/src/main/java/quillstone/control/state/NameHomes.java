@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -48,6 +49,11 @@ public final class NameHomes {
    */
   boolean shows(String name, int id) {
     return idsOf(holders(name)).contains(id) && of(name).contains(id);
+  }
+
+  ShardSet shardsOfFamily(int id) {
+    return ShardSet.unionOf(
+        catalog.entries(), each -> copies.areKin(each.id(), id) ? each.shards() : ShardSet.EMPTY);
   }
 
   List<Integer> of(String name) {

@@ -32,21 +32,31 @@ final class StaleCopies {
             all.contains(source) && !homes.shows(name, source) ? all.union(target.shards()) : all);
   }
 
+  /** A copy has its source's place in a rollover. */
+  void inherit(int source, CollectionEntry target, NameHomes homes) {
+    ShardSet earlier = behind(source).minus(homes.shardsOfFamily(source));
+    trailing.merge(target.id(), earlier.minus(target.shards()), ShardSet::union);
+  }
+
   /** The source is being deleted, and the target has been shown to lack nothing of it. */
   void outlive(int source, CollectionEntry target) {
     trailing.computeIfPresent(source, (_, all) -> all.minus(target.shards()));
   }
 
-  /**
-   * A name goes on in another collection, which need have no record of what was written before.
-   *
-   * @param fromShards empty if that home is gone
-   */
-  void succeed(String name, int from, ShardSet fromShards, CollectionEntry to) {
-    ShardSet behind = trailing.getOrDefault(from, ShardSet.EMPTY);
+  /** A name goes on in another collection, which need have no record of what was written before. */
+  void succeed(String name, int from, CollectionEntry to) {
     ShardSet known = stale.getOrDefault(name, ShardSet.EMPTY);
-    stale.put(name, known.union(behind).minus(to.shards()));
-    trailing.merge(to.id(), behind.union(fromShards).minus(to.shards()), ShardSet::union);
+    stale.put(name, known.union(behind(from)).minus(to.shards()));
+  }
+
+  /** Lets these shards trail the later collection, with all that trail the earlier one. */
+  void putBehind(int earlier, ShardSet shards, CollectionEntry later) {
+    trailing.merge(
+        later.id(), behind(earlier).union(shards).minus(later.shards()), ShardSet::union);
+  }
+
+  private ShardSet behind(int id) {
+    return trailing.getOrDefault(id, ShardSet.EMPTY);
   }
 
   List<String> namesOutdatedIn(int id) {

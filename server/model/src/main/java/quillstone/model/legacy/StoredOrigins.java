@@ -71,7 +71,8 @@ public final class StoredOrigins {
         Collections.unmodifiableMap(guests),
         List.of(),
         Collections.unmodifiableMap(trailing),
-        Map.of());
+        Map.of(),
+        catalog.nextShard());
   }
 
   /** Its source, if it still waits for its swap, and otherwise itself. */

@@ -20,6 +20,7 @@ import quillstone.model.wire.Added;
  *     documents: its copies, those that had a name before it, and their copies in turn
  * @param stale for each name, the shards of the collections that trailed a home when the name went
  *     on from there. No later home can tell which of their documents are out of date
+ * @param firstRecorded the collections with a lower id are older than this record
  */
 public record CopyRecord(
     List<Copy> edges,
@@ -28,7 +29,8 @@ public record CopyRecord(
     Map<String, List<Integer>> guests,
     List<Handover> handovers,
     @Added(1) Map<Integer, ShardSet> trailing,
-    @Added(2) Map<String, ShardSet> stale) {
+    @Added(2) Map<String, ShardSet> stale,
+    @Added(3) int firstRecorded) {
   /**
    * A name's writes have gone to a collection in this view, which takes none until the other, a
    * relative or not, answers in no earlier one.
@@ -93,6 +95,27 @@ public record CopyRecord(
   /** See {@link #trailing}. */
   public boolean trails(int id, int leader) {
     return trailing.getOrDefault(leader, ShardSet.EMPTY).contains(id);
+  }
+
+  /** Whether the one trails the other, and not the other way round as well. */
+  public boolean precedes(int earlier, int later) {
+    return trails(earlier, later) && !trails(later, earlier);
+  }
+
+  /** Whether a reindex from before this record may link their two families. */
+  public boolean mayBeUnrecordedKin(int one, int other) {
+    return !areKin(one, other)
+        && Math.max(relative(one).family(), relative(other).family()) < firstRecorded;
+  }
+
+  /** Whether the last that befell either is that the one filled the other, or took its place. */
+  public boolean supersedes(int one, int other) {
+    long view = relative(other).superseded();
+    Copy filling = edge(one, other);
+    Copy retiring = edge(other, one);
+    return view > relative(one).superseded()
+        && ((filling != null && filling.begun() == view)
+            || (retiring != null && retiring.swapped() == view));
   }
 
   /** The last view in which a name or its writes passed between it and a relative, or 0. */

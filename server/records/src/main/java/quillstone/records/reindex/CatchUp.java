@@ -84,6 +84,21 @@ record CatchUp(
                 .formatted(id, rule.source().name(), rule.target().name()));
   }
 
+  /** Throws if the two share an id. */
+  void requireUnrelated(NameGate.Succession move) {
+    CollectionEntry from = collections.catalog().ownerOf(move.from());
+    CollectionEntry to = collections.catalog().ownerOf(move.to());
+    if (from == null || to == null) {
+      throw new IllegalArgumentException(CollectionCommand.OVERTAKEN);
+    }
+    walk(
+        to,
+        from,
+        Listings.Changes.ALL,
+        () -> CatchUpRule.sharingNoId(from, to),
+        (_, cause) -> String.valueOf(cause.getMessage()));
+  }
+
   /** Unless this succeeds, one replica may have a write that spreads only after a walk. */
   static boolean level(Listings listings, CollectionSpec source) {
     var level = new AtomicBoolean(true);

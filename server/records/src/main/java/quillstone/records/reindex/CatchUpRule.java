@@ -6,6 +6,7 @@ import quillstone.control.state.NameHomes;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
+import quillstone.model.document.Version;
 import quillstone.model.document.Write;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -38,6 +39,18 @@ record CatchUpRule(
         target,
         new NameHomes(catalog).isInService(target.id()),
         there != null && there.trims());
+  }
+
+  /** For the documents of an index that is to get the other's name, and may be its copy. */
+  static DocumentCopier.Rule sharingNoId(CollectionEntry from, CollectionEntry to) {
+    return (held, original) -> {
+      if (held.action() == Action.PUT && !original.version().equals(Version.NONE)) {
+        throw lack(
+            "[%1$s] and [%2$s] share the id [%3$s], so [%2$s] may be a copy from before the upgrade, and lack later writes: reindex [%1$s] into a new index"
+                .formatted(from.name(), to.name(), held.key().id()));
+      }
+      return null;
+    };
   }
 
   @Override
@@ -121,7 +134,7 @@ record CatchUpRule(
     if (!carries()) {
       throw lack(
           (edge.whole()
-                  ? "[%1$s] has been written to [%2$s], and [%3$s] lacks that: to carry it over, move the alias by a remove and an add in one POST /_aliases"
+                  ? "[%1$s] has been written to [%2$s], and [%3$s] lacks that: to carry it over, move that alias alone, by a remove and an add in one POST /_aliases"
                   : "[%1$s] has been written to [%2$s] since the reindex, and cannot be carried over to [%3$s], which is no plain copy of it: stop the writes and reindex into a new index")
               .formatted(original.key().id(), source.name(), target.name()));
     }

@@ -6,7 +6,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.BeginCopy;
 import quillstone.http.ApiException;
@@ -14,7 +13,6 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.CollectionCatalog;
-import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Copy;
 import quillstone.model.store.CollectionAdmin;
@@ -100,15 +98,39 @@ record Reindex(
           "a shard of [%s] or its source has no majority in reach"
               .formatted(asked.target().name()));
     }
+    asked.sources().forEach(source -> compareWithRivals(source, job));
+    List<Integer> order = asked.rule().inOrder(collections.catalog(), begun.sources());
     asked.sources().stream()
-        .sorted(
-            Comparator.comparing(
-                Reindex::idOf, inOrderOfService(collections.catalog(), begun.sources())))
+        .sorted(Comparator.comparingInt(source -> order.indexOf(idOf(source))))
         .forEach(source -> copy(source, job));
     for (int source : job.hasStopped() || leftAnyOut.get() ? List.<Integer>of() : begun.sources()) {
       var finish =
           new AdvanceCopy(source, begun.target(), AdvanceCopy.Step.FINISH, begun.run().token());
       var _ = collections.give(finish, Requester.INSIDE).join();
+    }
+  }
+
+  /** No order of copying is right for an id in which they differ, so that is a conflict. */
+  private void compareWithRivals(Matches source, JobProgress job) {
+    List<Integer> rivals =
+        new SourceOrder(collections.catalog(), begun.sources()).rivalsOf(idOf(source));
+    DocumentCopier.Listener listener =
+        (id, cause) -> {
+          leftAnyOut.set(true);
+          job.fail(asked.target().name(), id, cause);
+        };
+    for (int rival : rivals) {
+      source.walk(
+          asked.batchSize(),
+          job,
+          ids ->
+              new DocumentCopier(
+                      DocumentCopier.allOf(collections, rival),
+                      source.binding(),
+                      () -> SourceOrder::requireAlike,
+                      listener,
+                      job.retries())
+                  .compare(ids));
     }
   }
 
@@ -179,22 +201,6 @@ record Reindex(
           asked.target().name(), "an alias change has overtaken this reindex");
     }
     return edge;
-  }
-
-  /**
-   * Of sources that share an id the last wins, so a rollover's go in the order of their service.
-   */
-  static Comparator<Integer> inOrderOfService(CollectionCatalog catalog, List<Integer> sources) {
-    return Comparator.<Integer, Boolean>comparing(id -> isWriteIndex(catalog.ownerOf(id)))
-        .thenComparingLong(
-            id -> sources.stream().filter(other -> catalog.copies().trails(other, id)).count())
-        .thenComparing(Comparator.naturalOrder());
-  }
-
-  private static boolean isWriteIndex(@Nullable CollectionEntry source) {
-    return source != null
-        && source.aliases().values().stream()
-            .anyMatch(alias -> Boolean.TRUE.equals(alias.writeIndex()));
   }
 
   private static int idOf(Matches source) {

@@ -1,5 +1,6 @@
 package quillstone.records.reindex;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.WriteResult;
 import quillstone.model.document.Action;
@@ -29,6 +30,12 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
 
   boolean trims() {
     return kept != null;
+  }
+
+  /** Of sources that share an id, the latest must have the last word, or else the only one. */
+  List<Integer> inOrder(CollectionCatalog catalog, List<Integer> sources) {
+    List<Integer> order = new SourceOrder(catalog, sources).earliestFirst();
+    return mode == Mode.CREATE ? order.reversed() : order;
   }
 
   /** It calls {@code undecided} for a conflict that the request has not asked for. */

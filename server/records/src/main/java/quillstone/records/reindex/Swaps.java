@@ -59,21 +59,24 @@ public record Swaps(CollectionService collections, Indices indices, Listings lis
                         }));
   }
 
-  /** The edges that must catch up, and how. */
-  static Map<Copy, Step> plan(NameGate gate, boolean mayCarry) {
-    var steps = new LinkedHashMap<Copy, Step>();
+  /**
+   * The edges that must catch up, and how, in rounds. A trade writes only to the copy, and only
+   * once that is known to have nothing for the other index.
+   */
+  static List<Map<Copy, Step>> plan(NameGate gate, boolean mayCarry) {
+    var first = new LinkedHashMap<Copy, Step>();
+    var second = new LinkedHashMap<Copy, Step>();
     for (NameGate.Pass pass : gate.passes()) {
       Copy edge = gate.edgeFor(pass);
+      boolean leads = gate.leadsTrade(pass);
+      var steps = leads ? second : first;
       if (edge != null && steps.get(edge) != Step.FOLLOW) {
-        // Both are in service, so neither may be written before the whole trade is known to pass.
-        boolean traded =
-            gate.passes().stream()
-                .anyMatch(other -> other.from() == pass.to() && other.to() == pass.from());
-        boolean carries = mayCarry && !traded && pass.deliberate() && edge.whole();
+        boolean carries =
+            mayCarry && (leads || !gate.isTraded(pass)) && pass.deliberate() && edge.whole();
         steps.put(edge, carries ? Step.FOLLOW : Step.CHECK);
       }
     }
-    return steps;
+    return List.of(first, second);
   }
 
   /** One try, by one catalog. */
@@ -96,15 +99,21 @@ public record Swaps(CollectionService collections, Indices indices, Listings lis
       if (obstacle != null) {
         throw ApiException.badRequest(obstacle);
       }
-      Map<Copy, Step> needed = plan(gate, mayCarry);
+      List<Map<Copy, Step>> needed = plan(gate, mayCarry);
       try {
-        needed.forEach(this::watch);
         var catchUp =
             new CatchUp(collections, indices, listings, Retries.PATIENCE_NANOS, () -> true);
-        watched.forEach(catchUp::run);
+        gate.unrecorded().forEach(catchUp::requireUnrelated);
+        for (Map<Copy, Step> round : needed) {
+          int done = watched.size();
+          round.forEach(this::watch);
+          watched.stream().skip(done).forEach(catchUp::run);
+        }
         gate.departures().forEach(catchUp::check);
         caughtUp.addAll(watched);
-        gate.orphans().stream().filter(edge -> !needed.containsKey(edge)).forEach(this::vouchFor);
+        gate.orphans().stream()
+            .filter(edge -> needed.stream().noneMatch(round -> round.containsKey(edge)))
+            .forEach(this::vouchFor);
         return collections.rename(new Rename(actions, separate, false, caughtUp), terms).join();
       } finally {
         watched.forEach(this::abandon);

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
@@ -500,7 +502,33 @@ class CopyHistoryTest {
   }
 
   @Test
-  void anIndexAndItsCopyTradeTheirAliasesOnlyWhileTheyAgree() {
+  void aTradeCarriesTheLiveIndexsWritesEachTime() {
+    cluster.change(new Alias.Add(b, "staging", "", null));
+    cluster.reindex(a, b);
+    edit(cluster, a);
+    trade(a, b);
+    assertThat(cluster.texts(b)).isEqualTo(EDITED);
+
+    cluster.update(b, "edited", "again");
+    trade(b, a);
+    assertThat(cluster.texts(a)).isEqualTo(Map.of("edited", "again"));
+  }
+
+  @Test
+  void afterATradeOnlyTheLiveIndexIsReindexedIntoTheOther() {
+    cluster.change(new Alias.Add(b, "staging", "", null));
+    cluster.reindex(a, b);
+    trade(a, b);
+    edit(cluster, b);
+
+    assertRefused(() -> cluster.reindex(a, b), "is in service");
+    cluster.reindex(b, a);
+    trade(b, a);
+    assertThat(cluster.texts(a)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void aTradeBringsNoneOfTheCopysWritesToTheLiveIndex() {
     cluster.change(new Alias.Add(b, "staging", "", null));
     cluster.reindex(a, b);
     trade(a, b);
@@ -525,24 +553,73 @@ class CopyHistoryTest {
     assertThat(cluster.texts(b)).containsEntry("edited", "original");
   }
 
-  @Test
-  @KnownBug("merging-a-rollovers-remapped-indices-undoes-a-redaction")
-  void aMergeOfARolloversCopiesKeepsTheLaterText() {
+  /** How the first two indices of a rollover give way to their copies. */
+  enum Remapping {
+    IN_TURN,
+    AT_ONCE,
+    IN_TWO_REQUESTS,
+    NO_SWAP
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMergeOfARolloversCopiesKeepsTheLaterText(Remapping how) {
     int newest = cluster.create("newest");
-    cluster.change(new Alias.Add(a, "live", "", false), new Alias.Add(b, "live", "", true));
+    rollOver(a, b);
     cluster.write(b, "edited", "redacted");
-    cluster.change(new Alias.Add(b, "live", "", false), new Alias.Add(newest, "live", "", true));
-    int b2 = cluster.create("b2");
-    cluster.reindex(b, b2);
-    swap(b, b2);
-    int a2 = cluster.create("a2");
-    cluster.reindex(a, a2);
+    rollOver(b, newest);
+    int b2 = copyOf(b);
+    int a2 = copyOf(a);
+    switch (how) {
+      case IN_TURN -> {
+        swap(b, b2);
+        swap(a, a2);
+      }
+      case AT_ONCE -> cluster.change(remove(a), remove(b), add(a2), add(b2));
+      case IN_TWO_REQUESTS ->
+          List.of(remove(b), add(b2), add(a2), remove(a)).forEach(cluster::change);
+      case NO_SWAP -> {}
+    }
+
+    assertThat(merge(Mode.INTERNAL, a2, b2, newest)).containsEntry("edited", "redacted");
+  }
+
+  @Test
+  void soDoesOneThatOnlyCreates() {
+    rollOver(a, b);
+    cluster.write(b, "edited", "redacted");
+    assertThat(merge(Mode.CREATE, a, b)).containsEntry("edited", "redacted");
+  }
+
+  @Test
+  void soDoesOneWhoseEarlierIndexTakesAnotherAliassWrites() {
+    cluster.change(new Alias.Add(a, "corrections", "", true));
+    rollOver(a, b);
+    cluster.write(b, "edited", "redacted");
+    rollOver(b, cluster.create("newest"));
+    assertThat(merge(Mode.INTERNAL, a, b)).containsEntry("edited", "redacted");
+  }
+
+  @Test
+  void aCopyTakesItsSourcesPlaceInASeriesWithNoWriteIndex() {
+    cluster.change(add(b));
+    int a2 = copyOf(a);
     swap(a, a2);
-    cluster.give(new CollectionCommand.Join(List.of(a2, b2, newest)));
+    cluster.write(b, "edited", "second");
+    int third = cluster.create("third", "live");
+    cluster.write(third, "edited", "redacted");
+    assertThat(merge(Mode.INTERNAL, a2, b, third)).containsEntry("edited", "redacted");
+  }
 
-    cluster.finish(cluster.begin(List.of(a2, b2, newest), c, 0), Mode.INTERNAL, false);
+  @Test
+  void aMergeOfIndicesThatServedByTurnsDoesNotGuess() {
+    rollOver(a, b);
+    cluster.write(b, "edited", "redacted");
+    rollOver(b, a);
+    assertRefused(() -> merge(Mode.INTERNAL, a, b), "either may be the later");
 
-    assertThat(cluster.texts(c)).containsEntry("edited", "redacted");
+    cluster.write(a, "edited", "redacted");
+    assertThat(merge(Mode.INTERNAL, a, b)).containsEntry("edited", "redacted");
   }
 
   @Test
@@ -634,6 +711,17 @@ class CopyHistoryTest {
   }
 
   @Test
+  void aRolloversArchivedIndicesAreDeleted() {
+    int newest = cluster.create("newest");
+    rollOver(a, b);
+    rollOver(b, newest);
+    merge(Mode.INTERNAL, a, b);
+    cluster.delete(a);
+    cluster.delete(b);
+    assertThat(cluster.catalog().withAlias("live")).hasSize(1);
+  }
+
+  @Test
   @KnownBug("kinship-refuses-reindexes-that-worked-and-lose-nothing")
   void anArchivedIndexIsDeletedThoughAnotherOfItsAliasHasBeenArchivedToo() {
     cluster.change(add(b));
@@ -644,7 +732,6 @@ class CopyHistoryTest {
   }
 
   @Test
-  @KnownBug("racing-operators-leave-an-alias-stuck-on-two-indices")
   void aCopyThatIsSwappedInBesideAGuestCanBecomeTheWriteIndex() {
     cluster.reindex(a, b);
     swap(a, b);
@@ -659,14 +746,55 @@ class CopyHistoryTest {
 
   /** That release told the controllers nothing of a reindex with {@code lineage=separate}. */
   @Test
-  @KnownBug("a-copy-made-before-the-upgrade-is-swapped-in-without-its-writes")
   void anEarlierReleasesSeparateCopyIsNotSwappedInWithoutLaterWrites() {
     var old = new ModelCluster(4);
     int source = fill(old, old.create("source", "live"));
     int copy = fill(old, old.create("copy"));
     old.upgrade();
     edit(old, source);
-    assertRefused(() -> old.change(remove(source), add(copy)), "");
+    assertRefused(() -> old.change(remove(source), add(copy)), "before the upgrade");
+    assertRefused(() -> old.change(new Alias.Add(copy, "live", "", true)), "before the upgrade");
+    int second = old.create("second");
+    old.reindex(copy, second);
+    assertRefused(() -> old.change(remove(source), add(second)), "before the upgrade");
+    old.change(add(copy));
+    assertRefused(() -> old.delete(source), "before the upgrade");
+  }
+
+  @Test
+  void onceItIsReindexedAgainItGetsTheDeletesThatItHasMissed() {
+    var old = new ModelCluster(4);
+    int source = fill(old, old.create("source", "live"));
+    int copy = fill(old, old.create("copy"));
+    edit(old, source);
+    old.upgrade();
+    old.reindex(source, copy);
+    old.change(remove(source), add(copy));
+    assertThat(old.texts(copy)).isEqualTo(EDITED);
+  }
+
+  @Test
+  void anAliasMovesBetweenAnEarlierReleasesIndicesThatShareNoId() {
+    var old = new ModelCluster(4);
+    int source = fill(old, old.create("source", "live"));
+    int next = old.create("next");
+    old.write(next, "other", "text");
+    old.upgrade();
+    old.change(remove(source), add(next));
+    assertThat(old.texts(next)).containsOnlyKeys("other");
+  }
+
+  @Test
+  void theGuestBesideACopyThatWasSwappedInLeavesWithoutUndoingAWrite() {
+    cluster.reindex(a, b);
+    swap(a, b);
+    cluster.reindex(b, c);
+    cluster.write(b, "edited", "in b");
+    cluster.change(add(a));
+    cluster.change(remove(b), new Alias.Add(c, "live", "", true));
+    edit(cluster, c);
+    cluster.change(remove(a));
+    assertThat(cluster.texts(c)).isEqualTo(EDITED);
   }
 
   private static int copyAsReleased(ModelCluster old, int source) {
@@ -677,6 +805,22 @@ class CopyHistoryTest {
     long basis = requireNonNull(old.catalog().ownerOf(copy)).revision();
     old.give(new CollectionCommand.Track(copy, source, CopyOrigin.Stage.COPIED, basis));
     return copy;
+  }
+
+  private void rollOver(int from, int to) {
+    cluster.change(new Alias.Add(from, "live", "", false), new Alias.Add(to, "live", "", true));
+  }
+
+  private int copyOf(int source) {
+    int copy = cluster.create("copy-of-" + source);
+    cluster.reindex(source, copy);
+    return copy;
+  }
+
+  private Map<String, String> merge(Mode mode, Integer... sources) {
+    cluster.give(new CollectionCommand.Join(List.of(sources)));
+    cluster.finish(cluster.begin(List.of(sources), c, 0), mode, mode == Mode.CREATE);
+    return cluster.texts(c);
   }
 
   private void part(int source, int target) {

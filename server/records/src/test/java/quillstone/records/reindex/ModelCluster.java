@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -186,10 +187,19 @@ final class ModelCluster {
   /** Whatever it is said to select, it copies everything, as a query may. */
   void finish(BeginCopy begun, ReindexRule.Mode mode, boolean pastConflicts) {
     var undecided = new AtomicBoolean();
-    for (int source :
-        begun.sources().stream()
-            .sorted(Reindex.inOrderOfService(catalog(), begun.sources()))
-            .toList()) {
+    for (int source : begun.sources()) {
+      for (int rival : new SourceOrder(catalog(), begun.sources()).rivalsOf(source)) {
+        try {
+          documents(source).forEach((id, one) -> SourceOrder.requireAlike(one, read(rival, id)));
+        } catch (ApiException conflict) {
+          undecided.set(true);
+          if (!pastConflicts) {
+            throw conflict;
+          }
+        }
+      }
+    }
+    for (int source : new ReindexRule(mode, null).inOrder(catalog(), begun.sources())) {
       DocumentCopier.Rule rule =
           new ReindexRule(mode, null)
               .along(catalog(), edge(source, begun.target()), () -> undecided.set(true));
@@ -274,17 +284,36 @@ final class ModelCluster {
   }
 
   private void change(List<Alias.Action> actions, boolean mayCarry) {
+    rename(actions, false, prepare(actions, mayCarry));
+  }
+
+  /** All that a coordinator does before it asks for the change. Gives the edges that caught up. */
+  List<Copy> prepare(List<Alias.Action> actions, boolean mayCarry) {
     var gate = new NameGate(catalog(), actions);
     var caughtUp = new ArrayList<Copy>();
     if (gate.obstacle() == null) {
       gate.departures().forEach(this::check);
-      Map<Copy, Step> needed = Swaps.plan(gate, mayCarry);
-      needed.forEach((edge, step) -> tryCatchUp(edge, step, caughtUp));
+      gate.unrecorded().forEach(this::requireUnrelated);
+      var needed = new HashMap<Copy, Step>();
+      for (Map<Copy, Step> round : Swaps.plan(gate, mayCarry)) {
+        if (caughtUp.size() == needed.size()) {
+          round.forEach((edge, step) -> tryCatchUp(edge, step, caughtUp));
+        }
+        needed.putAll(round);
+      }
       gate.orphans().stream()
           .filter(edge -> !needed.containsKey(edge))
           .forEach(edge -> tryCatchUp(edge, Step.CHECK, caughtUp));
     }
-    rename(actions, false, caughtUp);
+    return caughtUp;
+  }
+
+  private void requireUnrelated(NameGate.Succession move) {
+    DocumentCopier.Rule rule =
+        CatchUpRule.sharingNoId(
+            requireNonNull(catalog().ownerOf(move.from())),
+            requireNonNull(catalog().ownerOf(move.to())));
+    documents(move.to()).forEach((id, held) -> rule.choose(held, read(move.from(), id)));
   }
 
   private void check(NameGate.Departure departure) {

@@ -25,6 +25,7 @@ class RandomOperatorTest {
   private static final int SEEDS = Integer.getInteger("seeds", 4000);
 
   private boolean varied;
+  private boolean tangled;
   private int movesWithWrites;
 
   @Test
@@ -36,6 +37,13 @@ class RandomOperatorTest {
   @Test
   void norWithUpdatesAndExternalVersions() {
     varied = true;
+    IntStream.range(0, SEEDS).forEach(seed -> new Sequence(seed).run());
+    assertThat(movesWithWrites).as("moves between copies that passed").isGreaterThan(SEEDS / 3);
+  }
+
+  @Test
+  void norWithTradesGuestsAndSwapsThatDieOnceTheyHaveCaughtUp() {
+    tangled = true;
     IntStream.range(0, SEEDS).forEach(seed -> new Sequence(seed).run());
     assertThat(movesWithWrites).as("moves between copies that passed").isGreaterThan(SEEDS / 3);
   }
@@ -100,7 +108,7 @@ class RandomOperatorTest {
           to != serving && cluster.catalog().isListed(serving) && random.nextBoolean()
               ? serving
               : other;
-      switch (random.nextInt(16)) {
+      switch (random.nextInt(tangled ? 22 : 16)) {
         case 0, 1, 2, 3, 4, 5 ->
             reindex(
                 random.nextInt(5) == 0 ? new TreeSet<>(List.of(from, other)) : Set.of(from), to);
@@ -113,6 +121,18 @@ class RandomOperatorTest {
         case 14 -> {
           story.add("join %d %d".formatted(from, to));
           cluster.give(new CollectionCommand.Join(List.of(from, to)));
+        }
+        case 16, 17, 18 ->
+            change(
+                new Alias.Remove(from, NAME),
+                add(to, null),
+                new Alias.Remove(to, "other"),
+                new Alias.Add(from, "other", "", null));
+        case 19 -> change(new Alias.Add(to, "other", "", null));
+        case 20 -> change(new Alias.Remove(from, NAME), add(to, true), add(other, false));
+        case 21 -> {
+          story.add("swap %d to %d, and die".formatted(from, to));
+          var _ = cluster.prepare(List.of(new Alias.Remove(from, NAME), add(to, null)), true);
         }
         default -> {
           story.add("force %d to %d".formatted(from, to));
@@ -164,6 +184,13 @@ class RandomOperatorTest {
               .filter(holder -> now < 0 || holder.id() == now)
               .noneMatch(holder -> familyOf(holder.id()) == familyOf(serving))) {
         written.clear(); // A rollover.
+      }
+      if (tangled) {
+        // A delete reaches one index, and the alias goes on showing what an unrelated one has.
+        holders.stream()
+            .filter(holder -> familyOf(holder.id()) != familyOf(serving))
+            .flatMap(holder -> cluster.texts(holder.id()).keySet().stream())
+            .forEach(id -> written.remove(id, ""));
       }
       if (now < 0) {
         return;
