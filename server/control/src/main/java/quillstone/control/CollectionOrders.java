@@ -64,10 +64,10 @@ public record CollectionOrders(ControlClient client, Requester requester) {
     return order(command).thenApply(receipt -> ((ShardOutcome.Changed) receipt.outcome()).shards());
   }
 
-  /** It needs no guard, and so never makes another command start again. */
-  public CompletableFuture<ClusterState> settle(CollectionCommand.Settle settle) {
+  /** For one that is safe if applied late or twice. It never makes another command start again. */
+  public CompletableFuture<ClusterState> giveRepeatable(CollectionCommand command) {
     return client
-        .order(new Command.OnCollections(settle), PATIENCE_NANOS)
+        .order(new Command.OnCollections(command), PATIENCE_NANOS)
         .thenApply(receipt -> Operator.accepted(receipt).state());
   }
 

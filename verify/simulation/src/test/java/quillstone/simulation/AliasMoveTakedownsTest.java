@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.state.CollectionCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
@@ -24,7 +25,6 @@ import quillstone.model.store.CollectionAdmin;
 import quillstone.records.lineage.CollectionService;
 import quillstone.replication.message.Request;
 import quillstone.simulation.fault.MessageKind;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** The alias "current" moves from the index "old" to "new" while writes are unfinished. */
@@ -61,7 +61,6 @@ class AliasMoveTakedownsTest {
   }
 
   @Test
-  @KnownBug("a-join-takes-down-a-document-that-is-written-during-its-check")
   void aPutThatOverlapsTheJoinIsRefusedOrKept() {
     createBoth();
     assertThat(write("old", script.takedown())).isInstanceOf(Outcome.Written.class);
@@ -78,6 +77,79 @@ class AliasMoveTakedownsTest {
     script.await(move::isDone);
 
     assertThat(isLiveIn("new")).as("the put's document is served").isEqualTo(acknowledged);
+  }
+
+  @Test
+  void aPutBetweenTheJoinAndItsSettlementIsRefusedOrKept() {
+    createBoth();
+    assertThat(write("old", script.takedown())).isInstanceOf(Outcome.Written.class);
+    Fabric.Rule noCopies =
+        script.fabric.drop(Script.any(Request.Store.class).and(Script.sentBy(Y)));
+    CompletableFuture<Boolean> move = move();
+    script.await(() -> entry("old").lineage() == entry("new").lineage());
+    script.world.runFor(SECONDS / 2);
+    boolean acknowledged = write("new", script.put()) instanceof Outcome.Written;
+    noCopies.lift();
+
+    assertThat(script.world.await(move)).isTrue();
+    assertThat(isLiveIn("new")).isEqualTo(acknowledged);
+    assertThat(service(Y).catalog().joins()).isEmpty();
+  }
+
+  @Test
+  void theJoinOfADeadCoordinatorLapsesAndCannotBeMadeLate() {
+    createBoth();
+    assertThat(write("old", script.takedown())).isInstanceOf(Outcome.Written.class);
+    List<Integer> ids = List.of(entry("old").id(), entry("new").id());
+    var late = new CollectionCommand.JoinAsSeen(ids, service(Y).catalog().revisionsOf(ids));
+    Fabric.Rule noJoin = drop("JoinAsSeen");
+    var _ = move();
+    script.await(() -> !service(X).catalog().joins().isEmpty());
+    script.crash(Y);
+    noJoin.lift();
+    script.world.runFor(11 * SECONDS);
+
+    var documents = service(X).documentsOf(service(X).catalog().named("new"));
+    assertThat(script.world.await(documents.write(List.of(script.put()), SECONDS)))
+        .hasOnlyElementsOfType(Outcome.Written.class);
+    CompletableFuture<?> join = service(X).give(late, Requester.INSIDE);
+    script.await(join::isDone);
+    assertThat(join.exceptionNow()).hasMessage(CollectionCommand.OVERTAKEN);
+  }
+
+  @Test
+  void aRefusedJoinHoldsNoPutBack() {
+    createBoth();
+    assertThat(write("old", script.takedown())).isInstanceOf(Outcome.Written.class);
+    assertThat(write("new", script.put())).isInstanceOf(Outcome.Written.class);
+    CompletableFuture<Boolean> move = move();
+    script.await(move::isDone);
+
+    assertThat(move.exceptionNow()).isInstanceOf(IllegalArgumentException.class);
+    assertThat(service(Y).catalog().joins()).isEmpty();
+  }
+
+  @Test
+  void aMoveThatIsRejectedAfterItsJoinSaysSo() {
+    createBoth();
+    Fabric.Rule noJoin = drop("JoinAsSeen");
+    List<Alias.Action> actions =
+        List.of(
+            new Alias.Remove(entry("old").id(), "current"),
+            new Alias.Add(entry("new").id(), "current", "", null),
+            new Alias.Add(entry("new").id(), "taken", "", null));
+    CompletableFuture<Boolean> move = service(Y).changeAliases(actions, false, TERMS);
+    var spec = new CollectionSpec("taken", 1, Mapping.DEFAULT);
+    script.world.await(service(X).create(spec, CollectionAdmin.Purpose.PLAIN, TERMS));
+    noJoin.lift();
+    script.await(move::isDone);
+
+    assertThat(entry("new").lineage()).isEqualTo(entry("old").lineage());
+    assertThat(move.exceptionNow()).hasMessageContaining("the lineages are joined");
+  }
+
+  private Fabric.Rule drop(String command) {
+    return script.fabric.drop(sent -> MessageKind.payload(sent).toString().contains(command));
   }
 
   private void createBoth() {

@@ -22,7 +22,6 @@ import quillstone.records.backup.Bundle;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
-import quillstone.testkit.KnownBug;
 
 /** What a restore into a running cluster does to the indices and clients that are there. */
 class RestoredRelativesTest {
@@ -147,23 +146,76 @@ class RestoredRelativesTest {
   }
 
   @Test
-  @KnownBug("a-restore-forgets-which-index-was-retired")
   void anAliasDoesNotMoveToARestoredIndexThatWasRetired() {
-    String move =
-        "{'actions':[{'remove':{'index':'%2$s','alias':'%1$s'}},{'add':{'index':'%3$s','alias':'%1$s'}}]}";
     fill("blue");
     calls.ok("PUT /blue/_alias/live", "");
     calls.ok("PUT /green", "");
     calls.ok("POST /_reindex", "{'source':{'index':'blue'},'dest':{'index':'green'}}");
-    calls.ok("POST /_aliases", move.formatted("live", "blue", "green"));
+    calls.ok("POST /_aliases", move("live", "blue", "green"));
     calls.ok("PUT /live/_doc/3", "{}");
     for (String index : List.of("blue", "green")) {
       run("restore", cluster, index + "-2", backUp(cluster, index, index), NO_LIST).expectSuccess();
     }
     calls.ok("PUT /green-2/_alias/live-2", "");
-    calls.send("POST /_aliases", move.formatted("live-2", "green-2", "blue-2"));
+    calls.send("POST /_aliases", move("live-2", "green-2", "blue-2"));
 
     assertThat(calls.ids("live-2", "")).contains("3");
+  }
+
+  @Test
+  void anAliasMovesToTheBackupOfAnUnswappedCopyOnlyOnTheOperatorsWord() {
+    fill("rules-1");
+    calls.ok("PUT /rules-1/_alias/rules", "");
+    reindex("rules-1", "rules-2");
+    calls.ok("PUT /rules/_doc/3", "{}");
+    run("restore", cluster, "rules-3", backUp(cluster, "rules-2", "rules-2"), NO_LIST)
+        .expectSuccess();
+    run("restore", cluster, "rules-4", backUp(cluster, "rules-3", "rules-3"), NO_LIST)
+        .expectSuccess();
+    reindex("rules-3", "rules-5");
+
+    for (String lagging : List.of("rules-3", "rules-4", "rules-5")) {
+      assertThat(calls.send("POST /_aliases", move("rules", "rules-1", lagging)).text())
+          .contains("not yet swapped in", "catch_up=false");
+    }
+    assertThat(calls.ids("rules", "")).contains("3");
+    calls.ok("POST /_aliases?catch_up=false", move("rules", "rules-1", "rules-3"));
+    run("restore", cluster, "rules-6", backUp(cluster, "rules-3", "in-use"), NO_LIST)
+        .expectSuccess();
+    calls.ok("POST /_aliases", move("rules", "rules-3", "rules-5"));
+    calls.ok("POST /_aliases", move("rules", "rules-5", "rules-6"));
+  }
+
+  @Test
+  void aBackupThatDoesNotSayWhetherItLaggedReplacesOnlyItsOwnIndex() throws IOException {
+    fill("acts-1");
+    calls.ok("PUT /acts-1/_alias/acts", "");
+    reindex("acts-1", "acts-2");
+    calls.ok("POST /_aliases", move("acts", "acts-1", "acts-2"));
+    calls.ok("PUT /acts/_doc/3", "{}");
+    for (String index : List.of("acts-1", "acts-2")) {
+      Path backup = backUp(cluster, index, index);
+      Path manifest = backup.resolve("backup.json");
+      Files.writeString(manifest, Files.readString(manifest).replace("\"lagging\"", "\"other\""));
+      run("restore", cluster, index + "-again", backup, NO_LIST).expectSuccess();
+    }
+
+    calls.ok("POST /_aliases", move("acts", "acts-2", "acts-2-again"));
+    assertThat(calls.send("POST /_aliases", move("acts", "acts-2-again", "acts-1-again")).text())
+        .contains("may have been retired");
+    assertThat(calls.ids("acts", "")).contains("3");
+  }
+
+  private void reindex(String source, String target) {
+    calls.ok("PUT /" + target, "");
+    calls.ok(
+        "POST /_reindex",
+        "{'source':{'index':'%s'},'dest':{'index':'%s'}}".formatted(source, target));
+  }
+
+  private static String move(String alias, String from, String to) {
+    return "{'actions':[{'remove':{'index':'%2$s','alias':'%1$s'}},{'add':{'index':'%3$s','alias':'%1$s'}}]}"
+        .formatted(alias, from, to);
   }
 
   private void fill(String index) {

@@ -51,7 +51,11 @@ record Export(
     if (!now.sameIndex().equals(sameIndex())) {
       throw new IOException("another cluster now answers at this address: run this again");
     }
-    return now;
+    // The first pages were read before any swap that has come since.
+    return Boolean.TRUE.equals(origin.lagging())
+        ? new Export(
+            session, now.origin.withLagging(true), indexUuid, incomplete, now.settings, now.mapping)
+        : now;
   }
 
   static Origin originIn(JsonNode answer) throws IOException {

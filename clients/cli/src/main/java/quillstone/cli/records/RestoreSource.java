@@ -13,6 +13,7 @@ import quillstone.client.Response;
 import quillstone.model.document.Write;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.records.backup.Manifest;
+import quillstone.records.backup.Origin;
 
 /**
  * What is to be restored, and what the operator says of its lineage. The cluster decides which
@@ -34,6 +35,13 @@ record RestoreSource(Manifest backup, @Nullable ReceiptList list, String copyOf,
         list == null ? backup.identity() : backup.identity().plus(list.lineage());
     ObjectNode body = JSON.createObjectNode().put("collection", backup.collection());
     identity.marks().forEach(body.putArray("lineage")::add);
+    Origin origin = backup.origin();
+    if (origin != null && backup.index() != null) {
+      body.put("cluster_uuid", origin.cluster()).put("index_uuid", backup.index());
+      if (origin.lagging() != null) {
+        body.put("lagging", origin.lagging());
+      }
+    }
     return body.put("copy_of", copyOf).put("separate", separate);
   }
 

@@ -1,6 +1,8 @@
 package quillstone.control.state;
 
+import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.LineageIdentity;
+import quillstone.model.wire.Added;
 
 /**
  * What a backup, its list and the operator say of the lineage that it comes from.
@@ -9,6 +11,16 @@ import quillstone.model.schema.LineageIdentity;
  * @param copyOf the operator's word that it has the documents of this present or deleted index, or
  *     empty
  * @param separate the operator's word that it is to join no index of this cluster
+ * @param standing null if the backup does not name its index
  */
 public record BackupDescent(
-    LineageIdentity identity, String collection, String copyOf, boolean separate) {}
+    LineageIdentity identity,
+    String collection,
+    String copyOf,
+    boolean separate,
+    @Added(1) @Nullable BackupStanding standing) {
+  public BackupDescent(
+      LineageIdentity identity, String collection, String copyOf, boolean separate) {
+    this(identity, collection, copyOf, separate, null);
+  }
+}

@@ -9,7 +9,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.BeginCopy;
+import quillstone.control.state.CollectionCommand.BeginJoin;
 import quillstone.control.state.CollectionCommand.Create;
+import quillstone.control.state.CollectionCommand.EndJoin;
 import quillstone.control.state.CollectionCommand.Join;
 import quillstone.control.state.CollectionCommand.JoinAsSeen;
 import quillstone.control.state.CollectionCommand.Remap;
@@ -54,6 +56,8 @@ final class CatalogCheck {
     return switch (command) {
       case UncheckedRename _, Track _ when recordsCopies -> OVERTAKEN;
       case BeginCopy _, AdvanceCopy _, Rename _, JoinAsSeen _ when !recordsCopies -> NOT_UPGRADED;
+      case BeginJoin _, EndJoin _ ->
+          before.featureVersion() < FeatureVersion.SUCCESSION ? NOT_UPGRADED : null;
       case BeginCopy begin -> objectionTo(begin);
       case AdvanceCopy advance -> new CopyRules(before).objectionTo(advance);
       case JoinAsSeen join -> isAsSeen(join.ids(), join.seen()) ? null : OVERTAKEN;
@@ -134,9 +138,13 @@ final class CatalogCheck {
 
   private @Nullable String objectionTo(Rename rename) {
     String objection = objectionTo(rename.actions(), rename.separate());
+    if (objection == null) {
+      objection = new RestoredCopies(LineageIdentities.in(before)).objectionTo(rename);
+    }
     return objection != null
         ? objection
-        : new NameGate(catalog, rename.actions()).objectionTo(undisturbed(rename));
+        : new NameGate(catalog, rename.actions(), before.featureVersion())
+            .objectionTo(undisturbed(rename));
   }
 
   /** The command without the catch-ups that an override has spoilt. */

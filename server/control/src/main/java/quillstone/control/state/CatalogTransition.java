@@ -3,6 +3,7 @@ package quillstone.control.state;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +17,9 @@ import quillstone.control.shards.ShardLifecycle;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.BeginCopy;
+import quillstone.control.state.CollectionCommand.BeginJoin;
 import quillstone.control.state.CollectionCommand.Create;
+import quillstone.control.state.CollectionCommand.EndJoin;
 import quillstone.control.state.CollectionCommand.Join;
 import quillstone.control.state.CollectionCommand.JoinAsSeen;
 import quillstone.control.state.CollectionCommand.Remap;
@@ -38,6 +41,7 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.CopyOrigin;
 import quillstone.model.schema.CopyOrigin.Stage;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.PendingJoin;
 
 /**
  * The application of one {@link CollectionCommand}.
@@ -66,6 +70,7 @@ final class CatalogTransition {
   private final TreeMap<String, String> templates;
   private final TreeMap<Integer, Restoration> restores;
   private final CopyRecordDraft copies;
+  private final List<PendingJoin> joins;
   private ShardLedger shards;
   private ShardSet dropped;
   private int nextShard;
@@ -83,6 +88,7 @@ final class CatalogTransition {
     templates = new TreeMap<>(catalog.templates());
     restores = new TreeMap<>(before.laterRestores());
     copies = new CopyRecordDraft(catalog.copies());
+    joins = new ArrayList<>(catalog.joins());
     shards = before.shards();
     dropped = catalog.dropped();
     nextShard = catalog.nextShard();
@@ -101,6 +107,8 @@ final class CatalogTransition {
           case UncheckedRename rename -> rename(rename);
           case BeginCopy begin -> begin(begin);
           case AdvanceCopy advance -> advance(advance);
+          case BeginJoin begin -> begin(begin);
+          case EndJoin(long token) -> giveUpJoin(token);
           case JoinAsSeen join -> join(join.ids());
           case Join(List<Integer> ids) -> join(ids);
           case Settle settle -> settle(settle);
@@ -169,7 +177,8 @@ final class CatalogTransition {
     List<AliasChange.Move> moves = change.moves();
     if (moves.stream().allMatch(AliasChange.Move::plain)) {
       var _ =
-          new NameGate(catalog(), actions).record(new Rename(actions, false), nextView(), copies);
+          new NameGate(catalog(), actions, before.featureVersion())
+              .record(new Rename(actions, false), nextView(), copies);
       change.updateFormerNames(formerNames, leftBehind);
       renew(change.affected());
       Stream<Integer> left =
@@ -194,6 +203,44 @@ final class CatalogTransition {
     return joined.union(renew(begin.ids().stream().map(this::entry).toList()));
   }
 
+  /** A put that settles in the new view has a coordinator which knows of the join. */
+  private ShardSet begin(BeginJoin begin) {
+    var join = new PendingJoin(begin.token(), begin.sides(), nextView());
+    if (isMade(join)) {
+      return ShardSet.EMPTY;
+    }
+    joins.removeIf(each -> each.token() == join.token() && each.sides().equals(join.sides()));
+    joins.add(join);
+    ShardSet all = ShardSet.unionOf(partiesTo(join), CollectionEntry::shards);
+    shards = ShardLifecycle.renew(shards, all);
+    return all;
+  }
+
+  private ShardSet giveUpJoin(long token) {
+    List<PendingJoin> unmade =
+        joins.stream().filter(join -> join.token() == token && !isSettling(join)).toList();
+    joins.removeAll(unmade);
+    return renew(unmade.stream().flatMap(join -> partiesTo(join).stream()).toList());
+  }
+
+  private boolean isMade(PendingJoin join) {
+    return partiesTo(join).stream().map(CollectionEntry::lineage).distinct().count() < 2;
+  }
+
+  /** Whether two of its sides are one lineage, and may yet lack each other's takedowns. */
+  private boolean isSettling(PendingJoin join) {
+    return partiesTo(join).stream()
+        .filter(party -> unsettled.contains(party.lineage()))
+        .anyMatch(
+            party ->
+                !Collections.disjoint(
+                    join.facing(party.id()), NameHomes.idsOf(membersOf(party.lineage()))));
+  }
+
+  private List<CollectionEntry> partiesTo(PendingJoin join) {
+    return join.ids().stream().filter(entries::containsKey).map(this::entry).toList();
+  }
+
   private ShardSet advance(AdvanceCopy advance) {
     if (new CopyRules(before).advance(advance, nextView(), copies)) {
       return renew(List.of(entry(advance.source()), entry(advance.target())));
@@ -208,7 +255,10 @@ final class CatalogTransition {
   }
 
   private ShardSet rename(Rename rename) {
-    var gate = new NameGate(before.catalog(), rename.actions());
+    new RestoredCopies(LineageIdentities.in(before))
+        .takeovers(rename.forced() ? rename.actions() : List.of())
+        .forEach(move -> restores.computeIfPresent(move.to(), (_, was) -> was.inService()));
+    var gate = new NameGate(before.catalog(), rename.actions(), before.featureVersion());
     return rename(rename.actions(), gate.record(rename, nextView(), copies));
   }
 
@@ -313,6 +363,7 @@ final class CatalogTransition {
       }
     }
     unsettled.remove(lineage);
+    joins.removeIf(join -> isMade(join) && !isSettling(join));
     return ShardSet.unionOf(members, CollectionEntry::shards);
   }
 
@@ -385,14 +436,15 @@ final class CatalogTransition {
 
   private CollectionCatalog catalog() {
     return new CollectionCatalog(
-        List.copyOf(entries.values()),
-        List.copyOf(unsettled),
-        Collections.unmodifiableMap(formerNames),
-        Collections.unmodifiableMap(leftBehind),
-        dropped,
-        nextShard,
-        era,
-        Collections.unmodifiableMap(templates),
-        before.featureVersion() < FeatureVersion.PROVENANCE ? null : copies.build(entries));
+            List.copyOf(entries.values()),
+            List.copyOf(unsettled),
+            Collections.unmodifiableMap(formerNames),
+            Collections.unmodifiableMap(leftBehind),
+            dropped,
+            nextShard,
+            era,
+            Collections.unmodifiableMap(templates),
+            before.featureVersion() < FeatureVersion.PROVENANCE ? null : copies.build(entries))
+        .withJoins(List.copyOf(joins));
   }
 }

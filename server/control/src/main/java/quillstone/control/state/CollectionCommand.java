@@ -226,4 +226,18 @@ public sealed interface CollectionCommand {
    */
   @Tag(12)
   record JoinAsSeen(List<Integer> ids, Map<Integer, Long> seen) implements CollectionCommand {}
+
+  /**
+   * Records or renews a {@link quillstone.model.schema.PendingJoin}. It moves the collections to a
+   * new view, and leaves their revisions. It is safe if it is applied late or twice.
+   */
+  @Tag(20)
+  record BeginJoin(long token, List<List<Integer>> sides) implements CollectionCommand {}
+
+  /**
+   * Gives up a pending join, unless it has been made. Its lineages get new revisions, so that it
+   * can be made no more. It is safe if it is applied late or twice.
+   */
+  @Tag(21)
+  record EndJoin(long token) implements CollectionCommand {}
 }

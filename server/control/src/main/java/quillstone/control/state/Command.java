@@ -43,8 +43,17 @@ public sealed interface Command {
    *     document
    */
   @Tag(13)
-  record PlaceRestore(BeginRestore begin, BackupDescent descent, List<Integer> checked)
-      implements Command {}
+  record PlaceRestore(
+      BeginRestore begin,
+      BackupDescent descent,
+      List<Integer> checked,
+      @Added(1) Map<Integer, Long> seen)
+      implements Command {
+    /** One that asks for no revisions, as {@link CollectionCommand.JoinAsSeen} does. */
+    public PlaceRestore(BeginRestore begin, BackupDescent descent, List<Integer> checked) {
+      this(begin, descent, checked, Map.of());
+    }
+  }
 
   /** Every write of a bundle is on a majority, or has yielded to a version that is. */
   @Tag(12)

@@ -227,13 +227,17 @@ public record Ledger(
       return rejected(String.valueOf(refusal.getMessage()));
     }
     Restore begun = requireNonNull(applied.ledger.restorationOf(id).restore());
-    Ledger bound = applied.ledger.progress(id, new Restoration(true, begun.asPlaced())).ledger;
+    Restore placed =
+        begun.asPlaced(begun.standing() != null ? begun.standing() : place.descent().standing());
+    Ledger bound = applied.ledger.progress(id, new Restoration(true, placed)).ledger;
     bound = bound.with(LineageIdentities.in(bound).adding(target.lineage(), placement.gained()));
     bound = bound.with(LineageIdentities.in(bound).inheritingNames());
     if (placement.lineages().size() == 1) {
       return new Applied(bound, DONE);
     }
-    if (!place.checked().containsAll(placement.members())) {
+    if (!place.checked().containsAll(placement.members())
+        || !(place.seen().isEmpty()
+            || place.seen().equals(catalog().revisionsOf(place.checked())))) {
       return rejected(RestorePlacement.OUTDATED);
     }
     Applied joined = bound.applyToCatalog(new CollectionCommand.Join(placement.members()), era);

@@ -125,7 +125,8 @@ public record LineageIdentities(
         catalog.copyRecord(),
         catalog.identities(),
         catalog.ended(),
-        catalog.remains());
+        catalog.remains(),
+        catalog.joins());
   }
 
   /** Gives the catalog that one command has made of this one its identities. */

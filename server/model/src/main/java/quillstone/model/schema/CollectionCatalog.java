@@ -28,6 +28,7 @@ import quillstone.model.wire.Added;
  * @param identities by lineage, the marks that do not follow from its present members
  * @param ended the latest lineages that left no takedown, the earliest first
  * @param remains whose the dropped shards were, while some disk may have them
+ * @param joins those that are being checked, or are made and not yet settled
  */
 public record CollectionCatalog(
     List<CollectionEntry> entries,
@@ -41,7 +42,8 @@ public record CollectionCatalog(
     @Added(3) @Nullable CopyRecord copyRecord,
     @Added(6) Map<Integer, LineageIdentity> identities,
     @Added(7) List<EndedLineage> ended,
-    @Added(9) List<Remains> remains) {
+    @Added(9) List<Remains> remains,
+    @Added(10) List<PendingJoin> joins) {
   /** Every node is sent them all whenever one changes. */
   public static final int MAX_COLLECTIONS = 1000;
 
@@ -86,6 +88,7 @@ public record CollectionCatalog(
         copyRecord,
         Map.of(),
         List.of(),
+        List.of(),
         List.of());
   }
 
@@ -103,7 +106,8 @@ public record CollectionCatalog(
         copyRecord,
         newIdentities,
         newEnded,
-        remains);
+        remains,
+        joins);
   }
 
   public CollectionCatalog withRemains(List<Remains> newRemains) {
@@ -119,7 +123,25 @@ public record CollectionCatalog(
         copyRecord,
         identities,
         ended,
-        newRemains);
+        newRemains,
+        joins);
+  }
+
+  public CollectionCatalog withJoins(List<PendingJoin> newJoins) {
+    return new CollectionCatalog(
+        entries,
+        unsettled,
+        formerNames,
+        leftBehind,
+        dropped,
+        nextShard,
+        era,
+        templates,
+        copyRecord,
+        identities,
+        ended,
+        remains,
+        newJoins);
   }
 
   /** That of a cluster which has only the collection that it was created with. */

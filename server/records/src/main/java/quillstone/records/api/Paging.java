@@ -11,7 +11,9 @@ import java.util.regex.Pattern;
 import quillstone.api.index.IndexJson;
 import quillstone.control.Controllers;
 import quillstone.control.state.ClusterState;
+import quillstone.control.state.LineageIdentities;
 import quillstone.control.state.Restoration;
+import quillstone.control.state.RestoredCopies;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.http.Request;
@@ -91,6 +93,7 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
       origin.put("restoring", true);
     }
     if (export.equals(Export.BACKUP)) {
+      origin.put("lagging", new RestoredCopies(LineageIdentities.in(state)).lags(collection.id()));
       // As this node last heard them, if the controllers have no majority.
       origin.set("settings", JSON.valueToTree(state.settings()));
       origin.set(

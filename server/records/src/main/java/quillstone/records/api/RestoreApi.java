@@ -6,11 +6,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.api.document.Timeouts;
 import quillstone.api.document.WriteResult;
 import quillstone.api.index.ControlFailures;
 import quillstone.api.index.Index;
+import quillstone.api.index.IndexJson;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
 import quillstone.api.input.Names;
@@ -19,6 +21,7 @@ import quillstone.api.mapping.PutValidator;
 import quillstone.control.ControlClient;
 import quillstone.control.RestoreProgress;
 import quillstone.control.state.BackupDescent;
+import quillstone.control.state.BackupStanding;
 import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
 import quillstone.http.Access;
@@ -175,12 +178,28 @@ public final class RestoreApi {
               new LineageIdentity(body.texts("lineage")),
               body.text("collection", target),
               body.text("copy_of", ""),
-              body.flag("separate", false));
+              body.flag("separate", false),
+              standingIn(body));
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }
     body.finish();
     return descent;
+  }
+
+  private static @Nullable BackupStanding standingIn(Options body) {
+    String cluster = body.text("cluster_uuid", "");
+    String index = body.text("index_uuid", "");
+    Boolean lagging = body.node("lagging") != null ? (Boolean) body.flag("lagging", false) : null;
+    if (index.isEmpty()) {
+      return null;
+    }
+    if (index.length() < 2 * Integer.BYTES) {
+      throw new IllegalArgumentException("[index_uuid] is not what a cluster gives an index");
+    }
+    int id = IndexJson.idIn(index);
+    var _ = LineageIdentity.ofIndex(cluster, id); // Refuses what is no cluster's id.
+    return new BackupStanding(cluster, id, lagging);
   }
 
   private CompletableFuture<Response> begin(Request request, Index index) {

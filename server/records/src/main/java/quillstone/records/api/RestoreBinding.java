@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import quillstone.control.ControlClient;
 import quillstone.control.RestoreProgress;
 import quillstone.control.state.BackupDescent;
@@ -16,40 +17,63 @@ import quillstone.control.state.Restore;
 import quillstone.control.state.RestorePlacement;
 import quillstone.http.ApiException;
 import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.document.Version;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.store.CollectionAdmin;
+import quillstone.records.lineage.CollectionService;
 import quillstone.records.lineage.JoinCheck;
 
 /**
  * Binds a collection to its backup, and so to that backup's lineage. A refusal is an {@link
  * IllegalArgumentException}. Thread-safe.
  */
-public record RestoreBinding(ControlClient controllers, CollectionAdmin admin, JoinCheck joins) {
+public record RestoreBinding(ControlClient controllers, CollectionService admin, JoinCheck joins) {
   private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /**
-   * Fails as {@link #bind} would, and changes nothing. It gives the collections that would be
-   * joined.
-   */
-  CompletableFuture<List<Integer>> check(String target, String backup, BackupDescent descent) {
+  /** Fails as {@link #bind} would, and changes nothing. */
+  CompletableFuture<?> check(String target, String backup, BackupDescent descent) {
     return controllers
         .read(READ_NANOS)
         .thenCompose(
-            state -> {
-              if (state.featureVersion() < FeatureVersion.PROVENANCE) {
-                requireNothingToJoin(state, target);
-                return completedFuture(List.of());
-              }
-              var placement =
-                  new RestorePlacement(LineageIdentities.in(state), target, backup, descent);
-              return joins
-                  .requireHarmless(
-                      state.catalog(),
-                      placement.lineages(),
-                      (each, _) -> each.name().equals(target))
-                  .thenApply(_ -> placement.members());
-            });
+            state ->
+                joins.requireHarmless(
+                    state.catalog(), lineagesFor(state, target, backup, descent), isOf(target)));
+  }
+
+  private static List<Integer> lineagesFor(
+      ClusterState state, String target, String backup, BackupDescent descent) {
+    if (state.featureVersion() < FeatureVersion.SUCCESSION) {
+      requireNothingToJoin(state, target);
+      return List.of();
+    }
+    return new RestorePlacement(LineageIdentities.in(state), target, backup, descent).lineages();
+  }
+
+  private static BiPredicate<CollectionEntry, Version> isOf(String target) {
+    return (holder, _) -> holder.name().equals(target);
+  }
+
+  private CompletableFuture<Restore> place(
+      ClusterState state,
+      CollectionEntry target,
+      Command.BeginRestore begin,
+      BackupDescent descent) {
+    CollectionCatalog catalog = state.catalog();
+    List<Integer> lineages = lineagesFor(state, target.name(), begin.backup(), descent);
+    List<Integer> checked =
+        lineages.stream()
+            .flatMap(lineage -> catalog.membersOf(lineage).stream())
+            .map(CollectionEntry::id)
+            .toList();
+    Command command =
+        state.featureVersion() < FeatureVersion.SUCCESSION
+            ? begin
+            : new Command.PlaceRestore(begin, descent, checked, catalog.revisionsOf(checked));
+    var progress = new RestoreProgress(controllers, target.id());
+    return admin
+        .joins()
+        .make(catalog, lineages, isOf(target.name()), () -> progress.begin(command));
   }
 
   /** Fails if these takedowns of the backup or its list would remove a document of a relative. */
@@ -84,14 +108,9 @@ public record RestoreBinding(ControlClient controllers, CollectionAdmin admin, J
       Command.BeginRestore begin,
       BackupDescent descent,
       CollectionAdmin.Terms terms) {
-    var progress = new RestoreProgress(controllers, target.id());
-    return check(target.name(), begin.backup(), descent)
-        .thenCompose(
-            checked ->
-                progress.begin(
-                    controllers.state().featureVersion() < FeatureVersion.PROVENANCE
-                        ? begin
-                        : new Command.PlaceRestore(begin, descent, checked)))
+    return controllers
+        .read(READ_NANOS)
+        .thenCompose(state -> place(state, target, begin, descent))
         .exceptionally(
             failure -> {
               throw failure.getCause() instanceof IllegalArgumentException refusal

@@ -23,19 +23,35 @@ import quillstone.model.schema.LineageIdentity;
  * @param restoredFrom the cluster whose backup filled it, then the one that filled that, and so on
  * @param publicKey what it signs with. Null in the files of earlier releases
  * @param lineage that of the index. Empty in those files, and in a single receipt
+ * @param lagging see {@link quillstone.control.state.RestoredCopies#lags}. Null in those files, and
+ *     in all but a backup
  */
 public record Origin(
     String cluster,
     List<String> restoredFrom,
     @Nullable String publicKey,
-    LineageIdentity lineage) {
+    LineageIdentity lineage,
+    @Nullable Boolean lagging) {
+  public Origin(
+      String cluster,
+      List<String> restoredFrom,
+      @Nullable String publicKey,
+      LineageIdentity lineage) {
+    this(cluster, restoredFrom, publicKey, lineage, null);
+  }
+
+  public Origin withLagging(boolean now) {
+    return new Origin(cluster, restoredFrom, publicKey, lineage, now);
+  }
+
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   static Origin fromJson(JsonNode json) {
     return new Origin(
         json.required("cluster_uuid").asText(),
         json.required("restored_from").valueStream().map(JsonNode::asText).toList(),
         json.path("public_key").textValue(),
-        new LineageIdentity(json.path("lineage").valueStream().map(JsonNode::asText).toList()));
+        new LineageIdentity(json.path("lineage").valueStream().map(JsonNode::asText).toList()),
+        json.has("lagging") ? (Boolean) json.get("lagging").asBoolean() : null);
   }
 
   @JsonValue
@@ -44,6 +60,9 @@ public record Origin(
     restoredFrom.forEach(json.putArray("restored_from")::add);
     if (!lineage.isEmpty()) {
       lineage.marks().forEach(json.putArray("lineage")::add);
+    }
+    if (lagging != null) {
+      json.put("lagging", lagging);
     }
     return publicKey == null ? json : json.put("public_key", publicKey);
   }

@@ -23,6 +23,8 @@ import quillstone.control.CollectionOrders;
 import quillstone.control.ControlClient;
 import quillstone.control.state.AliasChange;
 import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.LineageIdentities;
+import quillstone.control.state.RestoredCopies;
 import quillstone.http.ApiException;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
@@ -71,6 +73,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   private final Means means;
   private final LineageSteward steward;
   private final MappingEdits mappingEdits;
+  private final ImpliedJoins joins;
 
   /** Once the node has joined. */
   public CollectionService(Loop loop, NodeId self, Means means) {
@@ -78,6 +81,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     this.means = means;
     var orders = new CollectionOrders(means.controllers, Requester.INSIDE);
     mappingEdits = new MappingEdits(loop, orders);
+    joins = ImpliedJoins.start(loop, self, means);
     steward =
         LineageSteward.start(
             loop, self, new LineageSteward.Means(orders, means.documents, means.listings));
@@ -95,9 +99,11 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
 
   @Override
   public Documents documentsOf(CollectionEntry collection) {
-    return new RestoreGate(
+    var spreading =
         new LineageDocuments(
-            collection, means.documents, this::catalog, steward.finisher().finished(), loop::nanos),
+            collection, means.documents, this::catalog, steward.finisher().finished(), loop::nanos);
+    return new RestoreGate(
+        new JoinGate(spreading, collection.id(), means.documents, this::catalog, loop::nanos),
         means.controllers,
         collection.id());
   }
@@ -145,8 +151,14 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   public CompletableFuture<Boolean> create(CollectionSpec spec, Purpose purpose, Terms terms) {
     var call = new Call(terms);
     return call.requireNoneLeftBehind(spec.name())
-        .thenCompose(_ -> joinCheck().requireHarmlessCreation(catalog(), spec.name(), purpose))
-        .thenCompose(seen -> call.orders.create(spec, purpose, seen, means.clock.millis()))
+        .thenCompose(
+            _ ->
+                JoinCheck.createIfHarmless(
+                    joins,
+                    catalog(),
+                    spec.name(),
+                    purpose,
+                    seen -> call.orders.create(spec, purpose, seen, means.clock.millis())))
         .thenCompose(
             created -> call.await(List.of(created.id()), entry -> entry.phase() == Phase.OPENING));
   }
@@ -172,6 +184,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     List<Alias.Action> actions = rename.actions();
     var call = new Call(terms);
     return completedFuture(actions)
+        .thenRun(() -> requireNoLaggingBackup(rename))
         .thenCompose(_ -> call.prepare(actions, rename.separate()))
         .thenCompose(
             _ ->
@@ -188,6 +201,15 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
             });
   }
 
+  /** The controllers would say so too, but only after a join. */
+  private void requireNoLaggingBackup(CollectionCommand.Rename rename) {
+    String objection =
+        new RestoredCopies(LineageIdentities.in(means.controllers.state())).objectionTo(rename);
+    if (objection != null) {
+      throw new IllegalArgumentException(objection);
+    }
+  }
+
   /** Whether this node already knows that the whole lineage has a member's takedown. */
   public boolean isKnownFinished(Change takedown) {
     return steward.finisher().finished().has(takedown, catalog());
@@ -200,6 +222,10 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
 
   public JoinCheck joinCheck() {
     return new JoinCheck(means);
+  }
+
+  public ImpliedJoins joins() {
+    return joins;
   }
 
   /** Gives whether the collection, even a deleted one, answers in no earlier view than its own. */
@@ -278,31 +304,38 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
               steps.thenCompose(_ -> requireNoTakedown(left, member -> refusalOf(move, member)));
         }
       }
-      for (Set<Integer> union : unions) {
-        requireUpgraded("an alias can join lineages");
-        steps =
-            steps.thenCompose(
-                _ ->
-                    joinCheck()
-                        .requireHarmless(
-                            catalog,
-                            union,
-                            (entry, version) ->
-                                isCopyFromTheOther(entry, version, union, catalog)));
+      if (unions.isEmpty()) {
+        return steps;
       }
+      requireUpgraded("an alias can join lineages");
+      List<Integer> all = unions.stream().flatMap(union -> idsOf(catalog, union).stream()).toList();
+      return steps
+          .thenCompose(_ -> checkAndJoin(catalog, unions, 0))
+          .thenCompose(_ -> awaitSettled(all));
+    }
+
+    /** Checks the unions from this place on, and only then joins each of them all. */
+    private CompletableFuture<Void> checkAndJoin(
+        CollectionCatalog catalog, List<Set<Integer>> unions, int place) {
+      if (place < unions.size()) {
+        Set<Integer> union = unions.get(place);
+        return joins.make(
+            catalog,
+            union,
+            (entry, version) -> isCopyFromTheOther(entry, version, union, catalog),
+            () -> checkAndJoin(catalog, unions, place + 1));
+      }
+      CompletableFuture<Void> steps = CompletableFuture.allOf();
       for (Set<Integer> union : unions) {
-        List<Integer> ids =
-            membersOf(catalog, List.copyOf(union)).stream().map(CollectionEntry::id).toList();
-        steps =
-            steps
-                .thenCompose(
-                    _ ->
-                        orders.give(
-                            new CollectionCommand.JoinAsSeen(ids, catalog.revisionsOf(ids))))
-                .thenRun(() -> joined = true)
-                .thenCompose(_ -> awaitSettled(ids));
+        List<Integer> ids = idsOf(catalog, union);
+        var join = new CollectionCommand.JoinAsSeen(ids, catalog.revisionsOf(ids));
+        steps = steps.thenCompose(_ -> orders.give(join)).thenRun(() -> joined = true);
       }
       return steps;
+    }
+
+    private static List<Integer> idsOf(CollectionCatalog catalog, Set<Integer> lineages) {
+      return membersOf(catalog, List.copyOf(lineages)).stream().map(CollectionEntry::id).toList();
     }
 
     /** No name may pass from an index that has a takedown to one that lacks it. */
@@ -372,14 +405,17 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       return await(ids, entry -> catalog().unsettled().contains(entry.lineage()));
     }
 
-    /** A 503 would say that nothing has changed, and a join cannot be undone. */
+    /** A 400 or a 503 would say that nothing has changed, and a join cannot be undone. */
     RuntimeException explain(Throwable failure) {
-      return joined && failure.getCause() instanceof ApiException api && api.status() == 503
-          ? new ApiException(
-              500,
-              api.type(),
-              "the lineages are joined, and no alias has moved yet, since " + api.getMessage())
-          : new CompletionException(failure.getCause());
+      Throwable cause = failure.getCause();
+      if (!joined
+          || !(cause instanceof ApiException || cause instanceof IllegalArgumentException)) {
+        return new CompletionException(cause);
+      }
+      return new ApiException(
+          500,
+          cause instanceof ApiException api ? api.type() : "illegal_state_exception",
+          "the lineages are joined, and no alias has moved yet, since " + cause.getMessage());
     }
 
     CompletableFuture<Void> requireSettled(List<Integer> ids) {

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,16 +51,17 @@ public record JoinCheck(CollectionService.Means means) {
     }
   }
 
-  /**
-   * Fails with an {@link IllegalArgumentException} if an id that one of the lineages has taken down
-   * is live in another, and with a 503 if it cannot tell.
-   */
   public CompletableFuture<@Nullable Void> requireHarmless(
       CollectionCatalog catalog, Collection<Integer> lineages) {
     return requireHarmless(catalog, lineages, (_, _) -> false);
   }
 
-  /** The same, where some documents of a collection are known to be copies, and may go. */
+  /**
+   * Fails with an {@link IllegalArgumentException} if an id that one of the lineages has taken down
+   * is live in another, and with a 503 if it cannot tell.
+   *
+   * @param isCopy whether a document of a collection is known to be a copy, and may go
+   */
   public CompletableFuture<@Nullable Void> requireHarmless(
       CollectionCatalog catalog,
       Collection<Integer> lineages,
@@ -102,11 +104,15 @@ public record JoinCheck(CollectionService.Means means) {
   }
 
   /**
-   * A new collection joins the lineages that its name, its aliases and its predecessor had. It
-   * gives the revision at which each was checked.
+   * A new collection joins the lineages that its name, its aliases and its predecessor had. The
+   * creation gets the revision at which each was checked.
    */
-  CompletableFuture<Map<Integer, Long>> requireHarmlessCreation(
-      CollectionCatalog catalog, String name, CollectionAdmin.Purpose purpose) {
+  static CompletableFuture<CollectionEntry> createIfHarmless(
+      ImpliedJoins joins,
+      CollectionCatalog catalog,
+      String name,
+      CollectionAdmin.Purpose purpose,
+      Function<Map<Integer, Long>, CompletableFuture<CollectionEntry>> creation) {
     Stream<Integer> former =
         Stream.concat(
                 Stream.of(name, purpose.predecessor()),
@@ -117,8 +123,8 @@ public record JoinCheck(CollectionService.Means means) {
             .map(CollectionEntry::lineage);
     Map<Integer, Long> seen = new TreeMap<>();
     Stream.concat(former, present).forEach(each -> seen.put(each, catalog.revisionOf(each)));
-    return requireHarmless(catalog, seen.keySet())
-        .thenApply(_ -> seen)
+    return joins
+        .make(catalog, seen.keySet(), () -> creation.apply(seen))
         .exceptionally(
             failure -> {
               throw failure.getCause() instanceof Clash clash
@@ -214,7 +220,15 @@ public record JoinCheck(CollectionService.Means means) {
         .documents()
         .apply(holder)
         .getWithoutSources(ids, READ_NANOS)
-        .thenApply(outcomes -> outcomes.stream().map(each -> foundIn(each, holder)).toList());
+        .thenCompose(
+            outcomes -> {
+              CollectionEntry now = means.controllers().state().catalog().ownerOf(holder.id());
+              return now != null
+                      && now.revision() != holder.revision()
+                      && outcomes.stream().anyMatch(Outcome::isIndexChanged)
+                  ? read(ids, now)
+                  : completedFuture(outcomes.stream().map(each -> foundIn(each, holder)).toList());
+            });
   }
 
   private static Change foundIn(Outcome outcome, CollectionEntry holder) {

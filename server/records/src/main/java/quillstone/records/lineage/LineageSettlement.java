@@ -70,7 +70,8 @@ final class LineageSettlement {
                 () ->
                     means
                         .orders()
-                        .settle(new CollectionCommand.Settle(lineage, revision, anyTakedown)),
+                        .giveRepeatable(
+                            new CollectionCommand.Settle(lineage, revision, anyTakedown)),
                 _ -> true,
                 _ -> {}));
     proceed();
