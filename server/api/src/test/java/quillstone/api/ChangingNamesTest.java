@@ -3,6 +3,7 @@ package quillstone.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.api.index.IndexAdminApi;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Documents;
+import quillstone.model.document.ForwardingDocuments;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
@@ -34,6 +38,9 @@ class ChangingNamesTest {
 
   /** If set, what the node learns from the marks that the next search reads. */
   private volatile CollectionCatalog unheard;
+
+  /** If set, what the next write ends with. */
+  private volatile List<Outcome> nextOutcomes;
 
   private Served served;
   private RawClient client;
@@ -157,6 +164,39 @@ class ChangingNamesTest {
     assertThat(client.call("POST /_search", page).status()).isEqualTo(status);
   }
 
+  /** A swap can make a write's outcome unknown after the next of its id has been turned away. */
+  @Test
+  void aBulkSendsNoItemAgainBehindAFailedOneOfItsIdButATakedown() throws IOException {
+    var moved = new Outcome.Refused(Outcome.Reason.INDEX_CHANGED, "the alias has moved");
+    nextOutcomes = List.of(new Outcome.Unknown("a copy may lack it"), moved, moved, moved);
+    String bulk =
+        """
+        {'delete':{'_id':'1'}}
+        {'index':{'_id':'1'}}
+        {}
+        {'delete':{'_id':'2'}}
+        {'takedown':{'_id':'1'}}
+        """;
+
+    assertThat(client.call("POST /live/_bulk", bulk).at("/items").findValuesAsText("status"))
+        .containsExactly("500", "429", "200", "200");
+  }
+
+  /** A copy has no record of an id that was put and deleted before it was made. */
+  @ParameterizedTest
+  @CsvSource({"archive, 201", "copy, 429"})
+  void aSlowPutOfAnAbsentIdIsRefusedIfItsAliasHasMoved(String index, int status)
+      throws IOException {
+    client.sendHead("PUT /live/_doc/3", 2);
+    served.clock.advance(Duration.ofSeconds(3));
+    client.write("{");
+    known = withAliasAt(index);
+    served.clock.advance(Duration.ofSeconds(3));
+    client.write("}");
+
+    assertThat(client.read().status()).isEqualTo(status);
+  }
+
   @Test
   void onlyTheVersionThatWasReadCanBeHiddenByAFilter() throws IOException {
     client.call("PUT /archive/_doc/1", "{'kind':'public'}");
@@ -210,7 +250,21 @@ class ChangingNamesTest {
 
     @Override
     public Documents documentsOf(CollectionEntry collection) {
-      return sole.documentsOf(collection);
+      return new ForwardingDocuments() {
+        @Override
+        public Documents documents() {
+          return sole.documentsOf(collection);
+        }
+
+        @Override
+        public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+          List<Outcome> given = nextOutcomes;
+          nextOutcomes = null;
+          return given == null
+              ? documents().write(writes, terms)
+              : CompletableFuture.completedFuture(given);
+        }
+      };
     }
 
     @Override

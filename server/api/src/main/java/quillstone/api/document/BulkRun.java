@@ -185,6 +185,7 @@ final class BulkRun {
   }
 
   private CompletableFuture<Void> sendAgain(int tries) {
+    refuseOutdatedBehindFailed();
     IndexNames names = indices.known();
     int before = outdated;
     outdated = 0;
@@ -197,6 +198,22 @@ final class BulkRun {
     }
     // Updates come in rounds, each of which may bring new fields.
     return send(outdated < before ? 2 : tries);
+  }
+
+  /** An item can fail after it was stored, if a swap cannot take it along. */
+  private void refuseOutdatedBehindFailed() {
+    record Target(int index, String id) {}
+    var failures = new HashMap<Target, Failed>();
+    for (int i = 0; i < items.size(); i++) {
+      if (results[i] instanceof Failed failed && failed.isPassing()) {
+        var target = new Target(sendable(i).index().entry().id(), sendable(i).id());
+        if (!failed.indexChanged()) {
+          failures.computeIfAbsent(target, _ -> failed.ofLaterActions());
+        } else if (!isTakedown(i)) {
+          results[i] = failures.getOrDefault(target, failed);
+        }
+      }
+    }
   }
 
   private boolean isOutdated(int place) {

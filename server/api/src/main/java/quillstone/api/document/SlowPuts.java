@@ -104,11 +104,16 @@ final class SlowPuts implements Route.Handler {
     if (id == null) {
       return this;
     }
+    Optional<Integer> first = indexNamedBy(url, caller);
     CompletableFuture<Optional<Dated>> early = readEarly(url, caller, id, age);
     return handlers.apply(
         (request, index, write) -> {
           if (!write.isUnversioned() || age.get().compareTo(SLOW) < 0) {
             return storeIfAwaited(request, index, write);
+          }
+          if (first.isPresent() && first.get() != index.entry().id()) {
+            // An index that took the name meanwhile may have no record of a delete.
+            return completedFuture(OVERTAKEN);
           }
           return early
               .getNow(Optional.empty())
@@ -116,6 +121,15 @@ final class SlowPuts implements Route.Handler {
               .map(read -> storeAfter(read, request, index, write, age.get()))
               .orElseGet(() -> readAndStore(request, index, write, age));
         });
+  }
+
+  private Optional<Integer> indexNamedBy(Parameters url, Caller caller) {
+    try {
+      return Optional.of(
+          indices.known().toWrite(url.text("index"), caller, /* takedown= */ false).entry().id());
+    } catch (ApiException _) {
+      return Optional.empty(); // The put may create it, or this node has yet to hear of it.
+    }
   }
 
   /** Soon after the start, other ids' writes have had little time to blur the version's age. */
