@@ -50,9 +50,11 @@ record MergeLimit(
   MergeLimit on(Space disk) {
     long erasable = (disk.reserveBytes() - disk.floorBytes()) * 2 / 3;
     long ample = Math.min((disk.totalBytes() - SMALL_DISK_BYTES) / 6, disk.freeBytes() / 5);
-    long split = Math.max(Math.max(MIN_SPLIT_BYTES, erasable * 5 / 4), disk.freeBytes() / 7 * 2);
-    return new MergeLimit(
-        heapBytes, Math.max(erasable, ample), documents, tombstones, pinnedBytes, split);
+    // A split must leave the room to erase. What was joined within the reserve is never split.
+    long leastSplit = Math.clamp(disk.freeBytes() / 10 * 3, erasable, erasable * 5 / 4);
+    long split = Math.max(Math.max(MIN_SPLIT_BYTES, leastSplit), disk.freeBytes() / 7 * 2);
+    long joined = Math.max(Math.min(erasable, Math.ceilDiv(split, 5) * 4), ample);
+    return new MergeLimit(heapBytes, joined, documents, tombstones, pinnedBytes, split);
   }
 
   /** Its result and its scratch leave searches half the room. So no segment pins over a quarter. */

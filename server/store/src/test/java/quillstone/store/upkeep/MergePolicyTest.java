@@ -93,7 +93,7 @@ class MergePolicyTest {
       assertThat(limit.documentBytes())
           .as("what a merge makes is not split")
           .isLessThan(limit.splitBytes() / 6 * 5);
-      if (free > 3 * reserve) {
+      if (free > 2 * reserve) {
         assertThat(free - limit.splitBytes())
             .as("the room during a split")
             .isGreaterThan(MergeRoom.erasureBytes(limit.splitBytes()));
