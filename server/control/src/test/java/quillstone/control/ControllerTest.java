@@ -249,6 +249,21 @@ class ControllerTest extends SoloCluster {
   }
 
   @Test
+  void noReplicaPassesForServingJustAfterAnAcceptedLoss() {
+    found(3, 12);
+    serveAll(3);
+    world.runFor(SECOND);
+    assertThat(status(0).servedBy(3).size()).isEqualTo(12);
+    clients.keySet().forEach(node -> world.machine(node).crash());
+    log.enterNextEra();
+    world.machine(CONTROLLER).boot().loop().execute(() -> log.propose(new byte[0]));
+
+    world.await(start(FRONT).joined());
+
+    assertThat(status(0).servedBy(1)).isEqualTo(ShardSet.EMPTY);
+  }
+
+  @Test
   void aReadSeesACommandWhoseNewsWasLost() {
     found(6, 12);
     world.fabric().drop(envelope -> envelope.message() instanceof Reply.Update);

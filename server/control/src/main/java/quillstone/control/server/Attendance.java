@@ -28,6 +28,7 @@ public final class Attendance {
   static final class Attendee {
     final Member member;
     final long boot;
+    final long era;
     final LogPosition logEnd;
     final List<String> waits;
     final List<HealthProblem> problems;
@@ -53,6 +54,7 @@ public final class Attendance {
       logEnd = heartbeat.logEnd();
       member = heartbeat.member();
       boot = heartbeat.boot();
+      era = heartbeat.known().era();
       waits = heartbeat.waits();
       problems = heartbeat.problems();
       fitness = requireNonNullElse(heartbeat.fitness(), Fitness.SOUND);

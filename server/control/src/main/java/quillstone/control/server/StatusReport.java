@@ -34,9 +34,11 @@ public final class StatusReport {
   private static final int MAX_OF_A_KIND = 10;
 
   private final Attendance attendance;
+  private final long era;
 
-  public StatusReport(Attendance attendance) {
+  public StatusReport(Attendance attendance, long era) {
     this.attendance = attendance;
+    this.era = era;
   }
 
   public PackedStatus of(
@@ -276,10 +278,16 @@ public final class StatusReport {
     return replicas;
   }
 
-  /** A seat stays serving in the ledger until its node's next process has asked for a new view. */
+  /**
+   * A seat stays serving in the ledger until its node's next process has asked for a new view. A
+   * process from before an accepted loss exits as soon as it hears of that.
+   */
   private boolean serves(Seat seat) {
     Attendee attendee = attendance.of(seat.node());
-    return seat.serving() && attendee != null && attendee.boot == seat.boot();
+    return seat.serving()
+        && attendee != null
+        && attendee.boot == seat.boot()
+        && attendee.era >= era;
   }
 
   private boolean isPresent(Seat seat) {
