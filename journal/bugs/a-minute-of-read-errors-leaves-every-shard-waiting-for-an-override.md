@@ -24,14 +24,17 @@ Once the kept files fill every gap, up to the last report, the copy counts as re
 **Crashes just after the loss.** A node told the controllers of a loss while it was still writing it to its log. After a crash between the two, neither knew that the seat had relied on the copy. Now the log comes first (`ShardReconciler`), so the controllers hear one fsync later.
 `PassingDamageTest.evenIfEachCrashedBeforeItsLogHadTheLoss` shows it. That test expected 40 documents and wrote none, so it could not have passed. It now writes them.
 
-**Still open.** It still takes an override, which loses nothing, if each node has a second fault too: a second start that finds its new log unreadable,
-or a start that is the first to find the loss, and crashes between its `Boot` command and its first frame. `PassingDamageTest.evenIfEachFoundTheLossAtAStartAndCrashedInIt` shows the last.
-A frame needs a boot number, so there the log cannot come first. Going by the log's word that the shard had recovered was rejected: a slightly old disk that follows an empty one says the same.
+**Crashes in the start that finds the loss.** Its `Boot` command tells the controllers, and a frame needs the boot number, so there the log cannot come first. A small file now does (`StartNote`). It is void beside a log that ends elsewhere, and is deleted once the first frame is durable.
+So the next start knows just what the last would have, had it only been paused. Going by the log's word that the shard had recovered was rejected: a slightly old disk that follows an empty one says the same.
+`PassingDamageTest.evenIfEachFoundTheLossAtAStartAndCrashedInIt` was marked `@KnownBug`.
+
+**A second start that cannot read the new log.** That log was all that knew of the first one. Once it has been read whole, the node now goes back to waiting for the first (`Pieces.earlierLog`), and judges that by its own files alone.
+`KeptLogTest.norIfTheNextStartCannotReadTheNewLogEither` failed first. If only an early file of a new log of several is unreadable, its latest knowledge is not read again, and the shard may still wait. That was read, and not tried.
 
 **A test's fake was wrong.** The store in `PassingDamageTest` called a shard undiminished though it had been created empty, which the real one never does. `aCopyThatWasNeverCompleteGainsNothingByComingBackWhole` passed only because a restart forgot everything.
 The fake now follows the real store, and `norDoesOneThatItsStoreCannotKnowToBeOld` asks the same of a store that does vouch for its shards.
 
-**Cost.** Added components in the log, the manifest and the answer to a boot. One more fsync in a move, and one more commit after a recovery. A node with a kept log file compares shards where it would have copied their files.
+**Cost.** Added components in the log, the manifest and the answer to a boot. One more fsync in a start that finds a loss and in a move, and one more commit after a recovery. A node with a kept log file compares shards where it would have copied their files.
 Recovery begins up to 30 s after the errors end, when the files are next tried.
 
 **Tests.** `PassingDamageTest`, `PassingReadErrorTest`, `KeptLogTest`.

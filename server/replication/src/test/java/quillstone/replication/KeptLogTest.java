@@ -69,6 +69,52 @@ class KeptLogTest {
   }
 
   @Test
+  void norIfEachCrashedInTheStartThatCouldNotReadIt() {
+    for (NodeId node : NODES) {
+      long boots = trio.controllers.count(ShardCommand.Boot.class);
+      restartWithUnreadableLogs(node);
+      trio.await("it boots", () -> trio.controllers.count(ShardCommand.Boot.class) > boots);
+      trio.machine(node).crash();
+    }
+    start(A, B, C);
+    assertNoneServes();
+
+    isBadBlock = _ -> false;
+
+    trio.awaitServing(A, B, C);
+    assertThat(trio.get("filing").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void norIfTheNextStartCannotReadTheNewLogEither() {
+    restartWithUnreadableLogs(A, B, C);
+    assertNoneServes();
+    restartWithUnreadableLogs(A, B, C);
+    assertNoneServes();
+
+    isBadBlock = _ -> false;
+
+    trio.awaitServing(A, B, C);
+    assertThat(trio.get("filing").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void butTheNewLogHidesNoGapInTheOldOne() {
+    restartWithUnreadableLogs(A, B, C);
+    assertNoneServes();
+    for (NodeId node : NODES) {
+      Disk.FileInfo kept = keptOn(node).getLast();
+      trio.drive(node).flipBit(kept.name(), kept.bytes() / 2 * Byte.SIZE);
+    }
+    restartWithUnreadableLogs(A, B, C);
+
+    isBadBlock = _ -> false;
+
+    assertNoneServes();
+    assertNoneServes();
+  }
+
+  @Test
   void oneThatMissedWritesWaitsForOneThatHasThem() {
     trio.machine(C).crash();
     trio.mustWrite(Trio.puts("in every shard ", 100));
@@ -276,7 +322,8 @@ class KeptLogTest {
     for (NodeId node : nodes) {
       Disk disk = trio.machine(node).start().disk();
       for (Disk.FileInfo file : trio.world.await(disk.list())) {
-        if (file.name().endsWith(".log")) {
+        if (file.name().endsWith(".log")
+            && keptOn(node).stream().noneMatch(kept -> kept.name().startsWith(file.name()))) {
           byte[] bytes = trio.world.await(disk.read(file.name(), 0, (int) file.bytes()));
           trio.world.await(disk.replace(file.name() + Disk.UNREADABLE, bytes));
           trio.world.await(

@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -28,7 +30,6 @@ import quillstone.model.document.Outcome;
 import quillstone.model.runtime.Disk;
 import quillstone.model.store.ShardStore;
 import quillstone.replication.FakeControllers.Release;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Drive;
 
 /** All three stores give their shards up for read errors, which may then pass. */
@@ -383,10 +384,42 @@ class PassingDamageTest {
     assertAllRecover();
   }
 
-  @Test
-  @KnownBug("a-minute-of-read-errors-leaves-every-shard-waiting-for-an-override")
-  void evenIfEachFoundTheLossAtAStartAndCrashedInIt() {
+  @ParameterizedTest(name = "the errors outlast the next start: {0}")
+  @ValueSource(booleans = {true, false})
+  void evenIfEachFoundTheLossAtAStartAndCrashedInIt(boolean lasting) {
     trio.mustWrite(Trio.puts("d", DOCUMENTS));
+    crashInStartsThatFindTheLoss();
+    if (lasting) {
+      NODES.forEach(this::start);
+      assertNoneServes();
+      damage.values().forEach(Damage::pass);
+    } else {
+      NODES.forEach(node -> damage.put(node, new Damage()));
+      NODES.forEach(this::start);
+    }
+
+    assertAllRecover();
+  }
+
+  @Test
+  void butTheDiskOfSuchAStartIsNotTrustedOnceItIsOld() {
+    crashInStartsThatFindTheLoss();
+    Drive.Snapshot old = trio.drive(A).snapshot();
+    NODES.forEach(this::start);
+    assertNoneServes();
+    damage.values().forEach(Damage::pass);
+    trio.awaitServing(A, B, C);
+    trio.mustWrite(Trio.puts("d", DOCUMENTS));
+
+    NODES.forEach(node -> trio.machine(node).crash());
+    trio.drive(A).restore(old);
+    List.of(B, C).forEach(node -> trio.drive(node).wipe());
+    NODES.forEach(this::start);
+
+    assertNoneServes();
+  }
+
+  private void crashInStartsThatFindTheLoss() {
     NODES.forEach(node -> trio.machine(node).crash());
     for (NodeId node : NODES) {
       damage.get(node).onLoss = _ -> {};
@@ -396,12 +429,6 @@ class PassingDamageTest {
       trio.await("it boots", () -> trio.controllers.count(ShardCommand.Boot.class) > boots);
       trio.machine(node).crash();
     }
-    NODES.forEach(this::start);
-    assertNoneServes();
-
-    damage.values().forEach(Damage::pass);
-
-    assertAllRecover();
   }
 
   @Test

@@ -47,8 +47,11 @@ public record CopyClaims(
    * @param reliedOn those whose seats were not blank until then
    * @param files those that are kept of it
    */
-  public record Unread(
-      ShardSet shards, ShardSet reliedOn, List<String> files, Pieces.Found found) {}
+  public record Unread(ShardSet shards, ShardSet reliedOn, List<String> files, Pieces.Found found) {
+    public Unread about(ShardSet some) {
+      return new Unread(shards.intersect(some), reliedOn, files, found);
+    }
+  }
 
   public CopyClaims {
     doubted = Cursors.NONE.equals(doubted) ? null : doubted;

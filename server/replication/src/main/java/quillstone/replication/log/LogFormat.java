@@ -118,7 +118,7 @@ final class LogFormat {
     return bytes.slice(start + HEADER_BYTES, SEAL.length).equals(ByteBuffer.wrap(SEAL));
   }
 
-  private static int checksum(ByteBuffer bytes) {
+  static int checksum(ByteBuffer bytes) {
     var crc = new CRC32C();
     crc.update(bytes);
     return (int) crc.getValue();

@@ -3,6 +3,7 @@ package quillstone.replication.log;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
@@ -30,6 +31,8 @@ public final class Pieces {
   private Latest latest =
       new Latest(0, LogPosition.START, Cursors.NONE, ShardSet.EMPTY, ShardSet.EMPTY);
 
+  private CopyClaims.@Nullable Unread earlierLog;
+
   Pieces() {}
 
   public Pieces(Found found) {
@@ -43,6 +46,7 @@ public final class Pieces {
     long segment = LogFormat.segmentNumber(file);
     CopyClaims known = frame.knowledge();
     if (known != null && segment >= latest.segment && !frame.position().isBefore(latest.position)) {
+      earlierLog = known.losses().unread();
       Cursors cursors = known.cursors().merged(known.losses().cursors());
       latest =
           new Latest(
@@ -79,6 +83,11 @@ public final class Pieces {
   /** The shards that the whole log remembers as {@linkplain CopyClaims.Lost lost}. */
   public ShardSet lost() {
     return latest.lost;
+  }
+
+  /** The log before this one that it was still waiting to read, if this reading has shown one. */
+  public CopyClaims.@Nullable Unread earlierLog() {
+    return earlierLog;
   }
 
   /** What the whole log vouches for. */

@@ -54,6 +54,7 @@ final class KeptLogs {
   /** What the start and this reading have found of a log that was cut short, if any was. */
   private @Nullable Pieces pieces;
 
+  private List<String> filesOfPieces = List.of();
   private List<String> alarms = List.of();
   private boolean reading;
   private long dueNanos;
@@ -112,6 +113,7 @@ final class KeptLogs {
           files = listed.stream().filter(file -> file.name().endsWith(Disk.UNREADABLE)).toList();
           Unread log = local.lostCopies.unreadLog();
           pieces = log != null && names().containsAll(log.files()) ? new Pieces(log.found()) : null;
+          filesOfPieces = log == null ? List.of() : log.files();
           ShardSet shards = needing.intersect(local.holdings.held());
           read(0, shards, whole -> ended(whole, shards, served));
         });
@@ -205,7 +207,8 @@ final class KeptLogs {
 
     @Override
     protected void found(Frame frame, boolean sealed) {
-      if (pieces != null) {
+      // A later log goes on from where this one was cut short, and so would hide its gaps.
+      if (pieces != null && filesOfPieces.contains(file.name())) {
         pieces.add(file.name(), frame, sealed);
       }
       frame.batches().forEach(batch -> batch.changesOf(shards).forEach(found::add));

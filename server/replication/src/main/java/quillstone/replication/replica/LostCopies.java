@@ -60,6 +60,10 @@ final class LostCopies {
           shards.intersect(unread.shards()).intersect(unread.reliedOn().union(log.lost()));
       note(sound, log.vouched(self));
       restoreCursors(sound);
+      Unread earlier = log.earlierLog();
+      if (earlier != null && shards.containsAll(unread.shards())) {
+        note(earlier.about(unread.shards()));
+      }
     }
   }
 
@@ -70,10 +74,7 @@ final class LostCopies {
         new Lost(
             known.shards().intersect(shards),
             known.cursors().about(shards),
-            log == null || !log.shards().intersects(shards)
-                ? null
-                : new Unread(
-                    log.shards().intersect(shards), log.reliedOn(), log.files(), log.found())));
+            log == null || !log.shards().intersects(shards) ? null : log.about(shards)));
   }
 
   /** The shards that are held again, with all that they had. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.Controllers;
+import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.model.cluster.NodeId;
@@ -26,12 +27,14 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.store.ShardStore;
 import quillstone.replication.ReplicationSettings;
+import quillstone.replication.Retry;
 import quillstone.replication.log.CopyClaims;
 import quillstone.replication.log.Cursors;
 import quillstone.replication.log.Frame;
 import quillstone.replication.log.LogReader;
 import quillstone.replication.log.LogReader.Opened;
 import quillstone.replication.log.Pieces;
+import quillstone.replication.log.StartNote;
 import quillstone.replication.storage.DecidedVersions;
 import quillstone.replication.storage.History;
 import quillstone.replication.storage.Holdings;
@@ -60,11 +63,8 @@ public final class Replica implements Prover {
   /** The shards into which the replay has put changes from before they were rebuilt. */
   private ShardSet revived = ShardSet.EMPTY;
 
-  /** The shards that this start found damaged, and on which their seats relied until then. */
-  private volatile ShardSet lostAtStart = ShardSet.EMPTY;
-
-  /** The shards on which their seats relied until this start. */
-  private volatile ShardSet reliedOn = ShardSet.EMPTY;
+  private StartNote note = StartNote.blank(LogPosition.START);
+  private boolean noteHasFile;
 
   private @Nullable Duties duties;
   private Consumer<ShardSet> servingWatcher = _ -> {};
@@ -204,7 +204,15 @@ public final class Replica implements Prover {
 
   private void boot(Opened log) {
     waitFor(AWAITING_BOOT);
-    attemptBoot(log);
+    Retry.untilAnswered(
+        outside.loop(),
+        "looking for an unfinished start",
+        () -> StartNote.read(outside.disk(), log.end()),
+        earlier -> {
+          noteHasFile = earlier.isPresent();
+          note = earlier.orElse(StartNote.blank(log.end()));
+          attemptBoot(log);
+        });
   }
 
   private void attemptBoot(Opened log) {
@@ -216,11 +224,11 @@ public final class Replica implements Prover {
     loop.when(
         controllers
             .read(ATTEMPT_NANOS)
+            .thenComposeAsync(
+                state -> noteSeats(state.groups(), intact, log).thenApply(_ -> state), loop)
             .thenCompose(
                 state -> {
                   NodeId self = outside.network().self();
-                  reliedOn = reliedOn.union(NodeSeats.reliedOn(state.groups(), self));
-                  lostAtStart = lostAtStart.union(reliedOn.minus(intact));
                   return controllers.submit(
                       new ShardCommand.Boot(
                           self,
@@ -243,6 +251,26 @@ public final class Replica implements Prover {
         _ -> bootLater(log, AWAITING_BOOT));
   }
 
+  /** The start goes on if the note cannot be written, since no answer depends on it. */
+  private CompletableFuture<Void> noteSeats(Groups groups, ShardSet intact, Opened log) {
+    note = note.with(NodeSeats.reliedOn(groups, outside.network().self()), intact);
+    if (note.lost().isEmpty() && log.pieces() == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    noteHasFile = true;
+    return note.write(outside.disk()).exceptionally(_ -> null);
+  }
+
+  /** The note must be gone before any copy changes, which it would go on vouching for. */
+  private void dropNote(Runnable then) {
+    if (noteHasFile) {
+      Retry.untilDone(
+          outside.loop(), "ending the start", () -> StartNote.delete(outside.disk()), then);
+    } else {
+      then.run();
+    }
+  }
+
   private void bootLater(Opened log, String why) {
     waitFor(why);
     outside.loop().schedule(PAUSE_NANOS, () -> attemptBoot(log));
@@ -259,7 +287,7 @@ public final class Replica implements Prover {
     }
     // A copy that comes back whole is as good as one that was never lost, whatever its log's end.
     if (!booted.diskIsOld() && !opened.ofEarlierRelease()) {
-      local.lostCopies.note(lostAtStart, opened.knowledge().vouchedAt(local.self, opened.end()));
+      local.lostCopies.note(note.lost(), opened.knowledge().vouchedAt(local.self, opened.end()));
       local.lostCopies.recall(opened.knowledge().losses());
     }
     Pieces pieces = opened.pieces();
@@ -267,7 +295,10 @@ public final class Replica implements Prover {
       pieces.require(booted.reported());
       local.lostCopies.note(
           new CopyClaims.Unread(
-              local.seating().answerable(), reliedOn, local.keptLogs.names(), pieces.found()));
+              local.seating().answerable(),
+              note.reliedOn(),
+              local.keptLogs.names(),
+              pieces.found()));
     }
     local.lostCopies.forgetAllBut(local.seating().answerable());
     local.lostCopies.restoreCursors(holdings.held());
@@ -280,11 +311,13 @@ public final class Replica implements Prover {
     }
     local.intake.recordRebuilt(
         suspect ? holdings.held() : local.seating().blank().union(revived),
-        () -> {
-          duties = new Duties(local, this::publish);
-          duties.start();
-          started.complete(local);
-        });
+        () -> dropNote(() -> takeUpDuties(local)));
+  }
+
+  private void takeUpDuties(ReplicaContext local) {
+    duties = new Duties(local, this::publish);
+    duties.start();
+    started.complete(local);
   }
 
   private void recall(Opened log, NodeId self) {
