@@ -11,7 +11,10 @@ An earlier try had such a GET make a weaker mark, which was unsafe after a move.
 
 That knowledge ended with its view, so a restart of one of the two brought the mark back. [`DecidedVersions`](../conditional-writes.md#deciding-in-the-background) now keeps it for good, and [in the log](../decisions-outlast-a-restart.md), so both may restart (`ReadMarksTest.norIfBothOthersHave`).
 
-**Still open.** The mark is still made where it cannot be known to be needless: for a version written in the last few seconds before the replica left. `ReadMarksTest.norForAVersionOfTheMomentBeforeItLeft` shows that. So it is if both others have restarted, and one of them on a damaged log.
+The replicas take seconds to learn that, so a version of the moment before one left still made a mark. Its coordinator now [tells them](../acknowledgement-notices.md) within 20 ms (`norForAVersionOfTheMomentBeforeItLeft`, which was marked `@KnownBug`, and `norForARefusalThatRestsOnOne`).
+
+**Still open.** For a version of those last seconds the mark is still made after a second fault: its coordinator died as it answered (`ReadMarksTest.norIfItsCoordinatorDiedAsItAnswered`, marked `@KnownBug`), or both other replicas have restarted. So it is for any version if one of those restarted on a damaged log.
+In the first case the two replicas hold exactly what they would if the write had never reached the third, where the mark is needed. Only a third round before each acknowledgement, or marks that name versions, could tell the two apart.
 
 **Cost.** A byte for each id in a survey's reply, which earlier builds skip. 512 KB on each data node, and two updates for each logged change. None of it was timed.
 

@@ -10,7 +10,9 @@ With room that succeeds, once for each document, and changes neither its source 
 
 If the restart comes while the other replica is away already, the third [has decided](../conditional-writes.md#deciding-in-the-background) all but the last few seconds' versions. If both restart, they [recall that from their logs](../decisions-outlast-a-restart.md).
 
-**Still open** for those, in a shard that has a promise whose write never came, and if both running replicas have restarted since the first left, one of them on a damaged log. Plain documents can have rivals too, so they now fare the same there.
+Later versions, and those written while the first is away, are known to be decided by [their coordinator's word](../acknowledgement-notices.md). One replica that has not restarted is enough.
+
+**Still open** for those later versions if both running replicas have restarted since, or some 250,000 more writes have reached the node. So it is for an id that has a promise whose write never came, and for any version if both restarted and one of them on a damaged log.
 It needs a log record that raises a ballot and has no body: the reserve is kept for deletes and takedowns.
 
 | weighed, and not built | against it |
@@ -18,4 +20,4 @@ It needs a log record that raises a ballot and has no body: the reserve is kept 
 | That record | The store would have to change a row's version without indexing it again, and peers would have to fetch it as a change of its own. |
 | More of the reserve | These stores may already use as much of it as puts under way. A walk over all documents would use up any share. |
 
-**Tests.** `BallotRulesTest.aGetNeedsNoRoomWhileOneReplicaIsDownAndAnotherHasRestarted` and the three after it, of which the last is expected to fail.
+**Tests.** `BallotRulesTest.aGetNeedsNoRoomWhileOneReplicaIsDownAndAnotherHasRestarted` and the five after it, of which the last is expected to fail.

@@ -10,6 +10,8 @@ Fixed. Found by the promise checker at `e0c97ec2`, with `--nodes 4 --lineages --
 
 Shards with no record still hold up every lineage that has ever changed: those that an earlier release dropped, and the earliest once the records have 4,000 names and marks.
 
+**Why a lineage's own receipts wait.** The absent disk has a deleted index of that lineage, which may have the very text, and nobody can ask it. `erased` speaks of the whole lineage. So an older receipt shows null meanwhile, and after a join: the deleted or joining index may have had the id before it had the takedown.
+
 **Cost.** One more component of the catalog, from feature version 5.
 
 **Tests.** `ErasureRulesTest.norDoesOneThatHeldOnlyADeletedIndexOfAnotherLineage`, which was marked `@KnownBug`, and `ErasureAmongIndicesTest`, which also shows that a relative still waits.

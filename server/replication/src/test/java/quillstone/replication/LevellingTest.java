@@ -5,20 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.replication.Trio.A;
 import static quillstone.replication.Trio.B;
 import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.any;
 import static quillstone.replication.Trio.put;
 import static quillstone.replication.Trio.takedown;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quillstone.model.document.Action;
 import quillstone.model.document.Levelling;
 import quillstone.model.document.Outcome;
-import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Request;
 import quillstone.testkit.world.Fabric;
-import quillstone.testkit.world.Fabric.Envelope;
 
 /** A takedown has reached one replica only. */
 class LevellingTest {
@@ -71,9 +69,5 @@ class LevellingTest {
     CompletableFuture<Levelling> result = asking.documents().level(SECONDS.toNanos(10));
     trio.await("the levelling", result::isDone);
     return result.join();
-  }
-
-  private static Predicate<Envelope> any(Class<? extends Request> kind) {
-    return sent -> sent.message() instanceof Protocols.Call call && kind.isInstance(call.request());
   }
 }

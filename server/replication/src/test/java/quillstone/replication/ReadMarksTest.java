@@ -58,7 +58,6 @@ class ReadMarksTest {
   }
 
   @Test
-  @KnownBug("a-get-marks-an-absent-replica-that-missed-no-write")
   void norForAVersionOfTheMomentBeforeItLeft() {
     trio.mustWrite(Trio.put("new", "text"));
     var _ = trio.world.fabric().isolate(C);
@@ -69,7 +68,27 @@ class ReadMarksTest {
   }
 
   @Test
+  void norForARefusalThatRestsOnOne() {
+    trio.mustWrite(Trio.takedown("sealed"), Trio.put("versioned", "text", 7));
+    var _ = trio.world.fabric().isolate(C);
+
+    assertThat(trio.write(Trio.put("sealed", "text"))).isInstanceOf(Outcome.Refused.class);
+    assertThat(trio.write(Trio.put("versioned", "text", 6))).isInstanceOf(Outcome.Refused.class);
+
+    assertThat(trio.groups().getFirst().seats()).allMatch(seat -> seat.mark() == null);
+  }
+
+  @Test
+  @KnownBug("a-get-marks-an-absent-replica-that-missed-no-write")
+  void norIfItsCoordinatorDiedAsItAnswered() {
+    trio.loseAcknowledgementNotices();
+
+    norForAVersionOfTheMomentBeforeItLeft();
+  }
+
+  @Test
   void norIsItMarkedForARefusalThatRestsOnAnOldVersion() {
+    trio.loseAcknowledgementNotices();
     trio.mustWrite(Trio.takedown("sealed"));
     leaveAloneAfter(
         () ->
@@ -95,6 +114,7 @@ class ReadMarksTest {
   }
 
   private void leaveAloneAfter(Runnable whileAway) {
+    trio.loseAcknowledgementNotices();
     trio.mustWrite(Trio.put("old", "text"));
     trio.mustWrite(Trio.puts("later", 200));
     trio.world.runFor(5 * SECONDS);

@@ -48,6 +48,7 @@ class SlowAnswersTest {
 
   @Test
   void butItShowsNoVersionThatItCouldNotStoreOnAMajority() {
+    trio.loseAcknowledgementNotices();
     trio.machine(Trio.C).crash();
     trio.mustWrite(put("d", "x"));
     starveOfBodies();

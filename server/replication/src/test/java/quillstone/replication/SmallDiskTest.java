@@ -89,6 +89,7 @@ class SmallDiskTest {
   @ParameterizedTest(name = "the third is down: {0}")
   @ValueSource(booleans = {false, true})
   void aFullReplicaNeedsNoRoomToConfirmADocumentThatItHas(boolean down) {
+    trio.loseAcknowledgementNotices();
     if (down) {
       trio.machine(C).crash();
     }
@@ -104,6 +105,7 @@ class SmallDiskTest {
 
   @Test
   void aFullReplicaConfirmsNoDocumentThatItLacks() {
+    trio.loseAcknowledgementNotices();
     trio.mustWrite(put("d", "first"));
     trio.drive(C).fillUp(20_000);
     trio.world.runFor(3 * SECONDS);
@@ -117,6 +119,7 @@ class SmallDiskTest {
 
   @Test
   void aDocumentThatAFullReplicaLacksHoldsUpNoOtherOfItsRead() {
+    trio.loseAcknowledgementNotices();
     trio.machine(C).crash();
     trio.mustWrite(put("read", "filing"));
     trio.drive(B).setCapacity(4_000_000);

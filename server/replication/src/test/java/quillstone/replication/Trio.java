@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import quillstone.control.shards.Group;
@@ -33,9 +34,12 @@ import quillstone.model.store.ShardStore;
 import quillstone.replication.FakeControllers.Release;
 import quillstone.replication.coordinator.Coordinator;
 import quillstone.replication.coordinator.MarkReader;
+import quillstone.replication.message.Protocols;
+import quillstone.replication.message.Request;
 import quillstone.replication.replica.Replica;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.Drive;
+import quillstone.testkit.world.Fabric.Envelope;
 import quillstone.testkit.world.Machine;
 import quillstone.testkit.world.World;
 
@@ -146,6 +150,15 @@ final class Trio {
 
   static Write delete(String id) {
     return new Write(Action.DELETE, id, 0, new byte[0]);
+  }
+
+  static Predicate<Envelope> any(Class<? extends Request> kind) {
+    return sent -> sent.message() instanceof Protocols.Call call && kind.isInstance(call.request());
+  }
+
+  /** From now on no replica hears that a write was acknowledged, as if its coordinator had died. */
+  void loseAcknowledgementNotices() {
+    world.fabric().drop(any(Request.Acknowledged.class));
   }
 
   static Write takedown(String id) {

@@ -415,6 +415,7 @@ class BallotRulesTest {
 
   @Test
   void aGetNeedsNoRoomWhileOneReplicaIsDownAndAnotherHasRestarted() {
+    fabric.drop(any(Request.Acknowledged.class));
     script.acknowledge(script.put(7));
     script.restart(B);
     script.healAndRecover();
@@ -439,7 +440,6 @@ class BallotRulesTest {
   }
 
   @Test
-  @KnownBug("a-get-that-must-store-again-fails-on-full-disks")
   void norForAVersionOfTheMomentBeforeTheFirstWentDown() {
     script.acknowledge(script.put());
     script.crash(A);
@@ -449,7 +449,30 @@ class BallotRulesTest {
     assertFoundOnFullDisks();
   }
 
+  @Test
+  void norForOneThatWasWrittenWhileItWasDown() {
+    script.crash(A);
+    script.acknowledge(script.put());
+    script.restart(B);
+    script.await(() -> script.serves(B));
+
+    assertFoundOnFullDisks();
+  }
+
+  @Test
+  @KnownBug("a-get-that-must-store-again-fails-on-full-disks")
+  void norIfBothOthersHaveRestartedSinceThat() {
+    script.crash(A);
+    script.acknowledge(script.put());
+    script.world.runFor(SECONDS);
+    List.of(B, C).forEach(script::restart);
+    script.await(() -> script.serves(B) && script.serves(C));
+
+    assertFoundOnFullDisks();
+  }
+
   private void restartWhileAIsDown(NodeId... nodes) {
+    fabric.drop(any(Request.Acknowledged.class));
     script.acknowledge(script.put());
     script.world.runFor(10 * SECONDS);
     script.crash(A);

@@ -86,6 +86,24 @@ class OverrideRulesTest {
     assertThat(script.get().body()).isEqualTo(sealed.body());
   }
 
+  @Test
+  void aWriteThatWasAcknowledgedBeforeAnOverrideIsSettledAnewBeforeAGetShowsIt() {
+    script.world.runFor(SECONDS);
+    var late = script.fabric.hold(any(Request.Acknowledged.class));
+    Write leftOut = script.put();
+    Runnable returnOfC = overrideWithout(leftOut);
+    script.fabric.drop(any(Request.Fetch.class).and(to(C)));
+    returnOfC.run();
+    script.await(() -> script.serves(C));
+    late.lift();
+    script.world.runFor(SECONDS);
+
+    assertThat(script.get().body()).isEqualTo(leftOut.body());
+    script.crash(C);
+
+    assertThat(script.get().body()).isEqualTo(leftOut.body());
+  }
+
   private void assertRefused(Write write, Outcome.Reason reason) {
     assertThat(script.send(write))
         .isInstanceOfSatisfying(

@@ -63,6 +63,6 @@ final class ClaimReleases {
 
   private void send(Group group, Request.Release release) {
     var scope = new Scope(group.view(), ShardSet.of(release.keys(), Key::shard));
-    exchanges.open(group.members(), scope, () -> release, (_, _) -> {}).close();
+    exchanges.tell(group.members(), scope, release);
   }
 }

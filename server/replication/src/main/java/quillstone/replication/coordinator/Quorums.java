@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import quillstone.control.Controllers;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Version;
 import quillstone.model.runtime.Loop;
@@ -31,6 +32,7 @@ final class Quorums {
   final Marker marker;
   final LinkProbes probes;
   final ClaimReleases releases;
+  final AcknowledgementNotices notices;
 
   private final Map<Intent, Batcher<Operation>> versionRounds = new EnumMap<>(Intent.class);
   private final Map<StoreRound.Kind, Batcher<StoreRound.Item>> stores =
@@ -49,6 +51,12 @@ final class Quorums {
     this.loop = loop;
     this.exchanges = new Exchanges(loop, network, placement, Protocols.TO_COORDINATOR);
     this.releases = new ClaimReleases(loop, placement, exchanges);
+    this.notices =
+        new AcknowledgementNotices(
+            loop,
+            placement,
+            exchanges,
+            () -> controllers.state().featureVersion() >= FeatureVersion.SUCCESSION);
     this.grace = new Grace(loop, settings.graceNanos());
     this.marker = new Marker(loop, controllers, meters);
     this.probes =

@@ -283,7 +283,7 @@ final class StoreRound implements Exchanges.Listener {
         if (lacksConfirmation(item)) {
           item.operation.proposer(quorums).tryAgain();
         } else {
-          item.onSettled.run();
+          finish(item);
         }
       }
     }
@@ -295,6 +295,14 @@ final class StoreRound implements Exchanges.Listener {
     }
     Set<NodeId> doubters = unconfirmedBy.getOrDefault(item.change.version().stamp(), Set.of());
     return stored.size() - doubters.size() < MAJORITY;
+  }
+
+  private void finish(Item item) {
+    // The change of an operation that has ended may never have been sent.
+    if (item.own && !item.operation.isDone()) {
+      quorums.notices.add(item.change, batch.group());
+    }
+    item.onSettled.run();
   }
 
   /** True the first time. The exchange stays open a little, to hear that the third is alive. */

@@ -80,6 +80,7 @@ final class VersionRound {
     boolean ages =
         intent == Intent.READ
             && batch.items().stream().anyMatch(each -> each.documentCall().wantsAge());
+    quorums.notices.sendAheadOf(keys);
     ask(
         new Request.ReadVersions(intent, keys, clock, claims(), ages),
         (from, reply) -> versionsRead(from, (VersionsRead) reply));

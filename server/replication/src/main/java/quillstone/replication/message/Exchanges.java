@@ -71,6 +71,11 @@ public final class Exchanges {
     return exchange;
   }
 
+  /** Sends a request that gets no reply, once. */
+  public void tell(List<NodeId> nodes, Scope scope, Request request) {
+    open(nodes, scope, () -> request, (_, _) -> {}).close();
+  }
+
   public int openCount() {
     return open.size();
   }

@@ -51,6 +51,7 @@ public final class Protocols {
       case Request.ReadVersions _,
           Request.Raise _,
           Request.Release _,
+          Request.Acknowledged _,
           Request.Store _,
           Request.Level _ ->
           ACK;

@@ -91,6 +91,10 @@ public sealed interface Request {
   @Tag(20)
   record Release(List<Key> keys, List<Claim> claims) implements FromCoordinator {}
 
+  /** Names writes that are settled and decided, for {@code AcknowledgedVersions}. No reply. */
+  @Tag(24)
+  record Acknowledged(List<Long> fingerprints) implements FromCoordinator {}
+
   /**
    * Asks a former member which of these renewals it would grant, by the promises that it made.
    *

@@ -28,15 +28,20 @@ import quillstone.replication.message.Reply.Obstacle;
 import quillstone.replication.message.Request;
 import quillstone.replication.message.Request.Claim;
 import quillstone.replication.message.Request.Intent;
+import quillstone.replication.storage.AcknowledgedVersions;
 import quillstone.replication.storage.DecidedVersions;
 import quillstone.replication.storage.History;
 import quillstone.replication.storage.Promises;
 
 /** Answers coordinators and peers. */
 final class Responder {
+  /** By default 2 MB, for some 250,000 writes. */
+  private static final int ACKNOWLEDGED_PER_CLOCK = 4;
+
   private final ReplicaContext local;
   private final Consumer<ShardSet> urgeFollowers;
   private final Clocks clocks;
+  private final AcknowledgedVersions acknowledged;
   private final Promises promises;
   private final Predecessors predecessors;
   private final Exports exports;
@@ -52,6 +57,8 @@ final class Responder {
     this.lookups = new Lookups(local.loop, local.settings.intakeBytes());
     local.meters.gauge("quillstone.replica.lookup.bytes", lookups, Lookups::heldBytes);
     this.clocks = new Clocks(local.settings.clockSlots());
+    this.acknowledged =
+        new AcknowledgedVersions(ACKNOWLEDGED_PER_CLOCK * local.settings.clockSlots());
     this.ports =
         new Ports<>(
             local.network,
@@ -79,6 +86,10 @@ final class Responder {
     }
 
     void start() {
+      if (call.request() instanceof Request.Acknowledged(List<Long> fingerprints)) {
+        fingerprints.forEach(acknowledged::add);
+        return;
+      }
       if (call.request() instanceof Request.Release(List<Key> keys, List<Claim> claims)) {
         // Promises outlast their view, so this holds in any.
         claims.forEach(claim -> promises.release(keys.get(claim.place()), claim));
@@ -105,7 +116,7 @@ final class Responder {
           var _ = clocks.raise(keys, clock);
           reply(new Reply.Done());
         }
-        case Request.Release _, Request.Recall _ -> {}
+        case Request.Release _, Request.Recall _, Request.Acknowledged _ -> {}
         case Request.Store store when store.onlyRemoves() -> remove(store.changes());
         case Request.Store store -> screen(store);
         case Request.Read(List<Key> keys) -> readBodies(keys);
@@ -211,9 +222,17 @@ final class Responder {
 
     private Reply.Standing standingOf(Head head, long askedAt, @Nullable Stamp claimed) {
       Reply.Standing own = promises.standingOf(head, askedAt, claimed);
-      return own != Reply.Standing.CHALLENGED && local.intake.decided().covers(head)
-          ? Reply.Standing.DECIDED
-          : own;
+      return own != Reply.Standing.CHALLENGED && isDecided(head) ? Reply.Standing.DECIDED : own;
+    }
+
+    private boolean isDecided(Head head) {
+      return local.intake.decided().covers(head) || isAcknowledged(head);
+    }
+
+    private boolean isAcknowledged(Head head) {
+      int place = local.placement.indexOf(head.key().shard());
+      return place >= 0
+          && acknowledged.has(head, local.placement.groups().list().get(place).epoch());
     }
 
     private List<Boolean> recalled(List<Head> heads) {
@@ -228,7 +247,10 @@ final class Responder {
       return promises.accept(((Request.Store) call.request()).changes(), call.scope().view());
     }
 
-    /** Which of these versions, just read from the index, both peers have taken from the log. */
+    /**
+     * Which of these versions, just read from the index, both peers have taken from the log, or are
+     * marked for.
+     */
     private List<Boolean> everywhere(List<Head> heads) {
       // The shards have the same members, or the view has ended and the reply will not be sent.
       int place = local.placement.indexOf(shards.next(0));
@@ -238,7 +260,10 @@ final class Responder {
       Group group = local.placement.groups().list().get(place);
       LogPosition reached = local.peerPlaces.reachedByAll(group, shards);
       return heads.stream()
-          .map(head -> !reached.isBefore(local.intake.unchangedSince(head.key())))
+          .map(
+              head ->
+                  !reached.isBefore(local.intake.unchangedSince(head.key()))
+                      || isAcknowledged(head))
           .toList();
     }
 
