@@ -25,8 +25,22 @@ Documents count at their own size, so a recovery that would have fitted only by 
 
 **Still open.** A copy that does fit above the floor, and that its shards have needed for 30 s, still takes the room: they could confirm no takedown without it.
 So does one whose index turns out larger than its documents. It may then be unable to erase until it gets more disk. Its receipts stay open, and health is yellow.
-That breaks the promise of erasure in time, and refusing the room would break the promise that writes go on with one replica down. To keep both, an erasure would have to need less than a copy of its segment, which was not tried.
+That breaks the promise of erasure in time, and refusing the room would break the promise that writes go on with one replica down. To keep both, an erasure would have to need less than a copy of its segment.
 `SmallDiskTest.aRecoveryThatItsShardsNeedLeavesRoomToErase` shows the room being spent, and is marked `@KnownBug`. Its index is a model, so it does not run the erasure.
+
+**A trial of smaller segments.** The recovery could first have the store halve its largest segments, which frees half a segment of that room. But halves repeat each other's dictionaries. We wrote the same 11,300 real documents into a real store, in ever more segments:
+
+| largest segment, MB | all segments, MB | growth by that halving |
+| --- | --- | --- |
+| 33.0 | 66.1 | |
+| 16.7 | 66.3 | 0.2% |
+| 8.9 | 67.2 | 1.4% |
+| 4.9 | 69.2 | 2.9% |
+
+A segment on a full disk is at most a 30th of it. So a disk that its own data has filled has some 30 or more, and all must be halved. At 1.4% that costs 0.4 of a segment to free 0.5. Larger segments grow less, but a disk of 1 TB has 300 of them.
+The node would also rewrite all that it holds while its shards confirm no takedown. So it was not built. It would help where another program has filled the disk.
+
+Not tried: a replica that serves again without the puts, under a mark that it makes against itself. A mark names two holders, and only one is there.
 
 **Tests.** In `SmallDiskTest`, these failed first: `aRecoveryThatCannotFinishWhileAPeerIsAwayKeepsItsRoomForErasure`, which now watches for 300 s instead of 30,
 `aRecoveringReplicaKeepsItsRoomForErasureWhileAPeerRestarts`, `aRestartTakesNothingOfTheRoomForErasureIfThatWouldNotEndTheRecovery`, `anEmptyReplicaCopiesNoFilesIntoItsRoomForErasure`
