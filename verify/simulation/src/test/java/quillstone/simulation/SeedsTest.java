@@ -21,8 +21,13 @@ class SeedsTest {
     "CONDITIONS, 1000"
   })
   void theFirstSeedsKeepEveryPromise(Scale scale, int seeds) throws InterruptedException {
+    requireEveryPromise(scale, 0, seeds);
+  }
+
+  private static void requireEveryPromise(Scale scale, int first, int seeds)
+      throws InterruptedException {
     Campaign.Result result =
-        new Campaign(scale, 0, seeds, 3).run(Runtime.getRuntime().availableProcessors());
+        new Campaign(scale, first, seeds, 3).run(Runtime.getRuntime().availableProcessors());
 
     assertThat(result.failures())
         .extracting(
@@ -31,6 +36,21 @@ class SeedsTest {
                     .formatted(scale, failure.seed(), failure.summary()))
         .isEmpty();
     assertThat(result.seeds()).isEqualTo(seeds);
+  }
+
+  /** A seed's run shifts with the code, so each of their causes has a scripted test as well. */
+  @ParameterizedTest(name = "{0} {1}")
+  @CsvSource({
+    "OVERRIDE, 5009387",
+    "OVERRIDE, 5009467",
+    "COLLECTIONS, 5001671",
+    "COLLECTIONS, 5004314",
+    "COLLECTIONS, 5004605",
+    "COLLECTIONS, 5008391",
+    "COLLECTIONS, 5011082"
+  })
+  void soDoTheSeedsThatOnceFailed(Scale scale, int seed) throws InterruptedException {
+    requireEveryPromise(scale, seed, 1);
   }
 
   @Test

@@ -72,6 +72,10 @@ public final class Register {
     };
   }
 
+  public long term() {
+    return term;
+  }
+
   public int length() {
     return log.size();
   }

@@ -113,7 +113,7 @@ public record Shape(
   }
 
   /** With mixed roles, the first three data nodes are the coordinators and the controllers too. */
-  private static List<Member> members(int dataNodes, boolean mixedRoles) {
+  public static List<Member> members(int dataNodes, boolean mixedRoles) {
     var members = new ArrayList<Member>();
     if (!mixedRoles) {
       members.add(member("k", Role.CONTROLLER));

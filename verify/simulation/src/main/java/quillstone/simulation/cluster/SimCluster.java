@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
@@ -36,6 +37,7 @@ public final class SimCluster {
   private final BruteForce bruteForce = new BruteForce(Mapping.DEFAULT);
   private final Map<NodeId, SimNode> nodes = new LinkedHashMap<>();
   private final List<NodeId> isolated = new ArrayList<>();
+  private final List<BiPredicate<NodeId, NodeId>> severed = new ArrayList<>();
   private final List<NodeId> destroyed = new ArrayList<>();
   private final boolean restoring;
   private Consumer<SimNode> onServing = _ -> {};
@@ -57,11 +59,7 @@ public final class SimCluster {
     this.shape = shape;
     this.oracle = new Oracle(shape.shards());
     this.register =
-        new Register(
-            world,
-            shape.withRole(Role.CONTROLLER).size(),
-            node -> !isolated.contains(node),
-            this::committed);
+        new Register(world, shape.withRole(Role.CONTROLLER).size(), this::canVote, this::committed);
     List<NodeId> dataNodes = shape.withRole(Role.DATA);
     for (Member member : shape.members()) {
       if (dataNodes.indexOf(member.id()) < shape.founders()) {
@@ -208,6 +206,28 @@ public final class SimCluster {
       rule.lift();
       isolated.remove(id);
     };
+  }
+
+  /** Drops all that passes over some links, Raft's messages too, until the returned action runs. */
+  public Runnable sever(BiPredicate<NodeId, NodeId> fromAndTo) {
+    Fabric.Rule rule = world.fabric().drop(sent -> fromAndTo.test(sent.from(), sent.to()));
+    severed.add(fromAndTo);
+    return () -> {
+      rule.lift();
+      severed.remove(fromAndTo);
+    };
+  }
+
+  /** A controller needs links in both directions to enough others for a majority. */
+  private boolean canVote(NodeId node) {
+    List<NodeId> controllers = shape.withRole(Role.CONTROLLER);
+    long reached = controllers.stream().filter(other -> areLinked(node, other)).count();
+    return !isolated.contains(node) && reached > controllers.size() / 2;
+  }
+
+  private boolean areLinked(NodeId one, NodeId other) {
+    return one.equals(other)
+        || severed.stream().noneMatch(cut -> cut.test(one, other) || cut.test(other, one));
   }
 
   /** A start can leave seats so too, but only while the override has brought no majority back. */

@@ -71,12 +71,12 @@ final class Injector {
       case FAILED_SYNC ->
           during(() -> drive.failSyncs(1 + dice.below(3)), () -> drive.failSyncs(0));
       case ISOLATION -> cluster.isolate(node);
-      case ONE_WAY_CUT -> cutOneWay(node)::lift;
+      case ONE_WAY_CUT -> cutOneWay(node);
       case LAG -> fabric.starve(node, Traffic.CHANGES)::lift;
       case OUT_OF_TOUCH ->
           fabric.drop(sent -> sent.to().equals(node) && sent.message() instanceof Reply)::lift;
       case BLACKOUT -> blackout();
-      case PARTITION -> partition()::lift;
+      case PARTITION -> partition();
       case ESTRANGEMENT -> estrange(node)::lift;
       case HOARDING -> fabric.drop(this::wouldCatchUp)::lift;
       case ECHOES -> echoes.begin();
@@ -120,9 +120,13 @@ final class Injector {
     }
   }
 
-  private Fabric.Rule cutOneWay(NodeId node) {
+  private Runnable cutOneWay(NodeId node) {
     NodeId other = dice.among(cluster.shape().members()).id();
-    return dice.oneIn(2) ? fabric.cut(node, other) : fabric.cut(other, node);
+    return dice.oneIn(2) ? cut(node, other) : cut(other, node);
+  }
+
+  private Runnable cut(NodeId sender, NodeId receiver) {
+    return cluster.sever((from, to) -> from.equals(sender) && to.equals(receiver));
   }
 
   private Runnable blackout() {
@@ -133,12 +137,11 @@ final class Injector {
   }
 
   /** Splits the nodes in two. Now and then a node, on side 0, reaches both. */
-  private Fabric.Rule partition() {
+  private Runnable partition() {
     var sides = new LinkedHashMap<NodeId, Integer>();
     cluster.shape().members().forEach(each -> sides.put(each.id(), dice.oneOf(-1, -1, 0, 1, 1)));
     world.trace(() -> "the network splits " + sides);
-    return fabric.drop(
-        sent -> sides.getOrDefault(sent.from(), 0) * sides.getOrDefault(sent.to(), 0) < 0);
+    return cluster.sever((from, to) -> sides.getOrDefault(from, 0) * sides.getOrDefault(to, 0) < 0);
   }
 
   private Fabric.Rule estrange(NodeId node) {

@@ -164,7 +164,7 @@ public final class LineageDriver {
     if (!OPINIONS.contains(entry.name()) || dice.oneIn(2)) {
       judge(
           "DELETE " + entry,
-          service.delete(List.of(entry.id()), /* separate= */ true, terms()),
+          service.delete(List.of(entry.id()), /* separate= */ serial % 2 == 0, terms()),
           done -> {
             if (done) {
               oracle.noteDeleted(entry);
