@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -31,10 +32,14 @@ record Sequences<S>(Supplier<Scenario<S>> scenarios, int length) {
   }
 
   void check(LongStream seeds) {
+    requireNoFailure(seeds, this::failureOf);
+  }
+
+  static void requireNoFailure(LongStream seeds, LongFunction<Optional<String>> failureOf) {
     try (var threads = Executors.newFixedThreadPool(AT_ONCE)) {
       var runs =
           seeds
-              .mapToObj(seed -> CompletableFuture.supplyAsync(() -> failureOf(seed), threads))
+              .mapToObj(seed -> CompletableFuture.supplyAsync(() -> failureOf.apply(seed), threads))
               .toList();
       assertThat(runs.stream().flatMap(run -> run.join().stream())).isEmpty();
     }
