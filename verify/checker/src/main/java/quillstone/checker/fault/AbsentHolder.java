@@ -22,7 +22,8 @@ final class AbsentHolder {
   private final Status status;
   private final String node;
   private final Consumer<Event> history;
-  private final Map<String, Boolean> isOnNodeById = new TreeMap<>();
+  private final Map<String, Integer> shardById = new TreeMap<>();
+  private final Set<Integer> shardsOfNode = new HashSet<>();
 
   /** Puts the documents. The node must still be up. */
   AbsentHolder(
@@ -31,6 +32,7 @@ final class AbsentHolder {
     this.status = status;
     this.node = node;
     this.history = history;
+    note(placement);
     String word = "sealed" + System.currentTimeMillis();
     status.awaitBulk(
         IntStream.range(0, DOCUMENTS)
@@ -43,19 +45,28 @@ final class AbsentHolder {
     Status.awaitEndOf(
         () -> {
           for (JsonNode hit : status.getFromAny(search).at("/hits/hits")) {
-            Set<String> holders = placement.getOrDefault(hit.required("_shard").asInt(), Set.of());
-            isOnNodeById.put(hit.required("_id").asText(), holders.contains(node));
+            shardById.put(hit.required("_id").asText(), hit.required("_shard").asInt());
           }
-          return isOnNodeById.size() < DOCUMENTS
-              ? Optional.of("a search finds only " + isOnNodeById.keySet())
+          return shardById.size() < DOCUMENTS
+              ? Optional.of("a search finds only " + shardById.keySet())
               : Optional.empty();
+        });
+  }
+
+  /** Replicas may go on moving to the node until it is drained. */
+  void note(Map<Integer, Set<String>> placement) {
+    placement.forEach(
+        (shard, holders) -> {
+          if (holders.contains(node)) {
+            shardsOfNode.add(shard);
+          }
         });
   }
 
   /** Returns once the receipts of the node's shards name it, and all others say erased. */
   void takeDown() throws InterruptedException, StuckException {
     status.awaitBulk(
-        isOnNodeById.keySet().stream()
+        shardById.keySet().stream()
             .map("{\"takedown\":{\"_id\":\"%s\"}}\n"::formatted)
             .collect(joining()));
     awaitReceipts(false, "says erased", AbsentHolder::isErased);
@@ -84,8 +95,8 @@ final class AbsentHolder {
       throws InterruptedException, StuckException {
     Status.awaitEndOf(
         () ->
-            isOnNodeById.entrySet().stream()
-                .filter(document -> document.getValue() == onNode)
+            shardById.entrySet().stream()
+                .filter(document -> shardsOfNode.contains(document.getValue()) == onNode)
                 .map(document -> status.getFromAny("/archive/_takedown/" + document.getKey()))
                 .filter(test.negate())
                 .findFirst()

@@ -263,7 +263,9 @@ public final class Nemesis {
       throws IOException, InterruptedException, StuckException {
     if (rack.size() > 1) {
       var receipts = new AbsentHolder(status, node, placement, history);
+      receipts.note(status.placement());
       strikes.kill(List.of(node));
+      receipts.note(status.placement());
       cluster.setDraining(peer, node, true);
       status.awaitReplicas(node, held -> held == 0);
       receipts.takeDown();

@@ -76,12 +76,18 @@ final class LineageCheck {
 
   /** The operator joins by hand only once the alias's own join has been refused for this. */
   private boolean mayTakeDownADocument(LineageStep join) {
+    return all(Kind.CHANGE_ALIAS, 0)
+        .filter(move -> move.status() == 400 && move.answeredAt() < join.sentAt())
+        .anyMatch(this::isExplainedByATakedown);
+  }
+
+  private boolean isExplainedByATakedown(LineageStep refusal) {
     return steps.stream()
         .filter(step -> step.kind() == Kind.TAKEDOWN && step.name() != Name.STRANGER)
-        .filter(down -> down.mayHaveTakenEffect() && down.sentAt() < join.sentAt())
+        .filter(down -> down.mayHaveTakenEffect() && down.sentAt() < refusal.answeredAt())
         .anyMatch(
             down ->
-                possiblyBefore(join, Kind.PUT, down.document())
+                possiblyBefore(refusal, Kind.PUT, down.document())
                     .anyMatch(
                         put ->
                             put.name() != Name.STRANGER

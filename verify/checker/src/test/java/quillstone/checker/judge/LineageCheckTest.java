@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.checker.history.Event;
 import quillstone.checker.history.LineageStep;
 import quillstone.checker.history.LineageStep.Kind;
@@ -46,8 +48,42 @@ class LineageCheckTest {
   void orOnceAJoinIs() {
     add(Kind.PUT, FIRST, 1, 201);
     add(Kind.TAKEDOWN, SECOND, 1, 200);
+    add(Kind.CHANGE_ALIAS, MOVING, 0, 400);
     add(Kind.JOIN, MOVING, 0, 200);
     breaks(TAKEDOWNS_HOLD_IN_THEIR_LINEAGE, Kind.SEARCH, FIRST, 200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FIRST, 201, SECOND, 1, 200, true",
+    "SECOND, 500, MOVING, 1, 500, true",
+    "FIRST, 201, SECOND, 2, 200, false",
+    "FIRST, 201, MOVING, 1, 200, false",
+    "FIRST, 503, SECOND, 1, 200, false",
+    "FIRST, 201, SECOND, 1, 503, false",
+    "STRANGER, 201, SECOND, 1, 200, false",
+    "SECOND, 201, STRANGER, 1, 200, false"
+  })
+  void aJoinIsRefusedOnlyIfOneSideMayHaveTakenDownWhatTheOtherMayHold(
+      Name holder, int putStatus, Name remover, int removed, int removalStatus, boolean explained) {
+    add(Kind.PUT, holder, 1, putStatus);
+    add(Kind.TAKEDOWN, remover, removed, removalStatus);
+    add(Kind.CHANGE_ALIAS, MOVING, 0, 400);
+    add(Kind.JOIN, MOVING, 0, 200);
+
+    assertThat(broken()).isEqualTo(explained ? Set.of() : Set.of(TAKEDOWNS_STAY_IN_THEIR_LINEAGE));
+  }
+
+  @Test
+  void aTakedownExplainsARefusalOnlyIfItWasSentBeforeThatWasAnswered() {
+    add(Kind.PUT, FIRST, 1, 201);
+    steps.add(new LineageStep(Kind.CHANGE_ALIAS, MOVING, 0, 10, 20, 400));
+    steps.add(new LineageStep(Kind.TAKEDOWN, SECOND, 1, 21, 22, 200));
+    steps.add(new LineageStep(Kind.JOIN, MOVING, 0, 30, 31, 200));
+    assertThat(broken()).containsExactly(TAKEDOWNS_STAY_IN_THEIR_LINEAGE);
+
+    steps.add(new LineageStep(Kind.TAKEDOWN, SECOND, 1, 19, 40, 200));
+    assertThat(broken()).isEmpty();
   }
 
   @Test
