@@ -132,7 +132,8 @@ class CallTest {
       var hedges = new CompletableFuture<Long>();
       loop.execute(
           () -> {
-            long earlierNanos = System.nanoTime() - SECONDS.toNanos(1);
+            // A quarter past their usual time.
+            long earlierNanos = System.nanoTime() - Router.MAX_DELAY_NANOS * 5 / 4;
             two.sent(1, earlierNanos);
             read(two, pools);
             two.withdrawn(1, earlierNanos);

@@ -218,6 +218,7 @@ final class Served implements AutoCloseable {
               .mapToLong(now -> Math.max(0, now.getValue() - before.getOrDefault(now.getKey(), 0L)))
               .sum();
       assertThat(reply.status()).as(reply.body()).isEqualTo(400);
+      assertThat(spentNanos).as("processor time, even cold").isLessThan(2 * Yardstick.NANOS);
       if (spentNanos < Yardstick.NANOS || tries == 3) {
         assertThat(spentNanos).as("processor time").isLessThan(Yardstick.NANOS);
         return reply.reason();

@@ -89,6 +89,21 @@ class DisksTest {
   }
 
   @Test
+  void norCanTwoEmptyOnesGoOnWithoutTheOnlyLog() throws IOException {
+    cluster.stop(third);
+    cluster.wipe(third);
+    long revision = cluster.change();
+    List.of(first, second).forEach(cluster::stop);
+    cluster.wipe(second);
+    List.of(second, third).forEach(cluster::start);
+
+    assertThatThrownBy(cluster.front().read(SECONDS.toNanos(3))::join)
+        .hasCauseInstanceOf(TimeoutException.class);
+    cluster.start(first);
+    assertThat(cluster.revisionReadBy(COORDINATOR)).isGreaterThanOrEqualTo(revision);
+  }
+
+  @Test
   void anOldDiskIsExposedByWhatANodeRemembers() throws IOException {
     Path old = backUp(second);
     long revision = commitOnFirstAndSecondOnly();

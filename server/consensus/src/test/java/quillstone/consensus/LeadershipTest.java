@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quillstone.control.Controllers.MarksRead;
 import quillstone.control.log.Standing;
 import quillstone.control.shards.Group;
+import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.freshness.LogPosition;
@@ -44,13 +45,24 @@ class LeadershipTest {
 
   @Test
   void everyNodeReadsWhatWasCommitted() {
-    long revision = cluster.change();
+    Groups before = cluster.front().read(LiveCluster.PATIENCE_NANOS).join().groups();
+    Group group = before.list().getFirst();
+    var end = LogPosition.START;
+    var mark =
+        new Mark(
+            group.shards(), CONTROLLERS.get(0), CONTROLLERS.get(1), end, CONTROLLERS.get(2), end);
+    // A command may be applied twice, so this is one whose second time changes nothing.
+    var command =
+        new ShardCommand.AddMarks(List.of(new ShardCommand.MarkInView(group.view(), mark)));
 
-    List<Long> read = CONTROLLERS.stream().map(cluster::revisionReadBy).toList();
+    Groups committed =
+        cluster.front().submit(command, LiveCluster.PATIENCE_NANOS).join().state().groups();
 
-    // A command that was sent again may take effect twice.
-    long next = cluster.change();
-    assertThat(read).isSorted().allMatch(each -> each >= revision && each < next);
+    assertThat(committed).isNotEqualTo(before);
+    for (NodeId node : CONTROLLERS) {
+      assertThat(cluster.node(node).client.read(LiveCluster.PATIENCE_NANOS).join().groups())
+          .isEqualTo(committed);
+    }
     assertThat(cluster.front().state().members()).hasSize(4);
   }
 

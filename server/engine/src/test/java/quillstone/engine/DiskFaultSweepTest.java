@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +39,7 @@ class DiskFaultSweepTest {
     private final Call first;
     private int ahead;
     private int following;
-    private volatile boolean begun;
+    private final AtomicInteger failed = new AtomicInteger();
 
     Spell(Call first, int nth, int following) {
       this.first = first;
@@ -47,8 +49,8 @@ class DiskFaultSweepTest {
 
     @Override
     public void before(Call call, String file, long from, long to) throws IOException {
-      if (begun ? following-- > 0 : call == first && ahead-- == 0) {
-        begun = true;
+      if (failed.get() > 0 ? following-- > 0 : call == first && ahead-- == 0) {
+        failed.incrementAndGet();
         throw call == Call.OPEN
             ? new FileSystemException(file, null, "Too many open files")
             : new IOException("Input/output error");
@@ -86,7 +88,7 @@ class DiskFaultSweepTest {
               disk.copyAfterPowerCut(cuts.getLast().folder, random);
             }
           });
-      live(node, folder, disk);
+      live(node, folder, disk, () -> 0);
     }
 
     assertThat(cuts).hasSizeGreaterThan(100);
@@ -102,11 +104,11 @@ class DiskFaultSweepTest {
       disk.inject(spell);
       Path folder = Files.createDirectory(root.resolve("index" + nth));
       try (var node = new LoneNode(disk.mount(folder), COLLECTION)) {
-        assertThatCode(() -> live(node, folder, disk))
+        assertThatCode(() -> live(node, folder, disk, spell.failed::get))
             .as("from %s number %d", call, nth)
             .doesNotThrowAnyException();
       }
-      if (!spell.begun) {
+      if (spell.failed.get() == 0) {
         assertThat(nth).as("calls that were failed").isGreaterThanOrEqualTo(3);
         return;
       }
@@ -114,7 +116,8 @@ class DiskFaultSweepTest {
   }
 
   /** Flushes, commits, merges, a start with a replay, and an erasure. */
-  private static void live(LoneNode node, Path folder, FaultyDisk disk) throws IOException {
+  private static void live(LoneNode node, Path folder, FaultyDisk disk, IntSupplier failedCalls)
+      throws IOException {
     var changes = new Changes(2);
     node.create();
     node.write(changes.puts(6, "first"));
@@ -132,13 +135,26 @@ class DiskFaultSweepTest {
     node.erase();
 
     assertThat(DecodedFiles.text(folder)).doesNotContain("xqsecret");
-    // Bodies are read by calls, which the spell may fail like any other.
-    assertThat(LoneNode.describe(LoneNode.untilDone(() -> LoneNode.contentsOf(node.store))))
+    assertThat(LoneNode.describe(contentsOf(node, failedCalls)))
         .isEqualTo(LoneNode.describe(LoneNode.latestOf(node.acknowledged)));
     Path cut = Path.of(folder + "-cut");
     disk.copyAfterPowerCut(cut, new Random(1));
     assertThat(DecodedFiles.text(cut)).doesNotContain("xqsecret");
     assertHasAtLeast(cut, node.acknowledged);
+  }
+
+  /** A read may fail only if the disk fails a call while it runs. */
+  private static List<Change> contentsOf(LoneNode node, IntSupplier failedCalls) {
+    while (true) {
+      int before = failedCalls.getAsInt();
+      try {
+        return LoneNode.contentsOf(node.store);
+      } catch (RuntimeException e) {
+        if (failedCalls.getAsInt() == before) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static void assertHasAtLeast(Path folder, List<Change> changes) throws IOException {

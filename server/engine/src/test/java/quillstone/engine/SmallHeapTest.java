@@ -14,7 +14,6 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.engine.SmallHeapLoad.Shape;
-import quillstone.testkit.HangWatch;
 
 /** Whatever its documents look like, the index keeps within the heap, under a node's options. */
 class SmallHeapTest {
@@ -79,9 +78,7 @@ class SmallHeapTest {
             Boolean.toString(read));
     Process process = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
     try {
-      assertThat(HangWatch.endsWithin(Duration.ofMinutes(5), process.toHandle(), process.onExit()))
-          .as("%s ends", log)
-          .isTrue();
+      assertThat(process.waitFor(Duration.ofMinutes(5))).as("%s ends", log).isTrue();
       assertThat(process.exitValue()).as("%s: %s", log, Files.readString(log)).isZero();
       return null;
     } finally {

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
 import quillstone.index.io.BlockPool;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -30,7 +30,6 @@ import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.store.ShardStore;
 import quillstone.store.StoreSettings;
-import quillstone.testkit.HangWatch;
 import quillstone.testkit.search.BruteForce;
 
 /** An index in a folder, with calls that wait for their results. It uses a {@link ChurningPool}. */
@@ -79,10 +78,7 @@ final class TestIndex implements Closeable {
   }
 
   static <T> T await(CompletableFuture<T> future) {
-    if (!HangWatch.endsWithin(Duration.ofMinutes(2), ProcessHandle.current(), future)) {
-      future.completeExceptionally(new TimeoutException());
-    }
-    return future.join();
+    return future.orTimeout(2, TimeUnit.MINUTES).join();
   }
 
   ShardStore store() {

@@ -99,9 +99,7 @@ class ClusterLimitsTest {
       ObjectNode action = Http.JSON.createObjectNode();
       boolean isPut = i < sources.size();
       ObjectNode target =
-          action
-              .putObject(isPut ? "index" : "takedown")
-              .put("_index", "c" + (isPut ? i % indices : extremes.indexOfTakedown(i, indices)));
+          action.putObject(isPut ? "index" : "takedown").put("_index", "c" + i % indices);
       if (isPut) {
         target.put("_id", "d" + i);
       } else {

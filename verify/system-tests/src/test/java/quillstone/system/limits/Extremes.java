@@ -76,11 +76,6 @@ record Extremes(Set<Limit> limits) {
     return has(Limit.TAKEDOWNS) ? 100_000 : 3;
   }
 
-  /** Puts take the indices in turn, and takedowns a few at a time. */
-  int indexOfTakedown(int number, int indices) {
-    return number / 50 % indices;
-  }
-
   String takedownId(int number) {
     return (number + "-".repeat(512)).substring(0, 512);
   }

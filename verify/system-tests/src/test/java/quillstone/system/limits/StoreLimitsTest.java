@@ -11,7 +11,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.system.harness.Program;
-import quillstone.testkit.HangWatch;
 
 /** One node's stores, in a process with a small heap. */
 class StoreLimitsTest {
@@ -41,8 +40,7 @@ class StoreLimitsTest {
             .redirectOutput(log.toFile())
             .start();
     try {
-      assertThat(HangWatch.endsWithin(Duration.ofMinutes(10), process.toHandle(), process.onExit()))
-          .isTrue();
+      assertThat(process.waitFor(Duration.ofMinutes(10))).isTrue();
       assertThat(process.exitValue()).as(Files.readString(log)).isZero();
     } finally {
       process.destroyForcibly().onExit().join();

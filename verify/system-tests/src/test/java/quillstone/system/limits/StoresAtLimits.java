@@ -147,7 +147,7 @@ final class StoresAtLimits {
 
   private Change takedown(int number) {
     return change(
-        extremes.indexOfTakedown(number, collections.size()),
+        number % collections.size(),
         extremes.takedownId(number),
         true,
         "{\"reason\":\"" + extremes.reason() + "\"}");
