@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static quillstone.checker.history.Promise.ERASURE;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
