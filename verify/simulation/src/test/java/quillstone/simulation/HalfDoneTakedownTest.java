@@ -6,12 +6,15 @@ import static quillstone.simulation.Script.X;
 import static quillstone.simulation.Script.Y;
 import static quillstone.testkit.world.Delay.SECONDS;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.api.document.Receipt;
+import quillstone.control.shards.ShardCommand;
 import quillstone.http.ApiException;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Change;
@@ -55,6 +58,28 @@ class HalfDoneTakedownTest {
     cut.lift();
     assertThat(isServedBy("new")).isTrue();
     assertThat(showsTakedown(ask(request))).isTrue();
+    assertThat(isServedBy("new")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatAnOverrideHasLostInOneMemberIsFinishedAgain(boolean erased) {
+    create("old", "new");
+    List<NodeId> holders = holdersOf("new");
+    NodeId stale = holders.stream().filter(holdersOf("old")::contains).findFirst().orElseThrow();
+    script.world.runFor(SECONDS);
+    script.crash(stale);
+    var receipt = new Receipt(Instant.EPOCH, "Sealed", "", erased ? Instant.EPOCH : null);
+    assertThat(write("old", receipt.takedown(ID))).isInstanceOf(Outcome.Written.class);
+    script.world.runFor(5 * SECONDS);
+    List<NodeId> lost = holders.stream().filter(node -> !node.equals(stale)).toList();
+    lost.forEach(script::crash);
+    lost.forEach(script::restartEmpty);
+    script.restart(stale);
+    var trust = new ShardCommand.Trust(entry("new").shards(), stale, 0, true);
+    script.world.await(script.cluster.node(X).control().submit(trust, SECONDS));
+    script.world.runFor(20 * SECONDS);
+
     assertThat(isServedBy("new")).isFalse();
   }
 
@@ -228,6 +253,14 @@ class HalfDoneTakedownTest {
     for (String name : names) {
       assertThat(write(name, script.put())).isInstanceOf(Outcome.Written.class);
     }
+  }
+
+  private List<NodeId> holdersOf(String name) {
+    return script.cluster.node(Y).control().state().groups().list().stream()
+        .filter(group -> group.shards().contains(entry(name).id()))
+        .findFirst()
+        .orElseThrow()
+        .members();
   }
 
   private Fabric.Rule cutOff(String name) {

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.lucene.util.StringHelper;
 import quillstone.api.document.Receipt;
+import quillstone.control.shards.Group;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.schema.CollectionCatalog;
@@ -18,6 +20,9 @@ import quillstone.model.schema.CollectionEntry;
 /**
  * The takedowns that this coordinator's sweeps have had acknowledged in their whole lineage, as
  * hashes of their ids. One that it forgets is only sent again. Owned by the loop.
+ *
+ * <p>An override may lose a takedown in one member alone, even one whose receipt in another says
+ * erased. So nothing is known of a lineage from before its latest override.
  */
 final class FinishedTakedowns {
   /** 8 MB. */
@@ -26,13 +31,18 @@ final class FinishedTakedowns {
   /** It differs in each process, so that no client can prepare ids that collide. */
   private static final int SEED = ThreadLocalRandom.current().nextInt();
 
-  private static final Known NONE = new Known(List.of(), new long[0]);
+  private static final Known NONE = new Known(List.of(), 0, new long[0]);
 
-  /** Sorted hashes of one shard's ids, which these collections have all taken down. */
-  private record Known(List<Integer> heirs, long[] hashes) {}
+  /** Sorted hashes of one shard's ids, which these collections have all taken down in the epoch. */
+  private record Known(List<Integer> heirs, long epoch, long[] hashes) {}
 
   private final Map<Integer, Known> byShard = new ConcurrentHashMap<>();
+  private final Supplier<List<Group>> groups;
   private int count;
+
+  FinishedTakedowns(Supplier<List<Group>> groups) {
+    this.groups = groups;
+  }
 
   /** Whether the whole lineage is known to have a member's takedown. Any thread may call it. */
   boolean has(Change takedown, CollectionCatalog catalog) {
@@ -41,18 +51,36 @@ final class FinishedTakedowns {
     if (owner == null) {
       return false;
     }
+    Known known = byShard.getOrDefault(shard, NONE);
+    if (known.epoch < epochOf(shard, catalog)) {
+      return false;
+    }
     // A receipt says erased only once every member has it, and a later one gets it as it settles.
     if (!Receipt.isOpen(takedown.version())) {
       return !catalog.unsettled().contains(owner.lineage());
     }
-    Known known = byShard.getOrDefault(shard, NONE);
     return known.heirs.containsAll(heirsOf(shard, catalog))
         && Arrays.binarySearch(known.hashes, hash(takedown.key().id())) >= 0;
   }
 
   /** Begins a walk of the shard. */
   Review review(int shard, CollectionCatalog catalog) {
-    return new Review(shard, heirsOf(shard, catalog));
+    return new Review(shard, heirsOf(shard, catalog), epochOf(shard, catalog));
+  }
+
+  /** The view of the latest override in the shard's lineage, if that has several members, or 0. */
+  private long epochOf(int shard, CollectionCatalog catalog) {
+    CollectionEntry owner = catalog.ownerOf(shard);
+    List<CollectionEntry> heirs = owner == null ? List.of() : catalog.heirsOf(owner.lineage());
+    if (heirs.size() < 2) {
+      return 0;
+    }
+    return groups.get().stream()
+        .filter(group -> group.epoch() > 0)
+        .filter(group -> heirs.stream().anyMatch(heir -> heir.shards().intersects(group.shards())))
+        .mapToLong(Group::epoch)
+        .max()
+        .orElse(0);
   }
 
   private static List<Integer> heirsOf(int shard, CollectionCatalog catalog) {
@@ -76,16 +104,25 @@ final class FinishedTakedowns {
   final class Review {
     private final int shard;
     private final List<Integer> heirs;
+    private final long epoch;
+    private final boolean overridden;
     private final long[] earlier;
     private final LongStream.Builder found = LongStream.builder();
     private int room;
 
-    private Review(int shard, List<Integer> heirs) {
+    private Review(int shard, List<Integer> heirs, long epoch) {
       this.shard = shard;
       this.heirs = heirs;
       Known known = byShard.getOrDefault(shard, NONE);
-      this.earlier = known.heirs.containsAll(heirs) ? known.hashes : NONE.hashes;
+      this.epoch = epoch;
+      this.overridden = known.epoch < epoch;
+      this.earlier = !overridden && known.heirs.containsAll(heirs) ? known.hashes : NONE.hashes;
       this.room = MAX_HASHES - count + known.hashes.length;
+    }
+
+    /** Whether the walk must send the erased ones again too. */
+    boolean isOfAll() {
+      return overridden;
     }
 
     /** Whether the takedown is known to be finished, in which case it stays known. */
@@ -104,10 +141,13 @@ final class FinishedTakedowns {
       }
     }
 
-    void end() {
+    void end(boolean complete) {
+      if (overridden && !complete) {
+        return;
+      }
       long[] hashes = found.build().sorted().toArray();
       count += hashes.length - byShard.getOrDefault(shard, NONE).hashes.length;
-      byShard.put(shard, new Known(heirs, hashes));
+      byShard.put(shard, new Known(heirs, epoch, hashes));
     }
   }
 }

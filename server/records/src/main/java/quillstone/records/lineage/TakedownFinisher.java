@@ -26,7 +26,7 @@ final class TakedownFinisher {
 
   private final Loop loop;
   private final LineageSteward.Means means;
-  private final FinishedTakedowns finished = new FinishedTakedowns();
+  private final FinishedTakedowns finished;
 
   /** Whether a round is due or under way. */
   private boolean watching;
@@ -34,6 +34,7 @@ final class TakedownFinisher {
   TakedownFinisher(Loop loop, LineageSteward.Means means) {
     this.loop = loop;
     this.means = means;
+    finished = new FinishedTakedowns(() -> means.orders().client().state().groups().list());
   }
 
   FinishedTakedowns finished() {

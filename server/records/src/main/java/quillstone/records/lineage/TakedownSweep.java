@@ -15,11 +15,12 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.records.listing.Page;
+import quillstone.records.listing.Selection;
 
 /**
  * One walk of some shards, which sends each takedown again unless it is known to be finished. It
- * lists only those whose receipts do not say erased, so its cost does not grow with the years.
- * Owned by the loop.
+ * lists only those whose receipts do not say erased, so its cost does not grow with the years. Only
+ * the first after an override lists them all. Owned by the loop.
  */
 final class TakedownSweep {
   private static final long WRITE_NANOS = SECONDS.toNanos(2);
@@ -84,7 +85,9 @@ final class TakedownSweep {
   private void list(Key after, FinishedTakedowns.Review review) {
     if (!cancelled) {
       loop.when(
-          means.listings().openTakedowns(after),
+          review.isOfAll()
+              ? means.listings().page(Selection.TAKEDOWNS, after, after.shard() + 1)
+              : means.listings().openTakedowns(after),
           page -> send(after.shard(), page, review),
           _ -> passOver(after.shard()));
     }
@@ -106,7 +109,8 @@ final class TakedownSweep {
     restNanos += REST_PER_PAGE_NANOS + REST_PER_LISTED_NANOS * page.changes().size();
     List<Write> takedowns =
         page.changes().stream()
-            .filter(change -> Receipt.isOpen(change.version()) && !review.keeps(change.key().id()))
+            .filter(change -> review.isOfAll() || Receipt.isOpen(change.version()))
+            .filter(change -> !review.keeps(change.key().id()))
             .map(change -> LineageDocuments.reopened(change.key().id(), change.body()))
             .toList();
     CollectionEntry member = means.catalog().ownerOf(shard);
@@ -138,7 +142,7 @@ final class TakedownSweep {
     }
     Key next = page.next();
     if (next == null) {
-      review.end();
+      review.end(!failed.contains(shard));
       nextShard();
     } else {
       list(next, review);
