@@ -36,7 +36,7 @@ A reused name always brings its lineage along. Letting it take a foreign backup 
 
 - Refusing whenever either side has a takedown is simpler, but would refuse every reindex of an index that has one.
 - The only copy that it exempts is a restore's target. Any other recorded copy is in its source's lineage already, or was made with `lineage=separate`, which is the operator's word that ids may differ.
-- It does not pause writes. A put or takedown that overlaps the joining request may be missed by the check, and the join then takes that document down.
+- It does not pause writes. [A pending join](pending-joins.md) covers the puts that overlap it.
 
 The takedowns of a backup and its list are a further party to a restore's join. The command has their ids looked up before it creates anything, and the cluster does so again as it writes them, for any client. `--copy-of` waives both.
 

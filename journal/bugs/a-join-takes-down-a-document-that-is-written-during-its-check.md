@@ -1,11 +1,11 @@
-# A join takes down a document that is written during its check
+# A join took down a document that was written during its check
 
-**Open. Found by** a developer, a model, by reading. It has no script.
+**Found by** a developer, a model, by reading. It has no script.
 
-**How it shows.** A request implies a join of two lineages. While it runs, a put of an id that the other lineage has taken down is acknowledged. The join then takes that document down. A moment earlier the join would have been refused, and a moment later the put.
+**How it showed.** A request implied a join of two lineages. While it ran, a put of an id that the other lineage had taken down was acknowledged. The join then took that document down. A moment earlier the join would have been refused, and a moment later the put.
 
-**Cause.** `JoinCheck` does not pause writes.
+**Cause.** No other coordinator knew of the check. The gap also went on after the join, until the lineage was settled.
 
-**What would fix it.** A second check only narrows the gap. The catalog needs a pending join, in a new view, under which puts also consult the other lineage's takedowns, and which lapses if its coordinator dies. That has not been tried.
+**Fix and cost.** [Pending joins](../pending-joins.md), for aliases, creations, reindexes and restores.
 
-**Test.** `AliasMoveTakedownsTest.aPutThatOverlapsTheJoinIsRefusedOrKept`, marked `@KnownBug`.
+**Tests.** `AliasMoveTakedownsTest.aPutThatOverlapsTheJoinIsRefusedOrKept` and `aPutBetweenTheJoinAndItsSettlementIsRefusedOrKept`, which fail without `JoinGate`, and `theJoinOfADeadCoordinatorLapsesAndCannotBeMadeLate`.

@@ -8,4 +8,4 @@
 
 **Fix.** Each request has the cluster's and the index's UUID. Two parts that race to create the index now both go on.
 
-**Test.** `RestoreSafetyTest.theRequestsOfARestoreThatWasGivenUpReachNoLaterIndex` and `partsMayStartTogether`. The case watched the restore by `_count`, which is now refused as partial. Its replacement differs only in asking with `allow_partial_search_results=true`.
+**Test.** `RestoreSafetyTest.theRequestsOfARestoreThatWasGivenUpReachNoLaterIndex` and `partsMayStartTogether`. The case watched the restore by `_count`, which is now refused as partial, so it ends with no verdict. Its replacement differs only in asking with `allow_partial_search_results=true`. With that the stalled command exits with 1, and the next restore ends with all 100,000 documents.

@@ -8,6 +8,6 @@
 
 **Elsewhere,** by reading. An index that was created with aliases and opened late got "was created without its aliases", though it had them. And a move that had already joined two lineages could get a 400 or a 503, which say that nothing has changed.
 
-**Fix.** The wait ends in a 503, or in a 500 if the request has made a join. The creation gets a 200 that is not acknowledged. A move that the controllers reject for another reason after its join still gets a 400.
+**Fix.** The wait ends in a 503, or in a 500 if the request has made a join. The creation gets a 200 that is not acknowledged. A move that the controllers reject for another reason after its join gets the 500 too.
 
-**Tests.** `HalfDoneTakedownTest.anAliasThatWaitsInVainForAJoinGets500IfItMadeThatAndElse503`, and `NewIndexTest`.
+**Tests.** `HalfDoneTakedownTest.anAliasThatWaitsInVainForAJoinGets500IfItMadeThatAndElse503`, `AliasMoveTakedownsTest.aMoveThatIsRejectedAfterItsJoinSaysSo`, and `NewIndexTest`.

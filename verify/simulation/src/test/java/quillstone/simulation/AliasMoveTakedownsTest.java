@@ -148,6 +148,24 @@ class AliasMoveTakedownsTest {
     assertThat(move.exceptionNow()).hasMessageContaining("the lineages are joined");
   }
 
+  @Test
+  void twoNamesOfAnEndedLineageJoinTheIndicesThatGetThemInOneRequest() {
+    createBoth();
+    var spec = new CollectionSpec("other", 1, Mapping.DEFAULT);
+    script.world.await(service(Y).create(spec, CollectionAdmin.Purpose.PLAIN, TERMS));
+    script.world.await(service(Y).delete(List.of(entry("old").id()), false, TERMS));
+    List<Alias.Action> actions =
+        List.of(
+            new Alias.Add(entry("new").id(), "current", "", null),
+            new Alias.Add(entry("other").id(), "old", "", null));
+    script.world.await(service(Y).changeAliases(actions, false, TERMS));
+    script.world.runFor(SECONDS);
+    assertThat(write("new", script.put())).isInstanceOf(Outcome.Written.class);
+    assertThat(write("other", script.takedown())).isInstanceOf(Outcome.Written.class);
+
+    assertThat(isLiveIn("new")).isFalse();
+  }
+
   private Fabric.Rule drop(String command) {
     return script.fabric.drop(sent -> MessageKind.payload(sent).toString().contains(command));
   }

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.api.document.Receipt;
 import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardOutcome;
 import quillstone.http.ApiException;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Change;
@@ -65,6 +66,7 @@ class HalfDoneTakedownTest {
   @ValueSource(booleans = {false, true})
   void oneThatAnOverrideHasLostInOneMemberIsFinishedAgain(boolean erased) {
     create("old", "new");
+    script.world.runFor(60 * SECONDS); // Until no replica is left to move.
     List<NodeId> holders = holdersOf("new");
     NodeId stale = holders.stream().filter(holdersOf("old")::contains).findFirst().orElseThrow();
     script.world.runFor(SECONDS);
@@ -74,10 +76,12 @@ class HalfDoneTakedownTest {
     script.world.runFor(5 * SECONDS);
     List<NodeId> lost = holders.stream().filter(node -> !node.equals(stale)).toList();
     lost.forEach(script::crash);
-    lost.forEach(script::restartEmpty);
-    script.restart(stale);
+    lost.forEach(node -> script.drive(node).wipe());
+    holders.forEach(script.cluster::start);
+    script.world.runFor(3 * SECONDS);
     var trust = new ShardCommand.Trust(entry("new").shards(), stale, 0, true);
-    script.world.await(script.cluster.node(X).control().submit(trust, SECONDS));
+    var trusted = script.world.await(script.cluster.node(X).control().submit(trust, SECONDS));
+    assertThat(trusted.outcome()).isEqualTo(new ShardOutcome.Changed(entry("new").shards()));
     script.world.runFor(20 * SECONDS);
 
     assertThat(isServedBy("new")).isFalse();

@@ -2,6 +2,7 @@ package quillstone.control.state;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
+import quillstone.model.schema.EndedLineage;
 
 /**
  * What some actions would make of the aliases, and which of those they would move to other
@@ -58,6 +60,22 @@ public final class AliasChange {
 
   public List<Move> moves() {
     return names.stream().map(this::moveOf).flatMap(Optional::stream).toList();
+  }
+
+  /**
+   * The lineages that would continue the same ended one, each under another of its free names. Had
+   * a takedown kept it, each of those names would be a plain move.
+   */
+  public List<List<Integer>> jointHeirs() {
+    var free = new TreeSet<>(names);
+    free.removeIf(name -> !lineagesSoFar(name).isEmpty() || lineagesOf(holders(name)).size() != 1);
+    var all = new ArrayList<List<Integer>>();
+    for (EndedLineage ended : before.ended().reversed()) {
+      List<String> taken = ended.names().stream().filter(free::contains).toList();
+      taken.forEach(free::remove);
+      all.add(lineagesOf(taken.stream().flatMap(name -> holders(name).stream()).toList()));
+    }
+    return all.stream().filter(heirs -> heirs.size() > 1).toList();
   }
 
   /** The aliases, and collections' own names, that the actions touch. */

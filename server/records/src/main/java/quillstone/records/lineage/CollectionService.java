@@ -286,23 +286,21 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     /** Joins nothing unless the whole change can be made. */
     CompletableFuture<?> prepare(List<Alias.Action> actions, boolean separate) {
       CollectionCatalog catalog = catalog();
-      List<AliasChange.Move> moves = new AliasChange(catalog, actions, Long.MAX_VALUE).moves();
+      var change = new AliasChange(catalog, actions, Long.MAX_VALUE);
+      List<AliasChange.Move> moves = change.moves();
       CompletableFuture<?> steps = completedFuture(moves);
       var unions = new ArrayList<Set<Integer>>();
       for (AliasChange.Move move : separate ? List.<AliasChange.Move>of() : moves) {
         if (move.plain()) {
-          var union = new TreeSet<>(List.of(move.from().getFirst(), move.to().getFirst()));
-          unions.stream()
-              .filter(other -> !Collections.disjoint(other, union))
-              .toList()
-              .forEach(union::addAll);
-          unions.removeIf(union::containsAll);
-          unions.add(union);
+          unite(unions, List.of(move.from().getFirst(), move.to().getFirst()));
         } else {
           List<CollectionEntry> left = membersOf(catalog, move.from());
           steps =
               steps.thenCompose(_ -> requireNoTakedown(left, member -> refusalOf(move, member)));
         }
+      }
+      if (!separate) {
+        change.jointHeirs().forEach(heirs -> unite(unions, heirs));
       }
       if (unions.isEmpty()) {
         return steps;
@@ -314,7 +312,17 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
           .thenCompose(_ -> awaitSettled(all));
     }
 
-    /** Checks the unions from this place on, and only then joins each of them all. */
+    /** Adds the lineages as one union, which takes in those that it overlaps. */
+    private static void unite(List<Set<Integer>> unions, List<Integer> lineages) {
+      var union = new TreeSet<>(lineages);
+      unions.stream()
+          .filter(other -> !Collections.disjoint(other, lineages))
+          .forEach(union::addAll);
+      unions.removeIf(union::containsAll);
+      unions.add(union);
+    }
+
+    /** Checks the unions from this place on, and only then joins them all. */
     private CompletableFuture<Void> checkAndJoin(
         CollectionCatalog catalog, List<Set<Integer>> unions, int place) {
       if (place < unions.size()) {
