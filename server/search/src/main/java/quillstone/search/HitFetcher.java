@@ -1,6 +1,7 @@
 package quillstone.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -76,7 +77,8 @@ final class HitFetcher {
     Highlighter wanted =
         fetch.highlights().isEmpty()
             ? null
-            : new Highlighter(mapping, query, fetch.highlights(), account);
+            : new Highlighter(
+                mapping, requireNonNullElse(fetch.marked(), query), fetch.highlights(), account);
     highlighter = wanted == null || wanted.marksNothing() ? null : wanted;
   }
 

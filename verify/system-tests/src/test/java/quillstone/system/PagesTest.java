@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,43 @@ class PagesTest {
             .as(sort)
             .hasSize(3 * IDS.size())
             .isEqualTo(whole);
+      }
+    }
+  }
+
+  static Stream<Kind> distinctValues() {
+    return Stream.concat(
+        KINDS.stream(),
+        Stream.of(
+            new Kind(
+                "date",
+                "",
+                "'1970-01-01T00:00:01Z' '1970-01-01T00:00:02.020Z' '1969-12-31T23:59:58Z' 7 '2001-01-01'"),
+            new Kind(
+                "date_nanos",
+                "",
+                "'1970-01-01T00:00:00.000002020Z' '1970-01-01T00:00:00.000000007Z' '2001-01-01'"),
+            new Kind(
+                "date",
+                "yyyyMMdd||strict_date_time",
+                "'1970-01-01T05:36:40.103Z' '1970-01-01T00:00:00.007Z' '20010101'")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("distinctValues")
+  void distinctValuesNeedNoIdToPageBy(Kind kind) {
+    String index = "distinct-" + distinctValues().toList().indexOf(kind);
+    create(index, "'f': " + kind.definition());
+    fill(
+        index,
+        IntStream.range(0, kind.values().size()).mapToObj(Integer::toString).toList(),
+        id -> "{'f': " + kind.values().get(Integer.parseInt(id)) + "}");
+    for (var client : CLIENTS) {
+      for (String sort : List.of("'sort': {'f': 'asc'}", "'sort': {'f': 'desc'}")) {
+        assertThat(walk(index, "'size': 1, " + sort, null, client))
+            .as(sort)
+            .hasSameSizeAs(kind.values())
+            .isEqualTo(namesIn(search(index, sort)));
       }
     }
   }

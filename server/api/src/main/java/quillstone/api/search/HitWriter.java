@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.WriteResult;
@@ -14,12 +15,13 @@ import quillstone.model.search.Hit;
 /**
  * Writes the hits of a page, or the inner hits of one group.
  *
+ * @param fieldsIn finds their {@code fields} in the request, as a hit's own index reads that
  * @param suffixes what ends the {@code sort} of the hit at each place
  */
 record HitWriter(
     SearchPlan plan,
     Sorting sorting,
-    @Nullable HitFields fields,
+    Function<SearchRequest, @Nullable HitFields> fieldsIn,
     boolean showsVersions,
     IntFunction<String> suffixes) {
   // Encoded once, since they are written for every hit.
@@ -74,6 +76,7 @@ record HitWriter(
     }
     json.writeFieldName(SCORE);
     writeScore(json, hit.score());
+    HitFields fields = fieldsIn.apply(plan.requestOf(hit.shard()));
     if (fields != null) {
       fields.write(json, hit.source());
     } else if (hit.source().length > 0) {

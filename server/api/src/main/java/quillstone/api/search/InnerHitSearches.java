@@ -3,6 +3,7 @@ package quillstone.api.search;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import quillstone.api.index.Indices;
 import quillstone.model.search.Answer;
@@ -74,12 +75,15 @@ final class InnerHitSearches implements Searches {
     List<Value> groups =
         found.ranked().hits().stream().skip(plan.request().from()).map(Collapse::groupOf).toList();
     var answers = new ArrayList<CompletableFuture<Answer>>();
-    for (InnerHits inner : grouping.innerHits()) {
-      Search search = inner.search(outer, grouping, groups);
+    SearchRequest request = plan.request();
+    for (int i = 0; i < grouping.innerHits().size(); i++) {
+      int place = i;
+      Function<SearchRequest, Search> inner = own -> own.innerHits(place).search(own, groups);
+      Search search = inner.apply(request);
       answers.add(
           plan.searches() instanceof JoinedSearches several
               ? several
-                  .changed(own -> inner.search(own, grouping, groups))
+                  .running(index -> inner.apply(request.parts().get(index)))
                   .search(search, freshStatistics, deadlineNanos)
               : plan.searches()
                   .search(

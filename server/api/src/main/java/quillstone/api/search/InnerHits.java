@@ -1,9 +1,12 @@
 package quillstone.api.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
@@ -66,31 +69,41 @@ record InnerHits(
   }
 
   /** The search that finds them for these groups of the outer search, and counts each group. */
-  Search search(Search outer, Grouping grouping, List<Value> groups) {
+  Search search(SearchRequest request, List<Value> groups) {
+    Search outer = request.search();
+    Grouping grouping = requireNonNull(request.grouping());
+    List<Query> members = List.of(grouping.members(groups));
+    UnaryOperator<Query> inGroups =
+        query -> new Query.Bool(List.of(query), List.of(), members, List.of(), 0);
     String field = grouping.field().name();
     Query filter = outer.postFilter();
     Facet sizes = new Facet.ByValue(field);
     return new Search(
-            new Query.Bool(
-                List.of(outer.query()), List.of(), List.of(grouping.members(groups)), List.of(), 0),
+            inGroups.apply(outer.query()),
             size == 0 ? 0 : groups.size() * (from + size),
             sorting.indexedKeys(),
             null,
             Long.MAX_VALUE,
             List.of(filter == null ? sizes : new Facet.Filtered(filter, sizes)),
-            fetch)
+            fetch.marking(
+                request.unfiltered() == null ? null : inGroups.apply(request.unfiltered())))
         .refinedBy(new Refinement(filter, new Collapse(field, from + size), outer.rescoring()));
   }
 
-  /** What writes the field of each group, from all that its search found. */
+  /**
+   * What writes the field of each group, from all that its search found.
+   *
+   * @param place its own among the request's inner hits
+   */
   Function<Value, Response.JsonWriter> byGroup(
-      SearchPlan plan, Finding.Ranked found, boolean complete) {
+      SearchPlan plan, int place, Finding.Ranked found, boolean complete) {
     Map<Value, List<Hit>> hits =
         found.hits().stream().collect(Collectors.groupingBy(Collapse::groupOf));
     FacetCounts sizes = found.facets().getFirst();
     Map<Value, Long> totals = sizes.toMap();
     totals.put(new Value.Missing(), found.total() - Arrays.stream(sizes.counts()).sum());
-    var writer = new HitWriter(plan, sorting, fields, showsVersions, _ -> "");
+    var writer =
+        new HitWriter(plan, sorting, own -> own.innerHits(place).fields, showsVersions, _ -> "");
     return group ->
         json -> {
           json.writeObjectFieldStart(name);

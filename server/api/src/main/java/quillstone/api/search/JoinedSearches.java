@@ -2,7 +2,8 @@ package quillstone.api.search;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import quillstone.api.index.Index;
 import quillstone.api.index.Indices;
 import quillstone.model.cluster.ShardSet;
@@ -23,10 +24,13 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
   /** The request as one index's mapping reads it. */
   record Part(Index index, Search search) {}
 
-  /** The same indices, each with another search that is made of its own. */
-  JoinedSearches changed(UnaryOperator<Search> change) {
+  /** The same indices, each with the search at its place. */
+  JoinedSearches running(IntFunction<Search> searches) {
     return new JoinedSearches(
-        parts.stream().map(part -> new Part(part.index, change.apply(part.search))).toList(), gate);
+        IntStream.range(0, parts.size())
+            .mapToObj(i -> new Part(parts.get(i).index, searches.apply(i)))
+            .toList(),
+        gate);
   }
 
   @Override

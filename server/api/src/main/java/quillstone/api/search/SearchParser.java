@@ -121,15 +121,18 @@ record SearchParser(
       fields = fields == null ? null : fields.with(mapping, grouping.field());
     }
     boolean isWalk = scroll != null || pit != null;
+    Query asked = query(parser, url, body);
+    Query unfiltered = filter.isEmpty() ? null : asked;
     var search =
         new Search(
-                limited(query(parser, url, body)),
+                limited(asked),
                 size == 0 ? 0 : from + size,
                 sorting.indexedKeys(),
                 sorting.after(),
                 Math.max(0, countUpTo),
                 aggregations.facets(),
                 fetch(mapping, parser, fields == null ? source : fields.fetched(), body)
+                    .marking(unfiltered)
                     .withRevisions(url.flag(SEQ_NO, body.flag(SEQ_NO, false))))
             .shownFrom(from)
             .refinedBy(refinement(parser, body, grouping))
@@ -154,7 +157,9 @@ record SearchParser(
         fields,
         scroll,
         pit,
-        grouping);
+        grouping,
+        unfiltered,
+        List.of());
   }
 
   /**

@@ -70,6 +70,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
           "[search_after] by [_score] needs a single index, whose scores it keeps steady");
     }
     var parts = new ArrayList<JoinedSearches.Part>();
+    var requests = new ArrayList<SearchRequest>();
     long bytes = 0;
     for (Index index : indices) {
       SearchRequest own =
@@ -82,6 +83,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
                   likenesses.apply(index),
                   clockMillis));
       requireComparable(whole, all, own, index);
+      requests.add(own);
       Search search = SharedIds.resume(own.search(), index.name(), own.sorting().placeCursor());
       parts.add(new JoinedSearches.Part(index, search.shownFrom(0)));
       bytes += SearchWeight.of(own.search());
@@ -89,7 +91,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
         throw ApiException.badRequest("the query is too large for so many indices: name fewer");
       }
     }
-    return new SearchPlan(indices, whole, new JoinedSearches(parts, gate));
+    return new SearchPlan(indices, whole.joining(requests), new JoinedSearches(parts, gate));
   }
 
   int shardCount() {
@@ -102,23 +104,40 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
 
   /** The name of the index that has a shard of the answer. */
   String nameOf(int shard) {
+    return indices.get(placeOf(shard)).name();
+  }
+
+  /** The request as that index reads it. */
+  SearchRequest requestOf(int shard) {
+    return request.parts().isEmpty() ? request : request.parts().get(placeOf(shard));
+  }
+
+  private int placeOf(int shard) {
     int place = 0;
     for (int left = shard;
         place < indices.size() - 1 && left >= indices.get(place).spec().shardCount();
         place++) {
       left -= indices.get(place).spec().shardCount();
     }
-    return indices.get(place).name();
+    return place;
+  }
+
+  private static void requireComparable(Sorting whole, Sorting own, Index index) {
+    if (!IntStream.range(0, whole.keys().size())
+        .allMatch(i -> whole.keys().get(i).comparesWith(own.keys().get(i)))) {
+      throw ApiException.badRequest(
+          "[%s] lacks a field of the [sort], or has it with another type than the other indices"
+              .formatted(index.name()));
+    }
   }
 
   private static void requireComparable(
       SearchRequest whole, Mapping all, SearchRequest own, Index index) {
-    List<SortedField> keys = whole.sorting().keys();
-    if (!IntStream.range(0, keys.size())
-        .allMatch(i -> keys.get(i).comparesWith(own.sorting().keys().get(i)))) {
-      throw ApiException.badRequest(
-          "[%s] lacks a field of the [sort], or has it with another type than the other indices"
-              .formatted(index.name()));
+    requireComparable(whole.sorting(), own.sorting(), index);
+    if (own.grouping() instanceof Grouping(_, List<InnerHits> inner)) {
+      for (int i = 0; i < inner.size(); i++) {
+        requireComparable(whole.innerHits(i).sorting(), inner.get(i).sorting(), index);
+      }
     }
     var compared = new ArrayList<>(own.aggregations().fields());
     if (own.search().collapse() instanceof Collapse(String field, _)) {

@@ -1,15 +1,22 @@
 package quillstone.api.search;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.aggregation.SearchAggregations;
 import quillstone.http.ApiException;
 import quillstone.model.search.Answer;
+import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 
 /**
  * A parsed search: what the shards are asked, and how the answer is shown.
  *
  * @param scroll the id that this page of a scroll was asked for with
+ * @param unfiltered the client's own query, if an alias's filter has been added to the search's
+ * @param parts if it names several indices, the request as each of them reads it. Its own queries
+ *     and fields are then of no index: they only say how the answers are joined.
  */
 record SearchRequest(
     Search search,
@@ -23,7 +30,9 @@ record SearchRequest(
     @Nullable HitFields fields,
     @Nullable ScrollId scroll,
     @Nullable PitId pit,
-    @Nullable Grouping grouping) {
+    @Nullable Grouping grouping,
+    @Nullable Query unfiltered,
+    List<SearchRequest> parts) {
 
   /** One with no sort, aggregations or pages. */
   static SearchRequest plain(
@@ -40,7 +49,31 @@ record SearchRequest(
         null,
         null,
         null,
-        null);
+        null,
+        null,
+        List.of());
+  }
+
+  SearchRequest joining(List<SearchRequest> byIndex) {
+    return new SearchRequest(
+        search,
+        from,
+        showTotal,
+        showsVersions,
+        sorting,
+        aggregations,
+        policy,
+        refusalIfNoMatch,
+        fields,
+        scroll,
+        pit,
+        grouping,
+        unfiltered,
+        byIndex);
+  }
+
+  InnerHits innerHits(int place) {
+    return requireNonNull(grouping).innerHits().get(place);
   }
 
   /** Whether it shows that its client means to page. */

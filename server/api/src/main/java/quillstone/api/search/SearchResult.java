@@ -76,7 +76,7 @@ record SearchResult(
   /** Gives what ends the {@code sort} of the hit at each place. */
   private IntFunction<String> suffixes(String cursor, boolean throughClient) {
     String mark = found.coverage().partial() ? Sorting.PARTIAL : "";
-    if (!request.isWalk()) {
+    if (request.sorting().keys().isEmpty()) {
       String same = mark + cursor;
       return _ -> same;
     }
@@ -84,7 +84,8 @@ record SearchResult(
     var exact = request.sorting().exactTexts(throughClient);
     return place -> {
       Hit hit = hits.get(place);
-      boolean tied = place + 1 < hits.size() && SharedIds.tie(hit, hits.get(place + 1));
+      boolean tied =
+          request.isWalk() && place + 1 < hits.size() && SharedIds.tie(hit, hits.get(place + 1));
       var own =
           new PlaceCursor(tied ? plan.nameOf(hit.shard()) : "", exact.apply(hit.sortValues()));
       return mark + own.text() + cursor;
@@ -136,7 +137,7 @@ record SearchResult(
     if (request.showTotal()) {
       HitWriter.writeTotal(json, total(), isTotalExact());
     }
-    new HitWriter(plan, request.sorting(), request.fields(), request.showsVersions(), suffixes)
+    new HitWriter(plan, request.sorting(), SearchRequest::fields, request.showsVersions(), suffixes)
         .writeAll(json, best(), request.from(), groupWriter());
     json.writeEndObject();
     if (aggregations != null) {
@@ -179,11 +180,13 @@ record SearchResult(
     var inner = new ArrayList<Function<Value, Response.JsonWriter>>();
     for (Finding.Ranked each : InnerHitSearches.findingsOf(plan)) {
       inner.add(
-          grouping.innerHits().get(inner.size()).byGroup(plan, each, !found.coverage().partial()));
+          request
+              .innerHits(inner.size())
+              .byGroup(plan, inner.size(), each, !found.coverage().partial()));
     }
     return (json, hit) -> {
       Value group = Collapse.groupOf(hit);
-      if (request.fields() == null) {
+      if (plan.requestOf(hit.shard()).fields() == null) {
         grouping.writeValue(json, group);
       }
       if (!inner.isEmpty()) {

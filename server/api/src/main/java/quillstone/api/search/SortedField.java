@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.apache.lucene.util.NumericUtils;
 import quillstone.api.query.DateMath;
 import quillstone.model.schema.DateFormat;
@@ -31,7 +32,8 @@ record SortedField(Field field, boolean descending, Mapping.Type ifUnmapped, boo
   /** JavaScript rounds a whole number that is larger. */
   private static final long MAX_SAFE = 1L << 53;
 
-  private static final long SOME_MILLIS = 1_600_000_000_000L;
+  /** Four digits are a year. */
+  private static final Pattern SHOWN_DATE = Pattern.compile("0|-?\\d{5,}");
 
   /** The score, or one of the names of the id. */
   static SortedField builtIn(String name, boolean descending) {
@@ -72,10 +74,6 @@ record SortedField(Field field, boolean descending, Mapping.Type ifUnmapped, boo
    * @param throughClient whether it may then have been rounded to a double, or made a string
    */
   Function<Value, String> exactTexts(boolean throughClient) {
-    boolean digitsMislead =
-        throughClient
-            && field.type().isDate()
-            && dateOf(Long.toString(SOME_MILLIS), SOME_MILLIS) != SOME_MILLIS;
     return value ->
         switch (value) {
           case Value.Text(String text) when wasMissing(text) -> text;
@@ -84,7 +82,9 @@ record SortedField(Field field, boolean descending, Mapping.Type ifUnmapped, boo
             yield wasMissing(real) ? Double.toString(real) : "";
           }
           case Value.Numeric(long number) when throughClient && number != lastOf(field.type()) ->
-              digitsMislead || number > MAX_SAFE || number < -MAX_SAFE ? Long.toString(number) : "";
+              number > MAX_SAFE || number < -MAX_SAFE || digitsMislead(number)
+                  ? Long.toString(number)
+                  : "";
           default -> "";
         };
   }
@@ -135,9 +135,18 @@ record SortedField(Field field, boolean descending, Mapping.Type ifUnmapped, boo
         : ifUnmapped == Mapping.Type.LONG && text.equals(Long.toString(lastOf(Mapping.Type.LONG)));
   }
 
+  /** Whether a date's number, as a string, would be refused or taken for another date. */
+  private boolean digitsMislead(long number) {
+    try {
+      return field.type().isDate() && dateOf(Long.toString(number), /* nowMillis= */ 0) != number;
+    } catch (InvalidValueException _) {
+      return true;
+    }
+  }
+
   /** Some clients send each number of a hit's {@code sort} back as a string. */
   private long dateOf(String text, long nowMillis) {
-    boolean mayBeShown = text.matches("0|-?\\d{5,}");
+    boolean mayBeShown = SHOWN_DATE.matcher(text).matches();
     if (mayBeShown && (field.format().isEmpty() || numberOf(text) == lastOf(field.type()))) {
       return numberOf(text);
     }

@@ -14,6 +14,8 @@ import quillstone.model.wire.Added;
  *     instead. Unless it is below the search's limit, all get it.
  * @param alsoIds these hits get the text wherever they stand
  * @param revisions whether the text comes with its {@code _seq_no} and {@code _primary_term}
+ * @param marked stands in for the search's query in snippets, if that has words of an alias's
+ *     filter
  */
 public record Fetch(
     boolean source,
@@ -22,10 +24,11 @@ public record Fetch(
     List<Highlight> highlights,
     int firstHits,
     List<String> alsoIds,
-    @Added(1) boolean revisions) {
+    @Added(1) boolean revisions,
+    @Added(2) @Nullable Query marked) {
   public static final Fetch NOTHING = new Fetch(false, List.of(), List.of(), List.of());
   private static final Fetch NO_TEXT_YET =
-      new Fetch(false, List.of(), List.of(), List.of(), 0, List.of(), false);
+      new Fetch(false, List.of(), List.of(), List.of(), 0, List.of(), false, null);
   public static final Fetch SOURCE = new Fetch(true, List.of(), List.of(), List.of());
 
   /**
@@ -82,28 +85,42 @@ public record Fetch(
   /** The text of all hits. */
   public Fetch(
       boolean source, List<String> includes, List<String> excludes, List<Highlight> highlights) {
-    this(source, includes, excludes, highlights, Integer.MAX_VALUE, List.of(), false);
+    this(source, includes, excludes, highlights, Integer.MAX_VALUE, List.of(), false, null);
   }
 
   public Fetch ofFirst(int hits) {
     return hits == 0 && alsoIds.isEmpty()
         ? NO_TEXT_YET
-        : new Fetch(source, includes, excludes, highlights, hits, alsoIds, revisions);
+        : new Fetch(source, includes, excludes, highlights, hits, alsoIds, revisions, marked);
   }
 
   public Fetch alsoOf(List<String> ids) {
-    return new Fetch(source, includes, excludes, highlights, firstHits, ids, revisions);
+    return new Fetch(source, includes, excludes, highlights, firstHits, ids, revisions, marked);
   }
 
   public Fetch withRevisions(boolean wanted) {
-    return new Fetch(source, includes, excludes, highlights, firstHits, alsoIds, wanted);
+    return new Fetch(source, includes, excludes, highlights, firstHits, alsoIds, wanted, marked);
+  }
+
+  public Fetch marking(@Nullable Query query) {
+    return highlights.isEmpty()
+        ? this
+        : new Fetch(source, includes, excludes, highlights, firstHits, alsoIds, revisions, query);
   }
 
   Fetch withQueries(UnaryOperator<Query> change) {
     var changed = new ArrayList<>(highlights);
     changed.replaceAll(
         each -> each.query == null ? each : each.of(each.field, change.apply(each.query)));
-    return new Fetch(source, includes, excludes, changed, firstHits, alsoIds, revisions);
+    return new Fetch(
+        source,
+        includes,
+        excludes,
+        changed,
+        firstHits,
+        alsoIds,
+        revisions,
+        marked == null ? null : change.apply(marked));
   }
 
   public static Fetch only(String... paths) {
