@@ -59,6 +59,10 @@ class ReadMarksTest {
 
   @Test
   void norForAVersionOfTheMomentBeforeItLeft() {
+    assertNoMarkForAVersionJustWritten();
+  }
+
+  private void assertNoMarkForAVersionJustWritten() {
     trio.mustWrite(Trio.put("new", "text"));
     var _ = trio.world.fabric().isolate(C);
 
@@ -83,7 +87,7 @@ class ReadMarksTest {
   void norIfItsCoordinatorDiedAsItAnswered() {
     trio.loseAcknowledgementNotices();
 
-    norForAVersionOfTheMomentBeforeItLeft();
+    assertNoMarkForAVersionJustWritten();
   }
 
   @Test
