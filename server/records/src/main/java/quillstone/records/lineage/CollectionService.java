@@ -220,10 +220,6 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     return means.controllers.state().restorationOf(id).running();
   }
 
-  public JoinCheck joinCheck() {
-    return new JoinCheck(means);
-  }
-
   public ImpliedJoins joins() {
     return joins;
   }

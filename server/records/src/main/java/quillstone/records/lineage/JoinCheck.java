@@ -51,11 +51,6 @@ public record JoinCheck(CollectionService.Means means) {
     }
   }
 
-  public CompletableFuture<@Nullable Void> requireHarmless(
-      CollectionCatalog catalog, Collection<Integer> lineages) {
-    return requireHarmless(catalog, lineages, (_, _) -> false);
-  }
-
   /**
    * Fails with an {@link IllegalArgumentException} if an id that one of the lineages has taken down
    * is live in another, and with a 503 if it cannot tell.

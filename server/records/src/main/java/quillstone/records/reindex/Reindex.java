@@ -2,6 +2,7 @@ package quillstone.records.reindex;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -60,10 +61,12 @@ record Reindex(
                   catalog.revisionsOf(
                       asked.bindings().stream().map(each -> each.current().entry().id()).toList()),
                   asked.forced());
-          if (!asked.separate()) {
-            collections.joinCheck().requireHarmless(catalog, begin.seen().keySet()).join();
-          }
-          var _ = collections.give(begin, requester).join();
+          Set<Integer> joined = asked.separate() ? Set.of() : begin.seen().keySet();
+          var _ =
+              collections
+                  .joins()
+                  .make(catalog, joined, () -> collections.give(begin, requester))
+                  .join();
           return new Reindex(collections, listings, asked, begin, new AtomicBoolean());
         });
   }
