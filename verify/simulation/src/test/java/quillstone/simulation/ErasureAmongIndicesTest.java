@@ -9,6 +9,7 @@ import static quillstone.testkit.world.Delay.SECONDS;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quillstone.api.document.Receipt;
 import quillstone.model.cluster.NodeId;
@@ -22,6 +23,7 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.records.ErasureWatch;
+import quillstone.testkit.KnownBug;
 
 /** What becomes of other indices holds up a receipt only if they may have its text. */
 class ErasureAmongIndicesTest {
@@ -43,6 +45,22 @@ class ErasureAmongIndicesTest {
     takeDown();
 
     assertThat(s.world.runUntil(this::saysErased, MANY_PASSES)).isTrue();
+  }
+
+  @Test
+  @KnownBug("a-restart-reopens-receipts-after-an-index-was-deleted")
+  void norDoesOneThatHadPurgedItAndDiesAsItRestarts() {
+    var _ = s.world.await(collections.join(List.of(filings, create("copy", 1)), TERMS));
+    NodeId node = holderOfDocketsButNot("filings", "copy");
+    var _ = s.world.await(collections.delete(List.of(dockets), /* separate= */ true, TERMS));
+    s.world.runFor(MANY_PASSES);
+    s.restart(node);
+    s.await(() -> !s.cluster.register().ledger().shards().formerHolders().shardsOf(node).isEmpty());
+    s.crash(node);
+
+    takeDown();
+
+    assertThat(s.world.runUntil(this::saysErased, MANY_PASSES)).as("erased").isTrue();
   }
 
   @Test
@@ -85,12 +103,15 @@ class ErasureAmongIndicesTest {
   }
 
   private void deleteDocketsWithoutAHolder() {
-    s.crash(
-        holdersOf("dockets").stream()
-            .filter(node -> !holdersOf("filings").contains(node))
-            .findFirst()
-            .orElseThrow());
+    s.crash(holderOfDocketsButNot("filings"));
     var _ = s.world.await(collections.delete(List.of(dockets), /* separate= */ true, TERMS));
+  }
+
+  private NodeId holderOfDocketsButNot(String... others) {
+    return holdersOf("dockets").stream()
+        .filter(node -> Stream.of(others).noneMatch(other -> holdersOf(other).contains(node)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void takeDown() {
