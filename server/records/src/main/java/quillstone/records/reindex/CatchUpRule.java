@@ -19,9 +19,15 @@ import quillstone.records.reindex.Comparison.Need;
  * ApiException} if the target lacks something that it cannot be given.
  *
  * @param trimmed whether the source got only parts of the target's documents
+ * @param superseded whether the source is the target's copy, or has been retired for it
  */
 record CatchUpRule(
-    Copy edge, CollectionEntry source, CollectionEntry target, boolean inService, boolean trimmed)
+    Copy edge,
+    CollectionEntry source,
+    CollectionEntry target,
+    boolean inService,
+    boolean trimmed,
+    boolean superseded)
     implements DocumentCopier.Rule {
   /** For the edge between the same two, as the catalog has it. */
   static CatchUpRule of(CollectionCatalog catalog, Copy earlier) {
@@ -38,7 +44,8 @@ record CatchUpRule(
         source,
         target,
         new NameHomes(catalog).isInService(target.id()),
-        there != null && there.trims());
+        there != null && there.trims(),
+        catalog.copies().supersedes(target.id(), source.id()));
   }
 
   /** For the documents of an index that is to get the other's name, and may be its copy. */
@@ -62,7 +69,7 @@ record CatchUpRule(
   @Nullable Write choose(Change original, Change held, boolean late) {
     String id = original.key().id();
     var both = new Comparison(edge, original, held);
-    Need need = both.toCatchUp(inService, late);
+    Need need = both.toCatchUp(inService, superseded && !carries(), late);
     if (need == Need.COPY && trimmed && both.mayStrip()) {
       if (original.version().isCopiedFrom(edge.target())) {
         return null;
@@ -80,7 +87,9 @@ record CatchUpRule(
       case COPY -> carry(original, held);
       case DECISION ->
           throw lack(
-              "[%s] has been written in both [%s] and [%s], and either may be the later: write it alike in both"
+              (both.wouldLendNumber()
+                      ? "[%s] has a lower external version in [%s] than in [%s]: write it through the alias, with one as high"
+                      : "[%s] has been written in both [%s] and [%s], and either may be the later: write it alike in both")
                   .formatted(id, source.name(), target.name()));
     };
   }
@@ -89,7 +98,12 @@ record CatchUpRule(
   DocumentCopier.Rule checkingClientsSince(long retired) {
     var checking =
         new CatchUpRule(
-            edge.with(each -> each.stage = Stage.CHECKING), source, target, inService, trimmed);
+            edge.with(each -> each.stage = Stage.CHECKING),
+            source,
+            target,
+            inService,
+            trimmed,
+            superseded);
     return (original, held) ->
         original.version().isCopied() || edge.beganBefore(original.version(), retired)
             ? null

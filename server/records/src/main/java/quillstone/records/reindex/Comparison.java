@@ -12,6 +12,9 @@ import quillstone.model.schema.Copy.Scope;
 /**
  * One id's state in the source of a copy and in its target, and which of the two is to stand. Views
  * order two collections' writes only across a view that both were moved to, as an edge's all are.
+ *
+ * <p>A noop keeps a version's write id and raises its view, and so may a read. So the id never
+ * shows that no client has chosen the version since, nor the view that its text is new.
  */
 record Comparison(Copy edge, Change original, Change held) {
   /** What the target needs. */
@@ -40,6 +43,9 @@ record Comparison(Copy edge, Change original, Change held) {
 
   /** For a reindex that would replace what the target has. */
   Need toReindex() {
+    if (hasLostNumber() && original.version().external() != 0) {
+      return Need.DECISION;
+    }
     if (!(isOwn() || isThirds()) || outranks(original, held)) {
       return Need.COPY;
     }
@@ -54,9 +60,10 @@ record Comparison(Copy edge, Change original, Change held) {
    * For a name that is to pass.
    *
    * @param inService whether clients rely on the target already
+   * @param prevails whether the target's writes stand against a noop, as a source's do in a swap
    * @param late whether the original was written since the copy began, whatever its stamp says
    */
-  Need toCatchUp(boolean inService, boolean late) {
+  Need toCatchUp(boolean inService, boolean prevails, boolean late) {
     if (held.version().takenDown() || original.version().equals(Version.NONE)) {
       return Need.NOTHING;
     }
@@ -66,16 +73,25 @@ record Comparison(Copy edge, Change original, Change held) {
     boolean mayBeStale = held.version().equals(Version.NONE) || mayBeFromElsewhere();
     Need need;
     if (!mayBeStale && isReplacedSinceSwap()) {
-      need = Need.NOTHING;
+      need = prevails ? Need.NOTHING : unlessStoredSince(edge.swapped());
     } else if (!mayBeStale && original.version().isCopiedFrom(edge.target())) {
-      need = forReturned();
+      need = forReturned(prevails);
     } else {
       need = late || viewOf(original) >= edge.since() ? forRecent(inService) : forEarly(inService);
     }
-    // No write can lower the number, so the document would get one that it was never given.
-    return need == Need.COPY && isOwn() && outranks(held, original) && held.version().isNumbered()
-        ? Need.DECISION
-        : need;
+    return need == Need.COPY && wouldLendNumber() ? Need.DECISION : need;
+  }
+
+  /** No write can lower the target's number, so a copy would get one that it was never given. */
+  boolean wouldLendNumber() {
+    return (outranks(held, original) && held.version().isNumbered())
+        || (hasLostNumber()
+            && (original.version().external() != 0 || viewOf(original) < edge.begun()));
+  }
+
+  /** Whether the source has supplied a higher number than it has now. */
+  private boolean hasLostNumber() {
+    return isSources() && held.version().external() > original.version().external();
   }
 
   /**
@@ -116,12 +132,25 @@ record Comparison(Copy edge, Change original, Change held) {
   }
 
   /**
-   * The target supplied the original. It may since have got a failed write from before it was
-   * retired, which must not undo a noop.
+   * The target supplied the original. One of its replicas may have a failed write from before it
+   * was retired, which must not undo a noop.
    */
-  private Need forReturned() {
-    boolean mayBeNoop = viewOf(original) >= edge.since();
-    return mayBeNoop && isOwn() && !isUnseen() ? unlessSame(Need.COPY) : Need.NOTHING;
+  private Need forReturned(boolean prevails) {
+    if (viewOf(original) < edge.since()) {
+      return Need.NOTHING;
+    }
+    if (isOwn() && isUnseen()) {
+      return prevails ? Need.NOTHING : unlessStoredSince(edge.ownSince());
+    }
+    if (isSame()) {
+      return Need.REWRITE;
+    }
+    return isOwn() ? Need.COPY : Need.NOTHING;
+  }
+
+  /** The target's is from this view on, and stands unless the original may be a noop as late. */
+  private Need unlessStoredSince(long view) {
+    return viewOf(original) < view ? Need.NOTHING : unlessSame(Need.DECISION);
   }
 
   private Need forRecent(boolean inService) {
@@ -138,12 +167,12 @@ record Comparison(Copy edge, Change original, Change held) {
     if (isSame()) {
       return Need.REWRITE;
     }
-    boolean trimmedLater =
-        !edge.whole()
-            && isSources()
-            && viewOf(original) < edge.begun()
-            && viewOf(held) >= edge.begun();
-    return trimmedLater ? Need.NOTHING : Need.COPY;
+    boolean mayBeLaterNoop =
+        inService
+            && edge.swapped() > edge.begun()
+            && viewOf(held) >= edge.swapped()
+            && viewOf(held) < edge.revision();
+    return mayBeLaterNoop ? Need.DECISION : Need.COPY;
   }
 
   private Need forEarly(boolean inService) {

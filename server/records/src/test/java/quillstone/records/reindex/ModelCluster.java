@@ -370,7 +370,7 @@ final class ModelCluster {
     }
   }
 
-  private Change read(int index, String id) {
+  Change read(int index, String id) {
     return documents(index).getOrDefault(id, Change.absent(new Key(index, id)));
   }
 

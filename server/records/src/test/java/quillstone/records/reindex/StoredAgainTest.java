@@ -1,0 +1,104 @@
+package quillstone.records.reindex;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quillstone.control.state.CollectionCommand.AdvanceCopy;
+import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
+import quillstone.model.schema.Alias;
+import quillstone.records.reindex.ReindexRule.Mode;
+
+/** Swaps over versions whose stamp or number misleads: a noop's, and that of a lost write. */
+class StoredAgainTest {
+  private final ModelCluster cluster = new ModelCluster();
+  private final int a = cluster.create("a", "live");
+  private final int b = cluster.create("b");
+
+  @BeforeEach
+  void fill() {
+    cluster.write(a, "x", "sealed");
+  }
+
+  @Test
+  void aNoopInAPartialCopyHidesNoLaterWrite() {
+    cluster.finish(cluster.begin(List.of(a), b, 1), Mode.INTERNAL, false);
+    cluster.write(a, "x", null);
+    cluster.finish(cluster.begin(List.of(a), b, 2), Mode.INTERNAL, false);
+    cluster.storeAgain(b, "x");
+    assertRefused(a, b, Step.CHECK);
+  }
+
+  @Test
+  void aRollForwardUndoesNoNoop() {
+    swapIn();
+    cluster.write(b, "x", "public");
+    cluster.force(move(b, a));
+    cluster.storeAgain(a, "x");
+    assertRefused(a, b, Step.FOLLOW);
+  }
+
+  @Test
+  void norOneOfADocumentThatCameBackFromTheCopy() {
+    swapIn();
+    cluster.write(b, "x", "sealed again");
+    cluster.change(move(b, a));
+    cluster.write(b, "x", "public");
+    cluster.storeAgain(a, "x");
+    assertRefused(a, b, Step.FOLLOW);
+  }
+
+  @Test
+  void aSecondAliasUndoesNoNoopThroughTheFirst() {
+    swapIn();
+    cluster.write(a, "x", "public");
+    cluster.storeAgain(b, "x");
+    assertRefused(a, b, Step.FOLLOW);
+  }
+
+  @Test
+  void aSwapBackStoresANoopAboveAFailedWriteThatItCannotSee() {
+    swapIn();
+    long swapped = cluster.viewOf(a);
+    cluster.storeAgain(b, "x");
+    cluster.change(move(b, a));
+    assertThat(Comparison.viewOf(cluster.read(a, "x"))).isGreaterThan(swapped);
+  }
+
+  @Test
+  void anOldTextDoesNotGetTheNumberOfAVersionThatTheSourceHasLost() {
+    loseSecondVersion(1);
+    assertRefused(a, b, Step.FOLLOW);
+    assertThatThrownBy(() -> cluster.reindex(a, b)).hasMessageContaining("may be newer");
+  }
+
+  @Test
+  void norDoesOneThatHadNoNumber() {
+    loseSecondVersion(0);
+    assertRefused(a, b, Step.FOLLOW);
+  }
+
+  private void loseSecondVersion(long first) {
+    long before = cluster.viewOf(a);
+    cluster.feed(a, "x", "redacted", 2);
+    cluster.reindex(a, b);
+    cluster.give(AdvanceCopy.of(cluster.edge(a, b), Step.DOUBT));
+    cluster.spread(a, "x", "old", first, before);
+  }
+
+  private void swapIn() {
+    cluster.reindex(a, b);
+    cluster.change(move(a, b));
+  }
+
+  private static Alias.Action[] move(int from, int to) {
+    return new Alias.Action[] {new Alias.Remove(from, "live"), new Alias.Add(to, "live", "", null)};
+  }
+
+  private void assertRefused(int from, int to, Step step) {
+    assertThatThrownBy(() -> cluster.catchUp(cluster.edge(from, to), step))
+        .hasMessageContaining("[x]");
+  }
+}
