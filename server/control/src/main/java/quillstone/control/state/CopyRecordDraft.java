@@ -130,10 +130,16 @@ final class CopyRecordDraft {
             .forEach(name -> holding.computeIfAbsent(name, _ -> new HashSet<>()).add(family));
       }
     }
+    boolean anyOld = living.stream().anyMatch(family -> family < before.firstRecorded());
     left.replaceAll(
         (name, ids) ->
             ids.stream()
-                .filter(id -> living.contains(familyOf(id)))
+                .filter(
+                    id ->
+                        living.contains(familyOf(id))
+                            || (anyOld
+                                && familyOf(id) < before.firstRecorded()
+                                && !holding.containsKey(name)))
                 .filter(id -> !holding.getOrDefault(name, Set.of()).contains(familyOf(id)))
                 .toList());
     left.values().removeIf(List::isEmpty);

@@ -121,7 +121,7 @@ final class CopyRules {
               running.whole = known.whole() ? !begin.trims() : isWhole(begin) && !inService;
               running.ownSince =
                   guarded
-                      ? Math.min(known.ownSince(), known.since())
+                      ? Math.min(known.ownSince(), Math.max(known.since(), handedOverAt(known)))
                       : unseenSince(known, known.ownSince(), view);
             }
             running.unsure |= anyGroup(Stream.of(source), group -> !group.leftOut().isEmpty());
@@ -152,6 +152,17 @@ final class CopyRules {
     }
     draft.relate(target, was -> new Relative(was.family(), view, was.retired(), was.promoted()));
     draft.unite(begin.ids());
+  }
+
+  /** The view in which a trade last gave the source all of the target's writes, or 0. */
+  private long handedOverAt(Copy edge) {
+    Copy back = copies.edge(edge.target(), edge.source());
+    return ledger.featureVersion() >= FeatureVersion.SUCCESSION
+            && back != null
+            && back.whole()
+            && back.swapped() == edge.swapped()
+        ? back.swapped()
+        : 0;
   }
 
   /** The clients of an index that has been swapped out did not go by its own name. */

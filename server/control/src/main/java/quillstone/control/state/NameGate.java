@@ -237,7 +237,9 @@ public final class NameGate {
                   && kin.stream().allMatch(home -> servedBefore(name, home, from));
           var next = new Succession(name, from, to, !earlier);
           successions.add(next);
-          if ((promoted || !had.contains(to)) && isFirstMoveOfOldIndices(from, to)) {
+          if ((promoted || !had.contains(to))
+              && copies.mayBeUnrecordedKin(from, to)
+              && !copies.trails(from, to)) {
             unrecorded.add(next);
           }
         }
@@ -285,12 +287,6 @@ public final class NameGate {
         && Stream.of(one, other)
             .allMatch(id -> copies.relative(id).filled() == 0 && copies.swappedAt(id) == 0)
         && copies.from(one).stream().anyMatch(edge -> copies.edge(other, edge.target()) != null);
-  }
-
-  private boolean isFirstMoveOfOldIndices(int from, int to) {
-    return catalog.isListed(from)
-        && copies.mayBeUnrecordedKin(from, to)
-        && !copies.trails(from, to);
   }
 
   /** A deleted home's writes may also come by way of a copy that lacked none of them. */

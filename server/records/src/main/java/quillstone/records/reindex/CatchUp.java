@@ -84,18 +84,18 @@ record CatchUp(
                 .formatted(id, rule.source().name(), rule.target().name()));
   }
 
-  /** Throws if the two share an id. */
+  /** Throws if the two share an id. A deleted index may have had any. */
   void requireUnrelated(NameGate.Succession move) {
     CollectionEntry from = collections.catalog().ownerOf(move.from());
     CollectionEntry to = collections.catalog().ownerOf(move.to());
-    if (from == null || to == null) {
+    if (to == null) {
       throw new IllegalArgumentException(CollectionCommand.OVERTAKEN);
     }
     walk(
         to,
-        from,
+        from != null && from.isListed() ? from : to,
         Listings.Changes.ALL,
-        () -> CatchUpRule.sharingNoId(from, to),
+        () -> CatchUpRule.sharingNoId(move.name(), to),
         (_, cause) -> String.valueOf(cause.getMessage()));
   }
 

@@ -49,12 +49,12 @@ record CatchUpRule(
   }
 
   /** For the documents of an index that is to get the other's name, and may be its copy. */
-  static DocumentCopier.Rule sharingNoId(CollectionEntry from, CollectionEntry to) {
+  static DocumentCopier.Rule sharingNoId(String name, CollectionEntry to) {
     return (held, original) -> {
       if (held.action() == Action.PUT && !original.version().equals(Version.NONE)) {
         throw lack(
-            "[%1$s] and [%2$s] share the id [%3$s], so [%2$s] may be a copy from before the upgrade, and lack later writes: reindex [%1$s] into a new index"
-                .formatted(from.name(), to.name(), held.key().id()));
+            "[%s] may have had the id [%s], so [%s] may be a copy from before the upgrade, and lack later writes: reindex into a new index"
+                .formatted(name, held.key().id(), to.name()));
       }
       return null;
     };

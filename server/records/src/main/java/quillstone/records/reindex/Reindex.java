@@ -123,17 +123,20 @@ record Reindex(
           job.fail(asked.target().name(), id, cause);
         };
     for (int rival : rivals) {
-      source.walk(
-          asked.batchSize(),
-          job,
-          ids ->
+      ListedDocuments.eachPage(
+          listings,
+          source.index().spec(),
+          Listings.Changes.ALL,
+          job::retries,
+          () -> !job.hasStopped(),
+          changes ->
               new DocumentCopier(
                       DocumentCopier.allOf(collections, rival),
                       source.binding(),
                       () -> SourceOrder::requireAlike,
                       listener,
                       job.retries())
-                  .compare(ids));
+                  .compare(changes.stream().map(change -> change.key().id()).toList()));
     }
   }
 

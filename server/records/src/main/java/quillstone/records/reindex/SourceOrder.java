@@ -29,10 +29,11 @@ record SourceOrder(CollectionCatalog catalog, List<Integer> sources) {
     return ordered;
   }
 
-  /** The sources that have served both before and after this one, and are no copy of it. */
+  /** The younger sources that have served both before and after this one, and are no copy of it. */
   List<Integer> rivalsOf(int source) {
     CopyRecord copies = catalog.copies();
     return sources.stream()
+        .filter(other -> other > source)
         .filter(other -> copies.trails(other, source) && copies.trails(source, other))
         .filter(other -> copies.edge(other, source) == null && copies.edge(source, other) == null)
         .toList();

@@ -518,7 +518,10 @@ class CopyHistoryTest {
   void afterATradeOnlyTheLiveIndexIsReindexedIntoTheOther() {
     cluster.change(new Alias.Add(b, "staging", "", null));
     cluster.reindex(a, b);
-    trade(a, b);
+    List<Copy> caughtUp = cluster.prepare(tradeOf(a, b), true);
+    cluster.write(a, "edited", "during the trade");
+    cluster.vouch(cluster.edge(a, b), "edited");
+    cluster.rename(tradeOf(a, b), false, caughtUp);
     edit(cluster, b);
 
     assertRefused(() -> cluster.reindex(a, b), "is in service");
@@ -762,6 +765,18 @@ class CopyHistoryTest {
   }
 
   @Test
+  void norOnceItsSourceHasBeenDeleted() {
+    var old = new ModelCluster(4);
+    int source = fill(old, old.create("source", "live"));
+    int copy = fill(old, old.create("copy"));
+    old.upgrade();
+    edit(old, source);
+    old.delete(source);
+    assertRefused(() -> old.change(add(copy)), "before the upgrade");
+    old.change(add(old.create("new")));
+  }
+
+  @Test
   void onceItIsReindexedAgainItGetsTheDeletesThatItHasMissed() {
     var old = new ModelCluster(4);
     int source = fill(old, old.create("source", "live"));
@@ -828,7 +843,11 @@ class CopyHistoryTest {
   }
 
   private void trade(int live, int staging) {
-    cluster.change(
+    cluster.change(tradeOf(live, staging).toArray(Alias.Action[]::new));
+  }
+
+  private static List<Alias.Action> tradeOf(int live, int staging) {
+    return List.of(
         remove(live),
         add(staging),
         new Alias.Remove(staging, "staging"),

@@ -310,10 +310,9 @@ final class ModelCluster {
 
   private void requireUnrelated(NameGate.Succession move) {
     DocumentCopier.Rule rule =
-        CatchUpRule.sharingNoId(
-            requireNonNull(catalog().ownerOf(move.from())),
-            requireNonNull(catalog().ownerOf(move.to())));
-    documents(move.to()).forEach((id, held) -> rule.choose(held, read(move.from(), id)));
+        CatchUpRule.sharingNoId(move.name(), requireNonNull(catalog().ownerOf(move.to())));
+    int from = catalog().isListed(move.from()) ? move.from() : move.to();
+    documents(move.to()).forEach((id, held) -> rule.choose(held, read(from, id)));
   }
 
   private void check(NameGate.Departure departure) {

@@ -55,6 +55,9 @@ final class PromisedRequests {
         untouched.remove(index);
         withOtherAlias.addAll(index.equals(LIVE) ? before.named() : List.of(index));
       }
+      case SwapStep.Stage(String index) -> giveOtherAlias(index);
+      case SwapStep.Trade(String from, String to) ->
+          List.of(from, to).forEach(this::giveOtherAlias);
       case Reindex reindex -> {
         swap =
             soleHolder(before)
@@ -71,6 +74,11 @@ final class PromisedRequests {
         actions.forEach(action -> untouched.remove(action.index()));
       }
     }
+  }
+
+  private void giveOtherAlias(String index) {
+    untouched.remove(index);
+    withOtherAlias.add(index);
   }
 
   private boolean isFirstCopy(SwapStep step, String holder) {

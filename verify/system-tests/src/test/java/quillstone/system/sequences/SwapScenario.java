@@ -27,13 +27,16 @@ final class SwapScenario implements Scenario<SwapStep> {
   private static final List<Verb> EDITS = List.of(Verb.PUT, Verb.PUT, Verb.UPDATE, Verb.DELETE);
 
   private final Namespace namespace;
+  private final boolean tangled;
   private final SwapModel model = new SwapModel();
   private final PromisedRequests promised = new PromisedRequests();
   private List<String> names = List.of();
   private String lastLeft = "b";
   private long writes;
 
-  SwapScenario(Namespace namespace) {
+  /** If it is tangled, there are also trades of aliases, and swaps beside a former home. */
+  SwapScenario(Namespace namespace, boolean tangled) {
+    this.tangled = tangled;
     this.namespace = namespace;
   }
 
@@ -69,7 +72,7 @@ final class SwapScenario implements Scenario<SwapStep> {
     if (!layout.indices().contains(to)) {
       steps.add(new Create(to, random.nextInt(12) == 0));
     }
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(tangled && !from.equals(LIVE) && !to.equals(LIVE) ? 18 : 12)) {
       case 0, 1, 2, 3 -> {
         steps.addAll(reindex(random, from, to));
         steps.addAll(move(random, from, to));
@@ -79,6 +82,19 @@ final class SwapScenario implements Scenario<SwapStep> {
       case 7, 8 -> steps.addAll(move(random, from, to));
       case 9 -> steps.addAll(move(random, from, lastLeft.equals(from) ? to : lastLeft));
       case 10 -> steps.add(new Delete(to));
+      case 12, 13 ->
+          steps.addAll(
+              List.of(
+                  new SwapStep.Stage(to),
+                  new Reindex(List.of(from), to, Kind.WHOLE),
+                  trade(from, to)));
+      case 14, 15 -> steps.add(trade(from, lastLeft.equals(from) ? to : lastLeft));
+      case 16, 17 -> {
+        steps.add(new Reindex(List.of(from), to, Kind.WHOLE));
+        steps.add(new Aliases(List.of(Change.ADD.of(lastLeft)), false));
+        steps.add(Aliases.swap(from, to));
+        steps.addAll(move(random, lastLeft, to));
+      }
       default ->
           steps.add(new Aliases(List.of(pick(random, List.of(Change.values())).of(to)), false));
     }
@@ -102,6 +118,11 @@ final class SwapScenario implements Scenario<SwapStep> {
       return pick(random, moves.deletingTheIndex());
     }
     return way < 4 ? pick(random, moves.keepingTheIndex()) : List.of(Aliases.swap(from, to));
+  }
+
+  private SwapStep trade(String from, String to) {
+    lastLeft = from;
+    return new SwapStep.Trade(from, to);
   }
 
   private String other(Random random, String index) {

@@ -40,6 +40,11 @@ class SwapSequencesTest {
   }
 
   @Test
+  void soIsEachAmongTradesAndGuests() {
+    sequences(this::send, true).check(Sequences.seeds(20));
+  }
+
+  @Test
   void aClusterThatRefusedEveryMoveWouldFail() {
     var refusing =
         sequences(
@@ -64,6 +69,12 @@ class SwapSequencesTest {
   }
 
   private static Sequences<SwapStep> sequences(BiFunction<String, String, Reply> front) {
-    return new Sequences<>(() -> new SwapScenario(new Namespace(Namespace.newPrefix(), front)), 60);
+    return sequences(front, false);
+  }
+
+  private static Sequences<SwapStep> sequences(
+      BiFunction<String, String, Reply> front, boolean tangled) {
+    return new Sequences<>(
+        () -> new SwapScenario(new Namespace(Namespace.newPrefix(), front), tangled), 60);
   }
 }

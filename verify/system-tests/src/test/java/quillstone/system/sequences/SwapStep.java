@@ -158,6 +158,30 @@ sealed interface SwapStep {
     }
   }
 
+  /** Gives the index a second alias, which no client uses. */
+  record Stage(String index) implements SwapStep {
+    @Override
+    public String call() {
+      return "PUT /@%s/_alias/@staging".formatted(index);
+    }
+  }
+
+  /** Moves the clients' name one way, and that alias the other. */
+  record Trade(String from, String to) implements SwapStep {
+    @Override
+    public String call() {
+      return "POST /_aliases";
+    }
+
+    @Override
+    public String body() {
+      return """
+          {'actions':[{'remove':{'index':'@%1$s','alias':'@live'}},{'add':{'index':'@%2$s','alias':'@live'}},
+          {'remove':{'index':'@%2$s','alias':'@staging'}},{'add':{'index':'@%1$s','alias':'@staging'}}]}"""
+          .formatted(from, to);
+    }
+  }
+
   record Action(Change change, String index) {
     @Override
     public String toString() {
