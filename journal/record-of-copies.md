@@ -14,6 +14,7 @@ Coordinators guessed from names whether a move was a swap, and accepted what the
 | `NameGate` | A name passes from a home to a relative only along an edge that has just caught up. |
 | `StaleCopies` | Who *trails* each index, by any chain of copies and moves. When a name goes on from a home, all that trail it are *stale* for the name. They are not reindexed into its homes, and get the name only after a comparison of everything. |
 | `Comparison` | Decides for one id which of two versions stands, or that nobody can tell. |
+| `SourceOrder` | The order in which a merge copies its sources, from who trails whom. |
 | `Vouching` | While an edge is watched, carries an id over before any answer shows it. If the copy cannot take it, the swap ends and the answer goes out. |
 | `HandoverGate` | Holds back writes through a moved name until its last index is fenced. |
 
@@ -51,11 +52,20 @@ Later, 50,000 seeds with external versions and updates by query, each failure cu
 
 For a while no replica ever levelled, since `Replica` did not forward the call. Every test of safety passed, on the slow path. Two testers saw that partial copies could no longer be swapped in.
 
+## Leads that were followed
+
+| lead | result |
+| --- | --- |
+| A swap's coordinator dies after `LEVEL`. | No loss in the model, where `RandomOperatorTest` now has that step. The edge stays watched. |
+| A coordinator of `5c2822c0` takes a reindex and a swap in mid-upgrade. | It does, on a real cluster, by that release's rules. The plain swap carried its writes. |
+| `trims` stays set after a whole reindex. | By the code it must: that run may have left trimmed documents, with `op_type: create` or where clients updated them. |
+| A job's condition does not see a noop. | By the code no harm: the document is as the job checked it, so the job's write counts as the later. |
+
 ## Costs and limits
 
 - With a replica away, a reindex and a swap each wait 2 s (a partial reindex 10 s), and the swap reads every document of both indices. After an override every swap does.
 - While another index trails the source, a reindex copies every deletion record. A partial one reads every id once more, to find them.
-- A delete that got 404 leaves the document in an earlier index of the same alias, which still shows it. A reindex from there keeps it. Beyond its 4,000 seeds, `RandomOperatorTest` counts that as a loss about once in 25,000.
+- A delete that got 404 leaves the document in an earlier index of the same alias, which still shows it. A reindex from there keeps it. That is no loss: the 404 names the one index that the delete went to, and the copy has what the alias shows. OpenSearch 3.9.0 gave the same 404 and went on showing the document. The build compared has no `_reindex`. Beyond its 4,000 seeds, `RandomOperatorTest` counts that as a loss about once in 25,000.
 - One in 32 of the write ids of `5c2822c0` seems to say when it began. That is believed only against views from after the upgrade, which all such writes precede (`Copy.beganBefore`).
 - Moves between editions of one source need `catch_up=false`.
 - A copy that raises an external version checks its condition in its first round only, as any versioned write does.

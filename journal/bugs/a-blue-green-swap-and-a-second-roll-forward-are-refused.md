@@ -8,6 +8,6 @@ An index and its copy could not trade their aliases in one request. The second f
 
 **Fix.** A trade opens it, if the copy has no other source (`CopyRecord.edgeForTrade`).
 
-**Test.** `CopyHistoryTest.anIndexAndItsCopyTradeTheirAliasesOnlyWhileTheyAgree`.
+**Test.** `CopyHistoryTest.aTradeCarriesTheLiveIndexsWritesEachTime`.
 
-Carrying writes in a trade [lost data, and was undone](a-refused-trade-leaves-the-copys-deletes-in-the-live-index.md).
+Carrying writes both ways in a trade [lost data, and was undone](a-refused-trade-leaves-the-copys-deletes-in-the-live-index.md).

@@ -8,6 +8,10 @@ Two copies from `5c2822c0` were swapped in after the upgrade, and undid a delete
 
 **Fix.** The first swap of such a copy compares every document, and an unexplained difference refuses it. So does an edit of the copy, which cannot be told from a missed write.
 
-**Open** for the separate copy. Its catalog is exactly that of two indices that were loaded apart, between which an alias must still move. That release's manual did not promise a catch-up for it.
+The separate copy's catalog is exactly that of two indices that were loaded apart, so the documents decide. `CopyRecord.firstRecorded` says which indices are older than the record. The first move of a name between two of those, or their copies, is refused if they share an id. If the name's index has been deleted, any document refuses it. A new reindex into the old copy makes its swap compare everything, since that reindex carries no deletes.
 
-**Test.** `CopyHistoryTest.anEarlierReleasesCopyUndoesNoWriteThatItsReindexMissed`, and the `@KnownBug` test of that class.
+**Rejected.** One family of all old indices, which would refuse every rollover and removal among them.
+
+**Cost.** That first move reads the receiver's ids. Two old editions that were loaded apart, with the same ids, need `catch_up=false` once each way. A copy that has no document still passes, as a rollover does. A catalog that `62b7a7fa` converted has no `firstRecorded`, and gets no check.
+
+**Tests.** `CopyHistoryTest.anEarlierReleasesCopyUndoesNoWriteThatItsReindexMissed`, and `anEarlierReleasesSeparateCopyIsNotSwappedInWithoutLaterWrites` with the three after it.

@@ -6,8 +6,10 @@
 
 **Cause.** [The fix for trades](a-blue-green-swap-and-a-second-roll-forward-are-refused.md) carried writes both ways, before either way was known to pass.
 
-**Fix.** That part of it is undone, since a refusal is the lesser bug. A trade only compares.
+**First fix.** A trade only compared. It was then refused once either index had been written, and advised the very request that it refused. It also retired both, so that neither could be reindexed into the other.
 
-**Still open.** A trade is refused once either index has been written, and the refusal wrongly advises a move in one request. Write the id alike in both. Carrying one way, and only comparing the other, has not been tried.
+**Fix.** A trade is a swap from the index to its copy (`CopyRecord.supersedes`), with a check the other way. The check comes first, and only the copy is written. Where the record does not show which is the copy, both ways are only checked.
 
-**Test.** `CopyHistoryTest.anIndexAndItsCopyTradeTheirAliasesOnlyWhileTheyAgree`, which replaces one that expected the writes to be carried.
+**Rejected.** Carrying from whichever has been written. A trade that then failed would again leave the copy's deletes in the live index.
+
+**Tests.** `CopyHistoryTest.aTradeCarriesTheLiveIndexsWritesEachTime` and the two after it, and `SwapSequencesTest.soIsEachAmongTradesAndGuests`.

@@ -8,6 +8,8 @@ An alias was added to a former home beside the present one. Removing it from eit
 
 **Fix.** Only what clients have written to the guest since it became one is looked for.
 
-**Open** in a second form. A swap of the home catches the guest up too, and makes it a second home. With no edge between the two, either becomes the write index only with `catch_up=false`. Leaving it a guest was tried and undone: the alias then led to an index that lacked writes, in 7 of 42 seeds of `SwapSequencesTest`.
+**A second form.** A swap of the home catches the guest up too, and makes it a second home. With no edge between the two, either became the write index only with `catch_up=false`. Leaving it a guest was tried and undone: the alias then led to an index that lacked writes, in 7 of 42 seeds of `SwapSequencesTest`.
 
-**Test.** The `@KnownBug` `CopyHistoryTest.aCopyThatIsSwappedInBesideAGuestCanBecomeTheWriteIndex`, and `CopyHistoryTest.aFormerHomeThatIsAddedBesideThePresentOneCanBeRemovedAgain`.
+Now both stay homes, and the swap records an edge each way between them. It is of the kind that compares everything, so the next move reads both indices. Partial copies get none.
+
+**Test.** `CopyHistoryTest.aCopyThatIsSwappedInBesideAGuestCanBecomeTheWriteIndex`, and `CopyHistoryTest.aFormerHomeThatIsAddedBesideThePresentOneCanBeRemovedAgain`.
