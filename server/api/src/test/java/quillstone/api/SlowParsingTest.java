@@ -3,6 +3,9 @@ package quillstone.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +23,7 @@ import quillstone.model.store.SoleCollection;
 /** A socket's thread prepares only the searches that are quick to prepare. */
 class SlowParsingTest {
   private final Set<Long> startingThreads = ConcurrentHashMap.newKeySet();
+  private volatile Runnable onStart = () -> {};
 
   @Test
   void searchesOfManyIndicesGoToTheWorkers() throws IOException {
@@ -34,7 +38,39 @@ class SlowParsingTest {
   }
 
   @Test
-  void soDoesASearchUntilItsLongAnalyzerIsBuilt() throws IOException {
+  void soDoTheSearchesOfARequestThatHasHadItsTurn() throws IOException {
+    try (Served served = serve(Served.COLLECTION.mapping())) {
+      long socket = served.loopThreadId();
+      var onSocket = new AtomicInteger();
+      onStart =
+          () -> {
+            onSocket.addAndGet(Thread.currentThread().threadId() == socket ? 1 : 0);
+            served.clock.jump(Duration.ofMillis(1));
+          };
+      var reply = served.client.call("POST /month-0/_msearch?timeout=9s", "{}\n{}\n".repeat(200));
+
+      assertThat(reply.at("/responses").findValuesAsText("status"))
+          .hasSize(200)
+          .containsOnly("200");
+      assertThat(onSocket).hasValue(2);
+    }
+  }
+
+  @Test
+  void searchesThatCannotAllBePreparedInTimeAreRefusedAsOne() throws IOException {
+    var released = new CompletableFuture<Void>();
+    try (Served served = serve(Served.COLLECTION.mapping())) {
+      onStart = released::join;
+      String lines = "{}\n{}\n".repeat(3);
+      var reply = served.callAndWait("POST /month-*/_msearch", lines, Duration.ofMillis(250));
+      released.complete(null);
+
+      assertThat(reply.status()).isEqualTo(429);
+    }
+  }
+
+  @Test
+  void aSearchGoesToTheWorkersUntilItsLongAnalyzerIsBuilt() throws IOException {
     String definition = "{\"type\":\"standard\",\"stopwords\":[\"" + "w".repeat(5_000) + "\"]}";
     var field =
         Mapping.Field.of("body", Mapping.Type.TEXT).withAnalyzer(new AnalyzerSpec("a", definition));
@@ -74,6 +110,7 @@ class SlowParsingTest {
                 sole.documentsOf(entries.getFirst()),
                 (search, fresh, deadlineNanos) -> {
                   startingThreads.add(Thread.currentThread().threadId());
+                  onStart.run();
                   return sole.searchesOf(entries.getFirst()).search(search, fresh, deadlineNanos);
                 }));
   }

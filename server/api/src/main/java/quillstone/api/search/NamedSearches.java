@@ -50,6 +50,9 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
     Request request = turns.request();
     Supplier<CompletableFuture<Result>> onWorker =
         () -> turns.defer(timeout, () -> run(turns, timeout, selection, reader, others, present));
+    if (!turns.tryBegin(timeout)) {
+      return onWorker.get();
+    }
     var caughtUp = new AtomicBoolean();
     BiFunction<SearchPlan, Answer.Found, Result> noting =
         (plan, found) -> {

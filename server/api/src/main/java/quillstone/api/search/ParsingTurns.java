@@ -26,15 +26,41 @@ final class ParsingTurns {
   /** However short its timeout, a search gets this long to be parsed. */
   private static final long LEAST_NANOS = MILLISECONDS.toNanos(20);
 
+  /** A socket's thread begins no further search of a request that has held it for this long. */
+  private static final long SOCKET_TURN_NANOS = MILLISECONDS.toNanos(2);
+
   private final Request request;
+  private final long beganNanos;
+  private int searches;
+  private Duration longest = Duration.ZERO;
+  private volatile boolean isUnfinished;
   private CompletableFuture<?> lastTurn = CompletableFuture.completedFuture(null);
 
   ParsingTurns(Request request) {
     this.request = request;
+    this.beganNanos = request.clock().nanos();
   }
 
   Request request() {
     return request;
+  }
+
+  /** Notes the request's next search, and tells whether this thread may begin it. */
+  boolean tryBegin(Duration timeout) {
+    if (!request.isOnLoop()) {
+      return true;
+    }
+    searches++;
+    longest = timeout.compareTo(longest) > 0 ? timeout : longest;
+    return !hasHadItsTurn();
+  }
+
+  /** Throws the 429 that a large body gets too, if it is not parsed within its longest timeout. */
+  void requireAllBegun() {
+    if (isUnfinished) {
+      throw ApiException.overloaded(
+          "the timeout passed before all the searches could be prepared: send fewer, or raise [timeout]");
+    }
   }
 
   /** Whether this is a socket's thread, and a search of these indices may hold it up. */
@@ -43,7 +69,11 @@ final class ParsingTurns {
     for (int i = 0; i < chosen.size() && !slow; i++) {
       slow = !Analyzers.slowToBuild(chosen.get(i).spec().mapping()).isEmpty();
     }
-    return slow && request.isOnLoop();
+    return request.isOnLoop() && (slow || hasHadItsTurn());
+  }
+
+  private boolean hasHadItsTurn() {
+    return searches > 1 && request.clock().nanos() - beganNanos >= SOCKET_TURN_NANOS;
   }
 
   /** Throws a 429 if a search with this timeout has no more time to be parsed. */
@@ -60,7 +90,7 @@ final class ParsingTurns {
         request
             .loop()
             .schedule(
-                () -> started.completeExceptionally(tooLate()), leftNanos(timeout), NANOSECONDS);
+                () -> expire(started, timeout), leftNanos(timeout), NANOSECONDS);
     lastTurn =
         lastTurn
             .thenRunAsync(
@@ -78,6 +108,13 @@ final class ParsingTurns {
     return started.thenCompose(search -> search);
   }
 
+  private void expire(CompletableFuture<?> started, Duration timeout) {
+    if (!started.isDone() && timeout.compareTo(longest) >= 0) {
+      isUnfinished = true;
+    }
+    started.completeExceptionally(tooLate());
+  }
+
   private long leftNanos(Duration timeout) {
     long nanos = timeout.toNanos();
     long spentNanos = request.clock().nanos() - request.arrivalNanos();
@@ -86,6 +123,6 @@ final class ParsingTurns {
 
   private static ApiException tooLate() {
     return ApiException.overloaded(
-        "the timeout passed before the search could be prepared for all its indices");
+        "the timeout passed before the search could be prepared");
   }
 }

@@ -225,6 +225,7 @@ public final class SearchApi {
             })
         .thenApply(
             _ -> {
+              turns.requireAllBegun();
               List<Result> results = pending.stream().map(CompletableFuture::join).toList();
               return Response.json(200, json -> writeMany(json, results, request.stopwatch()))
                   .expecting(results.stream().mapToLong(Result::expectedBytes).sum())
