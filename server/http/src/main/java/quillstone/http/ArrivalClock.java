@@ -32,6 +32,11 @@ final class ArrivalClock {
     return clock.nanos() - waitedNanos;
   }
 
+  /** Whether the kernel answered the latest question. */
+  boolean knows() {
+    return info.state() != 0;
+  }
+
   /** Whether the kernel has sent data this recently. Only epoll knows, and elsewhere it has not. */
   boolean sentWithin(Duration time) {
     return refresh() && info.lastDataSent() + TICK_MILLIS < time.toMillis();

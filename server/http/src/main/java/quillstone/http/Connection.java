@@ -145,6 +145,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    if (!closing && turnNanos == Long.MIN_VALUE) {
+      resources.proxyQueues.noteUnknownWait(resources.clock.nanos());
+    }
     abandonRequests();
   }
 
@@ -170,6 +173,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
+    resources.proxyQueues.noteUnknownWait(resources.clock.nanos());
     close();
   }
 
@@ -189,6 +193,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private Exchange removeFirst() {
     Exchange first = unanswered.remove();
+    resources.proxyQueues.noteWait(first.silence, resources.clock.nanos());
     releaseReadAhead(first);
     watchfulWrites -= first.mustSeeHangUp() ? 1 : 0;
     return first;
@@ -249,8 +254,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!unanswered.isEmpty()) {
       unanswered.getLast().behind = Exchange.Behind.REQUESTS;
     }
-    var exchange = new Exchange(head, channel.remoteAddress(), resources.clock.nanos());
     holdups.noteHead();
+    long nowNanos = resources.clock.nanos();
+    Silence silence = holdups.silence();
+    // A proxy may have given it up already, and have sent the next.
+    resources.proxyQueues.noteWait(silence, nowNanos);
+    var exchange = new Exchange(head, channel.remoteAddress(), nowNanos, silence.atWorst());
     incoming = exchange;
     unanswered.add(exchange);
     return exchange;
@@ -272,13 +281,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     boolean last = content instanceof LastHttpContent;
     exchange.awaitsContinue = false;
     passedBytes += content.content().readableBytes();
+    exchange.bodyBytes += content.content().readableBytes();
     if (exchange.stage() instanceof Receiving) {
       try {
         exchange.admitted().upload().add(content.content(), last);
         if (last) {
-          long arrivalNanos = arrivalClock.nanos();
-          exchange.arrive(new Waiting(arrivalNanos, Math.min(arrivalNanos, holdups.sinceNanos())));
-          watchfulWrites += exchange.mustSeeHangUp() ? 1 : 0;
+          arrive(exchange);
         }
       } catch (ApiException refusal) {
         exchange.answer(refused(refusal));
@@ -288,6 +296,16 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       incoming = null;
       holdups.noteEnd();
     }
+  }
+
+  private void arrive(Exchange exchange) {
+    long arrivalNanos = arrivalClock.nanos();
+    Silence silence = holdups.silence().begunBy(arrivalNanos);
+    // The first read of a full socket brings more bytes at once, and the kernel dates only those.
+    boolean dated = arrivalClock.knows() && exchange.bodyBytes <= Limits.SOCKET_BYTES;
+    exchange.silence = dated ? silence : silence.atWorst();
+    exchange.arrive(new Waiting(arrivalNanos));
+    watchfulWrites += exchange.mustSeeHangUp() ? 1 : 0;
   }
 
   private void keepOrDiscard(Exchange last, HttpObject piece, boolean behindWrite) {
@@ -502,7 +520,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
    */
   private Waiting timed(Route route, Waiting arrival) {
     return isSingleWrite(route)
-        ? new Waiting(Math.max(arrival.arrivalNanos(), turnNanos), arrival.silentSinceNanos())
+        ? new Waiting(Math.max(arrival.arrivalNanos(), turnNanos))
         : arrival;
   }
 

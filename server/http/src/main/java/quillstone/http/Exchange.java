@@ -32,7 +32,7 @@ final class Exchange {
 
   record Receiving() implements Stage {}
 
-  record Waiting(long arrivalNanos, long silentSinceNanos) implements Stage {}
+  record Waiting(long arrivalNanos) implements Stage {}
 
   record Running() implements Stage {}
 
@@ -81,6 +81,12 @@ final class Exchange {
   /** What {@link ReadAhead} holds for it until it is answered. */
   long readAheadBytes;
 
+  /** As they came, which may be compressed. */
+  long bodyBytes;
+
+  /** It is final once the request is whole. */
+  Silence silence;
+
   private Stage stage = new Receiving();
   private @Nullable Admitted admitted;
   private @Nullable Call call;
@@ -91,7 +97,8 @@ final class Exchange {
   /** A handler or a worker may still be using the memory, even if the request is over. */
   private boolean calling;
 
-  Exchange(HttpRequest head, @Nullable SocketAddress peer, long openedNanos) {
+  Exchange(HttpRequest head, @Nullable SocketAddress peer, long openedNanos, Silence silence) {
+    this.silence = silence;
     this.openedNanos = openedNanos;
     this.version = head.protocolVersion();
     this.headOnly = head.method().equals(HttpMethod.HEAD);

@@ -36,7 +36,12 @@ final class Holdups extends ChannelInboundHandlerAdapter {
   private final LongSupplier arrivalClock;
   private Phase phase = Phase.IDLE;
   private long beganNanos;
+  private long cameNanos;
   private long heldNanos;
+
+  /** The part of the holdups that lies before the first bytes came. */
+  private long presumedNanos;
+
   private long readNanos;
   private long pausedAtReadNanos;
   private boolean reads = true;
@@ -143,6 +148,10 @@ final class Holdups extends ChannelInboundHandlerAdapter {
     return readNanos - heldNanos;
   }
 
+  Silence silence() {
+    return new Silence(cameNanos, sinceNanos() + presumedNanos, sinceNanos());
+  }
+
   /** When its sender may have begun to wait, if it counts the time in which bytes came too. */
   long earliestSentNanos() {
     return Math.min(beganNanos, sinceNanos());
@@ -155,7 +164,10 @@ final class Holdups extends ChannelInboundHandlerAdapter {
 
   /** It may have waited in a socket or in a proxy, for a pause to end and then to be read. */
   private void begin(long nowNanos, long inheritedNanos) {
-    beganNanos = pauses.heldUpSince(arrivalClock.getAsLong(), nowNanos);
+    cameNanos = arrivalClock.getAsLong();
+    beganNanos = pauses.heldUpSince(cameNanos, nowNanos);
+    // A pipeline may have filled the socket, so that its latest bytes could not come sooner.
+    presumedNanos = pipelines ? 0 : cameNanos - beganNanos;
     heldNanos = Math.max(nowNanos - beganNanos, pipelines ? inheritedNanos : 0);
   }
 }

@@ -17,23 +17,35 @@ import quillstone.model.document.Requester;
 public final class Sender implements Requester {
   private final Channel channel;
   private final ServerClock clock;
-  private final long silentSinceNanos;
+  private final Silence silence;
+  private final ProxyQueues proxyQueues;
   private final EarlyAnswer earlyAnswer;
   private final PeerState peer;
   private final CompletableFuture<Void> hungUp = new CompletableFuture<>();
   private volatile boolean keptWaiting;
 
-  Sender(Channel channel, Exchange exchange, long silentSinceNanos, ServerClock clock) {
+  Sender(Channel channel, Exchange exchange, ProxyQueues proxyQueues, ServerClock clock) {
     this.clock = clock;
     this.channel = channel;
-    this.silentSinceNanos = silentSinceNanos;
-    this.earlyAnswer = new EarlyAnswer(channel, exchange, clock, silentSinceNanos);
+    this.silence = exchange.silence;
+    this.proxyQueues = proxyQueues;
+    this.earlyAnswer = new EarlyAnswer(channel, exchange, clock, silence.queuedSinceNanos());
     this.peer = new PeerState(channel, exchange, earlyAnswer);
   }
 
   /** How long it may have waited, counting any pause here and any wait for room for its body. */
   public long silentNanos() {
-    return clock.nanos() - silentSinceNanos;
+    return clock.nanos() - proxyQueues.sinceNanos(silence);
+  }
+
+  /** As much of that as its own connection shows. */
+  public long shownSilentNanos() {
+    return clock.nanos() - silence.shownSinceNanos();
+  }
+
+  /** The most that it can turn out to be: if a proxy has queued the request through a pause. */
+  public long silentNanosIfQueued() {
+    return clock.nanos() - silence.queuedSinceNanos();
   }
 
   @Override
@@ -56,8 +68,8 @@ public final class Sender implements Requester {
    * This sender, taken to have gone after so much silence. A proxy may hide its hang-up, and an
    * answer whose status is not yet known has no bytes with which to find out.
    */
-  public Requester givingUpAfterSilenceOf(Duration silence) {
-    return unless(_ -> silentNanos() >= silence.toNanos());
+  public Requester givingUpAfterSilenceOf(Duration length) {
+    return unless(_ -> silentNanos() >= length.toNanos());
   }
 
   /**
