@@ -165,11 +165,14 @@ final class Call {
   }
 
   private void attempt(int coordinator, long nowNanos) {
-    var attempt = new Attempt(coordinator, nowNanos, tried.isEmpty() ? 0 : elapsedNanos(nowNanos));
-    tried.set(coordinator);
+    send(new Attempt(coordinator, nowNanos, tried.isEmpty() ? 0 : elapsedNanos(nowNanos)));
+  }
+
+  private void send(Attempt attempt) {
+    tried.set(attempt.coordinator);
     out.add(attempt);
-    router.sent(coordinator, nowNanos);
-    pools.get(coordinator).send(attempt);
+    router.sent(attempt.coordinator, attempt.startNanos);
+    pools.get(attempt.coordinator).send(attempt);
   }
 
   private void armTimer(long nowNanos) {
@@ -389,6 +392,10 @@ final class Call {
         failed("another cluster answers there", false);
         return;
       }
+      if (patient != null && response.isStillQueued() && !result.isDone()) {
+        queueAgain();
+        return;
+      }
       // From the cluster, 503 says that nothing was written and 404 can acknowledge a delete. A
       // proxy sends the first after a reset, and the second when it has no route.
       boolean vouches = response.status() == UNAVAILABLE || response.status() == NOT_FOUND;
@@ -417,6 +424,14 @@ final class Call {
       } else if (hasAlternative()) {
         probe(nowNanos);
       }
+    }
+
+    /** The time that it has waited keeps it its place. */
+    private void queueAgain() {
+      long nowNanos = nowNanos();
+      out.remove(this);
+      router.answered(coordinator, startNanos, nowNanos);
+      send(new Attempt(coordinator, nowNanos, elapsedNanos + nowNanos - startNanos));
     }
 
     private void tellRouter(Response response, long nowNanos) {

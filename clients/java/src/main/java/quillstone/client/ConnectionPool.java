@@ -282,7 +282,9 @@ final class ConnectionPool implements Transport {
         ChannelHandlerContext context, Exchange done, HttpResponse message, byte[] body) {
       exchange = null;
       busy.remove(done);
-      if (HttpUtil.isKeepAlive(message)) {
+      // Its body may still be on its way, and a proxy then closes the connection without notice.
+      boolean cutShort = done.isPatient() && message.status().code() == Call.TOO_MANY_REQUESTS;
+      if (HttpUtil.isKeepAlive(message) && !cutShort) {
         idle.addLast(this);
       } else {
         var _ = context.close();

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the heads of the requests to one coordinator. See journal/cost-of-the-driver.md. */
 final class RequestHeads {
+  /** Well within the silence that proxies allow by default. */
+  private static final long MOST_RESEND_MILLIS = 15_000;
+
   /** From the end of the target up to the first header that differs between requests. */
   private final String shared;
 
@@ -51,6 +54,11 @@ final class RequestHeads {
         exchange.isPatient() && local instanceof InetSocketAddress own
             ? "Quillstone-Progress: " + NetUtil.toSocketAddressString(own) + "\r\n"
             : "";
+    // Through a proxy, the same news comes as a 429.
+    String resend =
+        exchange.isPatient()
+            ? "Quillstone-Resend-Millis: " + Math.min(request.timeout().toMillis() / 2, MOST_RESEND_MILLIS) + "\r\n"
+            : "";
     String start = HttpMethod.valueOf(request.method()).name() + " " + request.target();
     return (start
             + shared
@@ -58,6 +66,7 @@ final class RequestHeads {
             + repeated
             + call
             + progress
+            + resend
             + "content-length: "
             + request.body().length
             + "\r\n\r\n")

@@ -40,6 +40,16 @@ public record Response(int status, byte[] body) {
     }
   }
 
+  /** Whether the node has not read the request, and is making progress with those before it. */
+  boolean isStillQueued() {
+    try {
+      return status == Call.TOO_MANY_REQUESTS
+          && JSON.readTree(body).at("/error/type").asText().equals("still_queued_exception");
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Of the answer to a bulk of one takedown, the answer that it would have got by itself. */
   Response ofOnlyTakedown() {
     try {

@@ -1,5 +1,6 @@
 package quillstone.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +61,24 @@ class PatientCallsTest {
     }
 
     assertThat(lost).isCompletedExceptionally();
+  }
+
+  @Test
+  void aBulkThatIsStillQueuedComesAgainWithTheTimeThatItHasWaited() {
+    byte[] queued = "{\"error\":{\"type\":\"still_queued_exception\"},\"status\":429}".getBytes(UTF_8);
+    List<Exchange> out = nodes.getFirst().out;
+    var bulk = bulkTo(0);
+
+    for (int tries = 1; tries <= 10; tries++) {
+      pass(15);
+      out.removeFirst().answered(new Response(429, queued));
+      assertThat(out).extracting(Exchange::elapsedNanos).containsExactly(SECONDS.toNanos(15L * tries));
+    }
+    pass(29);
+    assertThat(bulk).isNotDone();
+    pass(1);
+
+    assertThat(bulk).isCompletedExceptionally();
   }
 
   private CompletableFuture<Response> bulkTo(int node) {

@@ -272,6 +272,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       hasWritten |= !pass.route().isSafe();
       var upload = new Upload(head, pass, resources, this::advanceLater);
       exchange.admit(pass, upload, resources.answers(pass.route().lane()));
+      exchange.whenItMayResend(channel.eventLoop(), this::advance);
     } catch (ApiException refusal) {
       exchange.answer(refused(refusal));
     }
@@ -441,6 +442,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
           channel.write(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.PROCESSING));
       return true;
+    }
+    if (first.stage() instanceof Receiving
+        && first.resendNanos > 0
+        && resources.clock.nanos() - first.openedNanos >= first.resendNanos
+        && first.admitted().upload().takeNews()) {
+      String reason = "the requests before this one are being stored: send it again";
+      first.answer(refused(new ApiException(429, "still_queued_exception", reason)));
     }
     if (first.stage() instanceof CrowdedOut && channel.isWritable()) {
       releaseReadAhead(first);

@@ -3,6 +3,7 @@ package quillstone.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -15,6 +16,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.time.Duration;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +77,12 @@ final class Exchange {
    */
   final boolean wantsProgress;
 
+  /**
+   * Behind a proxy, it takes a 429 for that news once it has waited this long, and comes again. It
+   * is 0 for any other request.
+   */
+  final long resendNanos;
+
   /** Any thread may read it. */
   volatile Behind behind = Behind.UNKNOWN;
 
@@ -91,6 +99,7 @@ final class Exchange {
   private @Nullable Admitted admitted;
   private @Nullable Call call;
   private volatile Route.@Nullable Handler forLaggingBody;
+  private @Nullable Future<?> resendTimer;
   private boolean bodyTimed;
   private boolean arrived;
 
@@ -109,6 +118,8 @@ final class Exchange {
         asker != null
             && peer instanceof InetSocketAddress far
             && asker.equals(NetUtil.toSocketAddressString(far));
+    int resendMillis = wantsProgress ? 0 : head.headers().getInt("Quillstone-Resend-Millis", 0);
+    this.resendNanos = MILLISECONDS.toNanos(Math.max(0, resendMillis));
   }
 
   Stage stage() {
@@ -126,6 +137,13 @@ final class Exchange {
 
   Route route() {
     return admitted().pass.route();
+  }
+
+  /** Runs the task when {@link #resendNanos} have passed, unless it is answered by then. */
+  void whenItMayResend(EventExecutor loop, Runnable task) {
+    if (resendNanos > 0) {
+      resendTimer = loop.schedule(task, resendNanos, NANOSECONDS);
+    }
   }
 
   /** Tells the handler, once, if the body does not come soon. */
@@ -211,6 +229,9 @@ final class Exchange {
   private void moveTo(Stage next) {
     if (stage instanceof Answered(FullHttpResponse unsent)) {
       unsent.release();
+    }
+    if (resendTimer != null) {
+      resendTimer.cancel(false);
     }
     stage = next;
     releaseWhatIsUnused();

@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Locale;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class Upload {
 
   private final Resources resources;
   private final Runnable onRoom;
+  private final long waitedNanos;
   private final long limitBytes;
   private final boolean gzip;
 
@@ -67,6 +69,7 @@ final class Upload {
     this.scan = new BodyScan(routeLane);
     this.resources = resources;
     this.onRoom = onRoom;
+    this.waitedNanos = Duration.ofMillis(pass.elapsedMillis()).toNanos();
     this.limitBytes = Math.min(route.maxBodyBytes(), resources.uploads(Lane.BULKS).capacity());
     String encoding = head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
     this.gzip =
@@ -186,7 +189,7 @@ final class Upload {
     }
     if (needsRoom) {
       if (share == null) {
-        share = resources.uploads(lane).open(onRoom);
+        share = resources.uploads(lane).open(waitedNanos, onRoom);
       }
       share.growTo(costBytes, moreToRead);
     }

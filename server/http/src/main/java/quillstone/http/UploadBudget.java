@@ -24,7 +24,7 @@ final class UploadBudget {
   private final ServerClock clock;
   private final boolean mayWait;
   private final NavigableSet<Share> waiting =
-      new TreeSet<>(Comparator.comparingLong(share -> share.number));
+      new TreeSet<>(Comparator.<Share>comparingLong(share -> share.sinceNanos).thenComparingLong(share -> share.number));
   private @Nullable Share overdrawn;
   private long heldBytes;
   private long shares;
@@ -47,9 +47,11 @@ final class UploadBudget {
   /**
    * The listener hears of the end of each wait, and of news during it, on any thread, and must not
    * block.
+   *
+   * @param waitedNanos in earlier tries, whose place in the queue it takes
    */
-  synchronized Share open(Runnable onRoom) {
-    return new Share(shares++, onRoom);
+  synchronized Share open(long waitedNanos, Runnable onRoom) {
+    return new Share(clock.nanos() - waitedNanos, shares++, onRoom);
   }
 
   /** Whether a body waits, or one has had to wait or was refused since then. */
@@ -78,13 +80,15 @@ final class UploadBudget {
 
   /** What one body holds. */
   final class Share {
+    private final long sinceNanos;
     private final long number;
     private final Runnable onRoom;
     private final AtomicBoolean queueMoved = new AtomicBoolean();
     private long bytes;
     private volatile boolean waits;
 
-    private Share(long number, Runnable onRoom) {
+    private Share(long sinceNanos, long number, Runnable onRoom) {
+      this.sinceNanos = sinceNanos;
       this.number = number;
       this.onRoom = onRoom;
     }
@@ -127,6 +131,8 @@ final class UploadBudget {
 
     void release() {
       synchronized (UploadBudget.this) {
+        // One that only leaves the queue is no sign of progress.
+        boolean wasDealtWith = bytes > 0 && !waits;
         heldBytes -= bytes;
         bytes = 0;
         waits = false;
@@ -142,7 +148,9 @@ final class UploadBudget {
           oldest.waits = false;
           oldest.onRoom.run();
         }
-        tellThoseWaiting();
+        if (wasDealtWith) {
+          tellThoseWaiting();
+        }
       }
     }
   }
