@@ -64,6 +64,9 @@ public final class Node {
         new AtomicBoolean(config.self().has(Role.COORDINATOR) || config.self().has(Role.RELAY));
     var refusal = HealthProblem.yellow("it is starting, and takes no requests yet");
     control.reportProblemsFrom(() -> starting.get() ? List.of(refusal) : List.of());
+    var ready = new AtomicBoolean();
+    control.reportProblemsFrom(
+        ColdStart.watch(machine.cores(), machine.metrics(), ready::get)::problems);
     Authenticator keys = guarded.authenticator();
     control.reportProblemsFrom(() -> keys.obstacle().map(HealthProblem::yellow).stream().toList());
     serveStatus(config, machine, control, http);
@@ -114,6 +117,7 @@ public final class Node {
     warmUp.join();
     http.ready();
     starting.set(false);
+    ready.set(true);
     log.info("{} is ready at {}", config.self().id(), config.self().http());
     new CountDownLatch(1).await();
   }
