@@ -58,6 +58,12 @@ final class SearchScheduler implements AutoCloseable {
 
   private static final int SEARCHES_IN_MEAN = 64;
 
+  /**
+   * A costly search counts as so many means. The turns then still grow where most searches outlast
+   * them, and a few huge ones in a row do not double each other's.
+   */
+  private static final int COSTLY_IN_MEANS = 8;
+
   private static final long TRIAL_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
 
   /** A node is quiet while its threads have lately worked less than this share of their time. */
@@ -286,10 +292,10 @@ final class SearchScheduler implements AutoCloseable {
 
   private void runFresh(ScheduledWork work) {
     long turnNanos = firstTurnNanos();
-    long countedNanos = turnNanos;
+    long countedNanos = turnNanos / FIRST_TURN_IN_MEANS * COSTLY_IN_MEANS;
     // One whose time ran out in a pause ends at once, and must not count against its kind.
     if (!work.isPart() && backlog.suspects(work.kind()) && work.remainingNanos() > 0) {
-      countedNanos = demote(work, 0) ? turnNanos : meanNanos;
+      countedNanos = demote(work, 0) ? countedNanos : meanNanos;
     } else {
       switch (runFirstTurn(work, turnNanos)) {
         case UNFINISHED -> {
