@@ -14,15 +14,15 @@ import java.util.concurrent.locks.LockSupport;
  * thread.
  */
 public final class PoolScratch implements AutoCloseable {
-  /** The margin of a node's memory covers this much. */
-  private static final long ALWAYS_BYTES = 32 << 20;
+  /** Work that needs no more never waits for other work, as a flush must not for a merge. */
+  private static final long SMALL_BYTES = 32 << 20;
 
   /** It is taken piece by piece, so that searches have room meanwhile. */
   private static final long PIECE_BYTES = 2 * Pages.HUGE_BYTES;
 
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(20);
 
-  /** The threads that have more than that margin covers. */
+  /** The threads that have more than that. */
   private static final List<Thread> OWNERS = new CopyOnWriteArrayList<>();
 
   private final List<BlockPool.Hold> holds = new ArrayList<>();
@@ -38,7 +38,7 @@ public final class PoolScratch implements AutoCloseable {
   PoolScratch(long bytes, BlockPool pool) {
     memory = pool.pages().reserve(bytes, arena);
     pool.pages().preferHuge(memory, true);
-    if (bytes <= ALWAYS_BYTES) {
+    if (bytes <= SMALL_BYTES) {
       take(pool);
     } else {
       while (!takeInTurn(pool)) {
@@ -60,13 +60,13 @@ public final class PoolScratch implements AutoCloseable {
   public void close() {
     arena.close();
     holds.forEach(BlockPool.Hold::close);
-    if (memory.byteSize() > ALWAYS_BYTES) {
+    if (memory.byteSize() > SMALL_BYTES) {
       OWNERS.remove(owner);
     }
   }
 
-  private static boolean canTake(long bytes, BlockPool pool) {
-    return bytes <= Math.max(ALWAYS_BYTES, (pool.budgetBytes() - pool.pinnedBytes()) / 4 * 3);
+  static boolean canTake(long bytes, BlockPool pool) {
+    return bytes <= (pool.budgetBytes() - pool.pinnedBytes()) / 4 * 3;
   }
 
   private boolean takeInTurn(BlockPool pool) {

@@ -393,6 +393,15 @@ class BlockPoolTest {
     assertThat(tight.usedBytes()).isZero();
   }
 
+  @Test
+  void scratchFitsEvenASmallBudget() {
+    var small = new BlockPool(26 * MB);
+    try (var _ = small.hold(15 * MB)) {
+      assertThat(PoolScratch.canTake(8 * MB, small)).isTrue();
+      assertThat(PoolScratch.canTake(12 * MB, small)).isFalse();
+    }
+  }
+
   /** Knows the most that has been resident at once. */
   private static final class CountingPages implements Pages {
     private final List<MemorySegment> taken = new ArrayList<>();
