@@ -57,7 +57,9 @@ final class RequestHeads {
     // Through a proxy, the same news comes as a 429.
     String resend =
         exchange.isPatient()
-            ? "Quillstone-Resend-Millis: " + Math.min(request.timeout().toMillis() / 2, MOST_RESEND_MILLIS) + "\r\n"
+            ? "Quillstone-Resend-Millis: "
+                + Math.min(request.timeout().toMillis() / 2, MOST_RESEND_MILLIS)
+                + "\r\n"
             : "";
     String start = HttpMethod.valueOf(request.method()).name() + " " + request.target();
     return (start

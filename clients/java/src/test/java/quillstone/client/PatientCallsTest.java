@@ -65,14 +65,17 @@ class PatientCallsTest {
 
   @Test
   void aBulkThatIsStillQueuedComesAgainWithTheTimeThatItHasWaited() {
-    byte[] queued = "{\"error\":{\"type\":\"still_queued_exception\"},\"status\":429}".getBytes(UTF_8);
+    byte[] queued =
+        "{\"error\":{\"type\":\"still_queued_exception\"},\"status\":429}".getBytes(UTF_8);
     List<Exchange> out = nodes.getFirst().out;
     var bulk = bulkTo(0);
 
     for (int tries = 1; tries <= 10; tries++) {
       pass(15);
       out.removeFirst().answered(new Response(429, queued));
-      assertThat(out).extracting(Exchange::elapsedNanos).containsExactly(SECONDS.toNanos(15L * tries));
+      assertThat(out)
+          .extracting(Exchange::elapsedNanos)
+          .containsExactly(SECONDS.toNanos(15L * tries));
     }
     pass(29);
     assertThat(bulk).isNotDone();

@@ -11,7 +11,6 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A stock client sends a silent request again, so none may be silent for long and yet run. */
@@ -102,45 +101,32 @@ class SlowWriteTest {
   }
 
   @Test
-  void behindAProxyThatNewsIsARefusalAfterWhichTheBulkKeepsItsPlace() throws Exception {
+  void behindAProxyThatNewsIsARefusal() throws Exception {
     try (var served = Served.withRoom(BUDGET_BYTES, Duration.ofMinutes(5));
         var second = served.connect();
-        var third = served.connect();
         var proxy = served.connect();
-        var again = served.connect();
         var later = served.connect()) {
-      var turns = Stream.generate(CompletableFuture<Void>::new).limit(4).toList();
-      served.collection.slowness = turns.get(0);
+      var first = new CompletableFuture<Void>();
+      served.collection.slowness = first;
       served.client.send("POST /archive/_bulk", bulk(900_000));
       awaitUntil(() -> served.collection.slowWrites.size() == 1);
-      served.collection.slowness = turns.get(1);
+      served.collection.slowness = new CompletableFuture<>();
       second.send("POST /archive/_bulk", bulk(1_000_000));
       awaitUntil(() -> served.collection.slowWrites.size() == 2);
-      served.collection.slowness = turns.get(2);
-      third.send("POST /archive/_bulk", bulk(700_000));
-      awaitUntil(() -> gauge(served, "quillstone.http.uploads.waiting") == 1);
       proxy.send("POST /archive/_bulk", bulk(700_000), "Quillstone-Resend-Millis: 1000");
+      later.send("POST /archive/_bulk", bulk(700_000), "Quillstone-Resend-Millis: 2000");
       awaitUntil(() -> gauge(served, "quillstone.http.uploads.waiting") == 2);
       served.clock.advance(Duration.ofMillis(1_500));
-      later.send("POST /archive/_bulk", bulk(700_000));
-      awaitUntil(() -> gauge(served, "quillstone.http.uploads.waiting") == 3);
       assertThat(proxy.hasInput()).as("while the queue stands still").isFalse();
 
-      turns.get(0).complete(null);
+      first.complete(null);
 
       assertThat(proxy.read().at("/error/type").asText()).isEqualTo("still_queued_exception");
-      awaitUntil(() -> served.collection.slowWrites.size() == 3);
-      served.collection.slowness = turns.get(3);
-      again.send("POST /archive/_bulk", bulk(700_000), "Quillstone-Elapsed-Millis: 1500");
-      awaitUntil(() -> gauge(served, "quillstone.http.uploads.waiting") == 2);
-      turns.get(2).complete(null);
-      awaitUntil(() -> served.collection.slowWrites.size() == 4);
-      served.collection.slowness = turns.get(1);
-      turns.get(3).complete(null);
-      assertThat(again.readWhole().status()).isEqualTo(200);
-      assertThat(later.hasInput()).isFalse();
-      turns.get(1).complete(null);
-      assertThat(later.readWhole().status()).isEqualTo(200);
+      assertThat(later.hasInput()).as("before its time").isFalse();
+      served.clock.advance(Duration.ofMillis(500));
+      assertThat(later.read().status()).isEqualTo(429);
+      assertThat(served.collection.slowWrites).hasSize(2);
+      served.collection.slowness.complete(null);
     }
   }
 

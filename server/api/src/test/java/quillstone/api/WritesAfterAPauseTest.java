@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
+import quillstone.testkit.KnownBug;
 
 /** A long pause refuses the writes that it may have held up, and no others. */
 @EnabledOnOs(OS.LINUX)
@@ -44,6 +45,38 @@ class WritesAfterAPauseTest {
       served.clock.advance(Duration.ofMillis(1_500));
 
       assertThat(served.client.call("POST /archive/_doc?timeout=8s", "{}").status()).isEqualTo(201);
+    }
+  }
+
+  @Test
+  void soIsOneThatFollowsAWriteWhoseClientLeftDuringThePause() throws Exception {
+    try (var served = Served.ready()) {
+      served.client.call("GET /archive");
+      try (var _ = served.holdLoop()) {
+        try (var gone = served.connect()) {
+          gone.write("PUT /archive/_doc/1?timeout=8s HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}");
+        }
+        Thread.sleep(1_200); // The kernel dates the put and the close.
+        served.clock.jump(PAUSE);
+      }
+      Served.awaitUntil(() -> served.collection.calls.size() == 1 && served.running() == 0);
+
+      assertThat(served.client.call("PUT /archive/_doc/2?timeout=8s", "{}").status())
+          .isEqualTo(201);
+      assertThat(served.collection.size()).isOne();
+    }
+  }
+
+  /** The node gets the same bytes at the same times as in the next test. */
+  @Test
+  @KnownBug("fresh-writes-get-429-after-a-long-pause")
+  void soIsOneThatComesJustAfterAnotherClientsLongWait() throws IOException {
+    try (var served = Served.ready()) {
+      answerOneThatWaited(served, () -> {});
+
+      try (var fresh = served.connect()) {
+        assertThat(fresh.call("PUT /archive/_doc/1?timeout=8s", "{}").status()).isEqualTo(201);
+      }
     }
   }
 

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.Stream;
@@ -88,6 +89,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** Only then is it worth reading ahead, so that its next write inherits no wait. */
   private boolean hasWritten;
 
+  private boolean hasHadRequest;
   private boolean closing;
   private boolean advancing;
   private boolean advanceAgain;
@@ -145,8 +147,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (!closing && turnNanos == Long.MIN_VALUE) {
-      resources.proxyQueues.noteUnknownWait(resources.clock.nanos());
+    if (!hasHadRequest) {
+      // A request may have waited for its handshake.
+      resources.proxyQueues.noteEnd(resources.clock.nanos());
     }
     abandonRequests();
   }
@@ -173,7 +176,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
-    resources.proxyQueues.noteUnknownWait(resources.clock.nanos());
+    // It may have had a request that was never read.
+    resources.proxyQueues.noteEnd(resources.clock.nanos());
     close();
   }
 
@@ -193,7 +197,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private Exchange removeFirst() {
     Exchange first = unanswered.remove();
-    resources.proxyQueues.noteWait(first.silence, resources.clock.nanos());
+    noteEnd(first, first.silence);
     releaseReadAhead(first);
     watchfulWrites -= first.mustSeeHangUp() ? 1 : 0;
     return first;
@@ -254,15 +258,25 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!unanswered.isEmpty()) {
       unanswered.getLast().behind = Exchange.Behind.REQUESTS;
     }
+    hasHadRequest = true;
     holdups.noteHead();
-    long nowNanos = resources.clock.nanos();
     Silence silence = holdups.silence();
+    var exchange =
+        new Exchange(head, channel.remoteAddress(), resources.clock.nanos(), silence.atWorst());
     // A proxy may have given it up already, and have sent the next.
-    resources.proxyQueues.noteWait(silence, nowNanos);
-    var exchange = new Exchange(head, channel.remoteAddress(), nowNanos, silence.atWorst());
+    noteEnd(exchange, silence);
     incoming = exchange;
     unanswered.add(exchange);
     return exchange;
+  }
+
+  private void noteEnd(Exchange exchange, Silence silence) {
+    long nowNanos = resources.clock.nanos();
+    if (!exchange.endIsDated && resources.proxyQueues.mayHoldUpOthers(silence, nowNanos)) {
+      OptionalLong closeNanos = arrivalClock.closeNanos();
+      exchange.endIsDated = closeNanos.isPresent();
+      resources.proxyQueues.noteEnd(closeNanos.orElse(nowNanos));
+    }
   }
 
   private void admit(Exchange exchange, HttpRequest head) {

@@ -92,6 +92,9 @@ final class Exchange {
   /** As they came, which may be compressed. */
   long bodyBytes;
 
+  /** Whether the {@link ProxyQueues} know when its client hung up. */
+  boolean endIsDated;
+
   /** It is final once the request is whole. */
   Silence silence;
 

@@ -19,16 +19,14 @@ final class ProxyQueues {
 
   private final AtomicLong movingUntilNanos = new AtomicLong(Long.MIN_VALUE);
 
-  /** Call it before the request's answer leaves. */
-  void noteWait(Silence silence, long nowNanos) {
-    if (nowNanos - sinceNanos(silence) >= LONG_WAIT_NANOS) {
-      noteUnknownWait(nowNanos);
-    }
+  /** Whether others may have waited for long behind this request. */
+  boolean mayHoldUpOthers(Silence silence, long nowNanos) {
+    return nowNanos - sinceNanos(silence) >= LONG_WAIT_NANOS;
   }
 
-  /** For a connection that has ended, perhaps with a request that was never read. */
-  void noteUnknownWait(long nowNanos) {
-    movingUntilNanos.accumulateAndGet(nowNanos + FORWARDING_NANOS, Math::max);
+  /** Notes when such a request ended. Call it before its answer leaves. */
+  void noteEnd(long nanos) {
+    movingUntilNanos.accumulateAndGet(nanos + FORWARDING_NANOS, Math::max);
   }
 
   /** When the silence may have begun. That moves back if others' waits come to light later. */

@@ -38,16 +38,6 @@ public final class Sender implements Requester {
     return clock.nanos() - proxyQueues.sinceNanos(silence);
   }
 
-  /** As much of that as its own connection shows. */
-  public long shownSilentNanos() {
-    return clock.nanos() - silence.shownSinceNanos();
-  }
-
-  /** The most that it can turn out to be: if a proxy has queued the request through a pause. */
-  public long silentNanosIfQueued() {
-    return clock.nanos() - silence.queuedSinceNanos();
-  }
-
   @Override
   public CompletableFuture<Boolean> stillWaits(long stalledNanos) {
     return keptWaiting

@@ -24,7 +24,9 @@ final class UploadBudget {
   private final ServerClock clock;
   private final boolean mayWait;
   private final NavigableSet<Share> waiting =
-      new TreeSet<>(Comparator.<Share>comparingLong(share -> share.sinceNanos).thenComparingLong(share -> share.number));
+      new TreeSet<>(
+          Comparator.<Share>comparingLong(share -> share.sinceNanos)
+              .thenComparingLong(share -> share.number));
   private @Nullable Share overdrawn;
   private long heldBytes;
   private long shares;
@@ -100,7 +102,7 @@ final class UploadBudget {
 
     /** Whether it waits, and another body has been dealt with since the last call. */
     boolean takeNews() {
-      return queueMoved.getAndSet(false) && waits;
+      return waits && queueMoved.getAndSet(false);
     }
 
     /**
@@ -140,6 +142,10 @@ final class UploadBudget {
         if (overdrawn == this) {
           overdrawn = null;
         }
+        if (wasDealtWith) {
+          // First, since one that is let go on may have to wait again at once.
+          tellThoseWaiting();
+        }
         while (!waiting.isEmpty() && (heldBytes < capacity || overdrawn == null)) {
           Share oldest = waiting.removeFirst();
           if (heldBytes >= capacity) {
@@ -147,9 +153,6 @@ final class UploadBudget {
           }
           oldest.waits = false;
           oldest.onRoom.run();
-        }
-        if (wasDealtWith) {
-          tellThoseWaiting();
         }
       }
     }

@@ -87,10 +87,7 @@ final class ParsingTurns {
   <T> CompletableFuture<T> defer(Duration timeout, Supplier<CompletableFuture<T>> start) {
     var started = new CompletableFuture<CompletableFuture<T>>();
     Future<?> timer =
-        request
-            .loop()
-            .schedule(
-                () -> expire(started, timeout), leftNanos(timeout), NANOSECONDS);
+        request.loop().schedule(() -> expire(started, timeout), leftNanos(timeout), NANOSECONDS);
     lastTurn =
         lastTurn
             .thenRunAsync(
@@ -122,7 +119,6 @@ final class ParsingTurns {
   }
 
   private static ApiException tooLate() {
-    return ApiException.overloaded(
-        "the timeout passed before the search could be prepared");
+    return ApiException.overloaded("the timeout passed before the search could be prepared");
   }
 }
