@@ -1,5 +1,17 @@
-# An `_msearch` of many items is parsed on its socket's thread
+# An `_msearch` of many items was parsed on its socket's thread
 
-Open, with no test. It is a form of `one-small-msearch-of-many-indices-stalls-other-searches-for-seconds`: items of one or two indices each are all parsed there.
+**Found by** a developer, a model, as a form of `one-small-msearch-of-many-indices-stalls-other-searches-for-seconds`.
 
-Giving the items after the first 5 ms to workers was tried, and undone. `LargeResponseTest` then got a 200 for a late `_msearch`, where it expects a 429.
+**How it showed.** 80 search-box texts of 40 words, on one index of 20 fields, made other searches on a real cluster take 233 to 333 ms.
+
+**Cause.** Items of one or two indices each were all parsed on the socket's thread, if the body was under 16 KB.
+
+**Fix.** After 2 ms, `ParsingTurns` gives the remaining items to the workers, one at a time. The slowest other search then took 14 to 36 ms.
+
+An earlier try was undone, because a late `_msearch` got a 200 whose last items were 429s, where `LargeResponseTest` expects a 429. Now one that is not all begun within its longest timeout gets a 429 as a whole, as one with a large body does.
+
+**Cost.** A change of thread for each later item. The request above now gets a 429 after 0.2 s, where it got a 200 after 0.23 to 0.33 s. With a longer `timeout` it is answered as quickly as before.
+
+**Not done.** An item with `more_like_this` is parsed again after each of its rounds, and that is still on the socket's thread.
+
+**Test.** `SlowParsingTest.soDoTheSearchesOfARequestThatHasHadItsTurn` and `searchesThatCannotAllBePreparedInTimeAreRefusedAsOne`.

@@ -4,6 +4,6 @@
 
 **Cause.** The body's size alone decided where it was parsed. Each search is parsed once for every index, and nothing looked at the clock.
 
-**Fix.** `ParsingTurns` gives the workers a search of over two indices, and the rest of an `_msearch` after 5 ms. A request has one search with them at a time. Parsing stops at the deadline, with a 429.
+**Fix.** `ParsingTurns` gives the workers a search of over two indices, and [the rest of a slow `_msearch`](an-msearch-of-many-items-is-parsed-on-its-socket.md). A request has one search with them at a time. Parsing stops at the deadline, with a 429.
 
 **Test.** `SlowParsingTest`.

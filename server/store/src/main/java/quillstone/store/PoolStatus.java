@@ -39,6 +39,10 @@ public final class PoolStatus {
       WrittenSegment index = file.index();
       pinned += index == null ? 0 : index.pinnedBytes();
     }
-    return pinned / Math.max(MIN_ALLOWED_BYTES, pool.budgetBytes() * (2.0 / 3));
+    return pinned / allowedBytes(pool.budgetBytes());
+  }
+
+  static double allowedBytes(long budgetBytes) {
+    return Math.max(MIN_ALLOWED_BYTES, budgetBytes * (2.0 / 3));
   }
 }
