@@ -20,6 +20,9 @@ Four to six within 400 ms make a queue that others cannot pass in time. The leav
 | 5 means | 3 | 51 |
 
 **Why it is not built.** The model's ordinary queries cost at most 15 means, and still 5 was too few. A real pasted paragraph needs 30, so `SearchScheduler` allows 64. A shorter turn must be timed on real text.
-Nor would this case show it, since the model has a scheduler of its own. From reading, the real one has a further fault: a first turn that runs out counts in full towards the mean, so huge queries lengthen their own turns.
+Nor would this case show it, since the model has a scheduler of its own.
+
+**One cause is fixed.** In the real scheduler, a first turn that ran out counted in full towards the mean, so each huge query doubled the next one's turn. It now counts as 8 means.
+On a simulated clock, six huge searches among 120 ordinary ones held the thread for 95 ms, and now do for under 30. Where every search is long, turns take about 25 searches to grow, in place of 4. This was not timed on real text. `FirstTurnTest` shows both.
 
 **Test.** `DeadlineUnderFaultsTest.hugeQueriesSpareTheOthersHoweverTheyBunch`, which is expected to fail. The variants of the model are not committed.

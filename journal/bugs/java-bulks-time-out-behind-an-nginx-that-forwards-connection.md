@@ -6,6 +6,6 @@
 
 **Cause.** The client asked for interim answers by an option of `Connection`, on the wrong guess that no proxy passes those on.
 
-**Fix.** It asks by `Quillstone-Progress`, which names its own address and port. A node sends a 102 only if the connection comes from there. Behind a proxy or address translation, a client sees only the progress of its own bulks.
+**Fix.** It asks by `Quillstone-Progress`, which names its own address and port. A node sends a 102 only if the connection comes from there. Behind a proxy or address translation, the news [comes as a refusal](a-java-bulk-behind-a-proxy-times-out-while-queued.md).
 
 **Test.** `SlowWriteTest.aBulkThatWaitsForRoomHearsOfOtherClientsProgressOnlyIfItAsks`.
