@@ -2,7 +2,7 @@
 
 **Partly open. Found by** [the check of the promises](../promises-checked.md), by a model: 47 MB were pinned under a budget of 26 MB.
 
-**Cause.** Two floors ignored the budget, and both counted on the JVM's margin. The scratch for a segment's pairs could always take 32 MB, and puts go on until segments pin 48 MB.
+**Cause, as read.** The run was not repeated. Two floors ignored the budget, and both counted on the JVM's margin. The scratch for a segment's pairs could always take 32 MB, and puts go on until segments pin 48 MB.
 
 **Fix.** Scratch must now fit the budget. A node with no room for it leaves out the pairs, which slows some phrases.
 
