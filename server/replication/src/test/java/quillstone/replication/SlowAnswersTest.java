@@ -47,6 +47,15 @@ class SlowAnswersTest {
   }
 
   @Test
+  void norDoesItWhileAReplicaLacksTheDocument() {
+    trio.machine(Trio.C).crash();
+    trio.mustWrite(put("d", "x"));
+    starveOfBodies();
+
+    assertThat(withoutSource("d").action()).isEqualTo(Action.PUT);
+  }
+
+  @Test
   void butItShowsNoVersionThatItCouldNotStoreOnAMajority() {
     trio.loseAcknowledgementNotices();
     trio.machine(Trio.C).crash();
