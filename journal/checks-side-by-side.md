@@ -126,5 +126,5 @@ Turning off the verification of classes in the `quick` nodes gained nothing: 9.6
 
 ## Limits that only look for a hang
 
-At a load of 180, `SmallHeapTest` failed in `TestIndex.await`, which gave any step two minutes by the clock. That load computes for 42 s. `HangWatch` now counts those two minutes, and the test's five, without the time in which the process waits for a processor. A deadlock still fails after the same time, and an endless loop after the same work.
+At a load of 180, `SmallHeapTest` failed in `TestIndex.await`, which gave any step two minutes by the clock. That load computes for 42 s. `HangWatch`, [since removed](loosened-tests.md), counted those two minutes, and the test's five, without the time in which the process waits for a processor. A deadlock still fails after the same time, and an endless loop after the same work.
 Beside a busy loop of ten times its weight, the load failed as before with the old limit, and passed in 331 s with the new.

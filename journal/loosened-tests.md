@@ -24,7 +24,7 @@ Two had been deleted because they survived. Both rules are needed, and the seeds
 | `refused-condition-is-not-decided` | An update is stranded on one replica, and a noop with a higher ballot on another. A 409 rests on the update. The noop then brings back the version that the 409 said was replaced. |
 | `lineage-is-listed-unfenced` | Only one coordinator hears of a join, and reports it done. Another then acknowledges a takedown in one member alone. |
 
-Ten others, and one patch of the checker, no longer applied, and were refitted. Nothing in `bin/test` notices that.
+Ten others, and one patch of the checker, no longer applied, and were refitted. `MutantsTest` now fails when one does not apply.
 
 ## Other tests
 
@@ -33,3 +33,28 @@ Ten others, and one patch of the checker, no longer applied, and were refitted. 
 | `aMillionNumbersLeaveNoTrace` | It cut the ended lineages and the unpurged shards out of the catalog before measuring it, so either could have grown with the shards, or never been cleared. | The nodes purge, and that record must go by itself. An ended lineage has to stay, for restores, and may take under 40 bytes. |
 | `CollectionsTest` | The join came before the writer began, so no write met its new view. | The join waits for the writer's first put. |
 | The checker's searches | None used the default `track_total_hits`. | With `--totals` most do, and must be exact. None matches 10,000 documents, so small limits stand in for reaching it. |
+| `LeadershipTest` | A read had only to lie between two commits, since a command may be applied twice. | It sends a command whose second time changes nothing, and every node must read exactly the committed groups. |
+| The sweep of limits | Takedowns went to one index 50 at a time. | They take the indices in turn, as puts do. |
+| `SmallHeapTest`, `TestIndex.await` | `HangWatch` left out waits for a processor, without bound. | It is deleted, and the limits are by the clock again. Each job has cores of its own. |
+| `SearchLimitsTest` | Its stopwatch left out collections and system calls. | It shows at least the clock's time, less what the search threads waited for a processor. On idle cores that is the old test. |
+| `RoutingTest` | A share of 0.2 became 0.15. | 0.2, after [a fix](bugs/a-relay-that-is-well-again-waits-out-its-old-turns.md). |
+| `CallTest` | The stalled calls were 1 s old. | They are a quarter past their usual time. New ones [must not count](chance-silence.md). |
+| `Served.quickRefusal` | The first two tries had no bound. | Every try has twice the warm bound, about the old 200 ms. |
+| `DiskFaultSweepTest` | Any failure of the last read was retried. | Only one during which the disk failed a call. |
+| `DisksTest` | The scene with an empty third controller was avoided. | It has a case of its own. |
+| `LineageDriver` | Every deletion passed `separate`. | About half do. |
+| `HangUpTest` | No rival put came before 1.5 s. | Rivals come from before the head on. |
+| The checker's runs | None passed `--lineages` or `--reindex`. | Three more runs pass both, and `--totals`. |
+| Seeds that had failed | They lay outside `SeedsTest`. | It runs all seven. Their runs shift with the code, so the scripted tests are what holds each cause. |
+
+**Still as they were.** The system tests marked `quick` run their nodes without the optimizing compiler. `SlowAnswersTest` is judged with the reads that must store a version again.
+
+## Mistakes in the checks themselves
+
+- **The model of Raft** deposed only a leader that was stopped or isolated, which failed `COLLECTIONS` seed 5004605. One-way cuts and partitions now count too (`RaftModelTest`). A follower that reaches a majority, but not the leader, still hears commits.
+- **The checker's rule for joins** let a takedown that was sent after a refusal explain it. It now goes by the refusal's answer.
+- **`rebuild_lost_node`**, straight after `drain`, waited in vain for a receipt to say `erased`. Seven shards had moved to the victim 2 s after the checker had read the placement, so the receipt rightly waited for that node. The checker now reads it again around the kill.
+
+## Racing operators
+
+`RacingOperatorsTest` first demanded that the name end on one index. Its first run showed that two swaps from one index both get 200, and [leave the alias on two](bugs/racing-operators-leave-an-alias-stuck-on-two-indices.md). That has a case of its own. The race now asks that some index of the name has every write, and follows the recipe once more if there is only one.

@@ -129,7 +129,7 @@ Seeds begin at 5,000,000.
 The five of collections are of `SERVICE_WITH_ONE_NODE_DOWN`: a write got an honest 500, and nothing was wrong or lost.
 
 - In 5001671, 5004314, 5008391 and 5011082 it had an external version. In the two traces that we followed, its group changed view every few milliseconds, as other indices came and went and one node kept failing. Each view made the write claim its id again, until it ran out of doubts or of time. This is finding 6.
-- In 5004605, one-way cuts had severed the controllers' leader in both directions. The model of Raft deposes only a leader that is stopped or *isolated*, so nobody could record a mark. That is a fault of the model, and is not mended.
+- In 5004605, one-way cuts had severed the controllers' leader in both directions. The model of Raft deposes only a leader that is stopped or *isolated*, so nobody could record a mark. That was a fault of the model, [since mended](loosened-tests.md).
 
 The two of overrides, 5009387 and 5009467, are of `PROGRESS_AFTER_HEALING`, and are finding 7. In each, a replica that an override had left out reported `Predates`, and then never sent `Recovered` for some of its shards in the 30 s that remained. `Recovery` was `finishing`, so either its discard of a superseded copy or its `recordKnowledge` never led on. [It was the discard.](bugs/a-replica-stays-stuck-after-accept-loss.md)
 

@@ -21,4 +21,4 @@ We tried holding the processor time of each search thread to the 2 s. A model th
 
 ## A command that takes effect twice
 
-`LeadershipTest.everyNodeReadsWhatWasCommitted` failed once, on 32 cores with a load of 140: it read revision 3 after committing 2. By reading, its command had been sent again, which `Controllers.submit` allows. The test was wrong to ask for equality. It now asks that the reads never fall, and lie between that commit and the next.
+`LeadershipTest.everyNodeReadsWhatWasCommitted` failed once, on 32 cores with a load of 140: it read revision 3 after committing 2. By reading, its command had been sent again, which `Controllers.submit` allows. It now sends a command whose second time changes nothing, and [asks for equality again](loosened-tests.md).

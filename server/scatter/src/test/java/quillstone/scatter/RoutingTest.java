@@ -415,7 +415,7 @@ class RoutingTest {
 
     assertThat(shareOfCalls.applyAsDouble(stall)).as("of a fair quarter").isLessThan(0.1);
     relayed.world.runFor(60 * SECONDS);
-    assertThat(shareOfCalls.applyAsDouble(() -> {})).isGreaterThan(0.15);
+    assertThat(shareOfCalls.applyAsDouble(() -> {})).isGreaterThan(0.2);
   }
 
   @Test

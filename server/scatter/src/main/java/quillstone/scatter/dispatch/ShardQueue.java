@@ -152,7 +152,7 @@ final class ShardQueue {
         if (target == null) {
           target = peer;
           room = messageShards(peer);
-          turns.take(peers.indexOf(peer), peer.slowness(nowNanos));
+          turns.take(peers.indexOf(peer), peer.slowness(nowNanos), nowNanos);
         }
         target = target.outbox.shardCount() < room ? target : null;
       }
