@@ -22,5 +22,24 @@ record Check(String name, boolean needsPackagedProgram, String script) {
               true,
               CHECKER
                   + "--seconds 20 --shards 40 --relays 3 --faults stale_left_alone,slow_shards"
-                  + " --port 16900"));
+                  + " --port 16900"),
+          amongIndices(
+              "promises-with-indices",
+              16750,
+              "stale_left_alone,isolate,no_majority,kill_cluster,pause_leader,rebuild_lost_node,drain"),
+          amongIndices(
+              "promises-with-restarts",
+              16800,
+              "empty_leader,rolling_restart,one_replica_left,kill_rack,two_empty_disks"),
+          amongIndices(
+              "promises-with-delays",
+              16850,
+              "hang_ups,old_commands,cut_from_controllers,pause_rack,surge,costly_searches"));
+
+  /** A run that meets each of these faults while indices are created, joined and swapped. */
+  private static Check amongIndices(String name, int port, String faults) {
+    String options = "--lineages --reindex --totals --each-fault --seconds 50 --shards 12";
+    return new Check(
+        name, true, "%s%s --port %d --faults %s".formatted(CHECKER, options, port, faults));
+  }
 }
