@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Under a random analyzer, a document is found by its own text in every query that should. */
@@ -117,8 +118,7 @@ class OwnTextTest {
     filters.addAll(some(STACKING, 1));
     String parts = parts(some(OF_CHARS, 1));
     var ofQueries = new ArrayList<>(filters);
-    // As in OpenSearch, a synonym closes the gap that a stop word has left before it.
-    if (filters.stream().noneMatch(each -> STACKING.contains(each) || each.contains("'stop'"))) {
+    if (filters.stream().noneMatch(STACKING::contains)) {
       ofQueries.add("{'type':'synonym_graph'," + SYNONYMS + "}");
     }
     List<String> texts =
@@ -164,6 +164,24 @@ class OwnTextTest {
         "'type':'keyword','normalizer':'own'",
         WORDS,
         Stream.concat(FOR_EXACT_WORD.stream(), FOR_TYPED_WORD.stream()).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"synonym, false", "synonym, true", "synonym_graph, false"})
+  void aSynonymAfterAStopWordKeepsItsText(String type, boolean alsoIndexed) throws IOException {
+    List<String> plain = List.of("'lowercase'", "'stop'");
+    List<String> all = List.of("'lowercase'", "'stop'", "{'type':'" + type + "'," + SYNONYMS + "}");
+    checkText(
+        "'tokenizer':'standard'",
+        alsoIndexed ? all : plain,
+        all,
+        List.of(
+            "mayor of Cologne",
+            "ruling of the supreme court today",
+            "ruling of SCOTUS",
+            "the supreme of court",
+            "Köln and the Cologne of old"),
+        FOR_TEXT);
   }
 
   private static void checkText(

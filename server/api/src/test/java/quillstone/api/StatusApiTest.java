@@ -19,6 +19,9 @@ import quillstone.api.status.ClusterStatus;
 import quillstone.api.status.ClusterStatus.Node;
 import quillstone.api.status.FaultsApi;
 import quillstone.api.status.StatusApi;
+import quillstone.http.Access;
+import quillstone.http.Caller;
+import quillstone.http.HttpServer;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -116,6 +119,29 @@ class StatusApiTest {
     problems = List.of(HealthProblem.yellow("w"), HealthProblem.red("r"));
     assertThat(client.call("GET /_cluster/health").body())
         .contains("\"status\":\"red\"", "\"warnings\":[\"r\",\"w\"]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/_cluster/health", "/_cluster/health/archive"})
+  void aLimitedKeyReadsNoWarningThatMayNameAnotherIndex(String path) throws IOException {
+    var guest = new Caller("guest", Set.of(Access.READ), List.of("archive"));
+    var snapshot =
+        new ClusterStatus.Snapshot(
+            Served.COLLECTION,
+            List.of(node("n1", true, ALL), node("n2", false, ALL), node("n3", true, ALL)),
+            List.of("[merger] waits"),
+            List.of(HealthProblem.red("[merger] is being restored")));
+    try (var limited =
+        Served.ready(
+            s ->
+                new HttpServer.Settings(
+                    s.address(), null, _ -> guest, 9, 1 << 20, Duration.ofMinutes(1)))) {
+      limited.server.serve(StatusApi.routes(new NodeId("n1"), () -> completedFuture(snapshot)));
+
+      assertThat(limited.client.call("GET " + path).body())
+          .contains("\"status\":\"red\"", "are away: n2")
+          .doesNotContain("merger");
+    }
   }
 
   @Test

@@ -27,6 +27,7 @@ import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.HitOrder;
 import quillstone.model.search.Query;
+import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
@@ -268,6 +269,8 @@ class AgainstBruteForceTest {
     var filters = new RandomQueries(new SplittableRandom(patterns.hashCode()), corpus);
     for (Query among : List.of(filters.plain(), filters.ranges(), filters.any())) {
       check(index, new Task.Expand(patterns, among), some, in(some, corpus.documents()));
+      var named = List.copyOf(ScoredTerms.of(Search.top(filters.plain(), 1, Fetch.NOTHING)));
+      check(index, new Task.Expand(patterns, among, named), some, in(some, corpus.documents()));
     }
   }
 

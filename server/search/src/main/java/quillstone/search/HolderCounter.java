@@ -1,6 +1,7 @@
 package quillstone.search;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import quillstone.index.segment.Postings;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Statistics;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.match.WindowFilter;
 import quillstone.store.Snapshot;
@@ -83,6 +85,27 @@ final class HolderCounter {
     return holders;
   }
 
+  /** A field's totals over the documents that these segments count. It reads each one's length. */
+  static Statistics.Field totals(HolderCounter[] segments, int fieldNumber, SearchAccount account) {
+    var lengths = new LongSummaryStatistics();
+    for (HolderCounter segment : segments) {
+      FieldIndex field = segment.field(fieldNumber);
+      if (field != null) {
+        account.poll(segment.mask().count());
+        segment
+            .mask()
+            .forEach(
+                doc -> {
+                  int length = field.length(doc);
+                  if (length > 0) {
+                    lengths.accept(length);
+                  }
+                });
+      }
+    }
+    return new Statistics.Field(lengths.getCount(), lengths.getSum());
+  }
+
   /** For each segment, and within that each term. */
   private static @Nullable Postings[] open(
       HolderCounter[] segments, int fieldNumber, HashedTerm[] terms, Prefetcher prefetcher) {
@@ -115,12 +138,17 @@ final class HolderCounter {
   /** Leaves out what the filter does not match, a window at a time. False once it has done all. */
   boolean narrowSome(WindowFilter filter, SearchAccount account) {
     int size = view.segment().size();
-    if (narrowed == size) {
+    // A filter's matchers know only the stretch that holds the shards.
+    int[] edges = view.segment().ranges(shards);
+    int from = edges.length == 0 ? size : Math.max(narrowed, edges[0] / Long.SIZE * Long.SIZE);
+    int to =
+        edges.length == 0 ? size : Math.min(edges[edges.length - 1], from + DocWindow.MAX_DOCS);
+    if (from >= to) {
+      narrowed = size;
       return false;
     }
-    int to = Math.min(size, narrowed + DocWindow.MAX_DOCS);
-    account.charge(DocWindow.bytesOf(to - narrowed));
-    var window = new DocWindow(narrowed, to);
+    account.charge(DocWindow.bytesOf(to - from));
+    var window = new DocWindow(from, to);
     System.arraycopy(mask().bits(), window.firstWord(), window.bits(), 0, window.words());
     if (!window.isEmpty()) {
       filter.retainMatches(view.segment(), window);

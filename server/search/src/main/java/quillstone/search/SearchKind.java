@@ -35,7 +35,7 @@ record SearchKind(int features, int terms, int shards, int patience) {
       case Task.Measure(List<Query.Term> terms) -> census.add(terms.size(), MEASURES);
       case Task.Rank rank -> census.count(rank.search());
       case Task.Read read -> census.add(read.keys().size(), READS_BODIES);
-      case Task.Expand expand -> census.add(expand.patterns().size(), MEASURES | EXPANDS);
+      case Task.Expand expand -> census.add(expand.size(), MEASURES | EXPANDS);
       case Task.ListWords _ -> census.add(0, TALLIES | EXPANDS);
       case Task.CountWords _ -> census.add(0, TALLIES);
     }

@@ -1,8 +1,12 @@
 package quillstone.search;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeMap;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.TermCursor;
@@ -30,6 +34,8 @@ final class TermExpander implements SteppedTask {
 
   private final Mapping mapping;
   private final List<WordPattern> patterns;
+  private final Iterator<Query.Term> named;
+  private final boolean totalsOfMatches;
   private final Snapshot snapshot;
   private final ShardSet shards;
   private final SearchAccount account;
@@ -54,6 +60,8 @@ final class TermExpander implements SteppedTask {
       SearchAccount account) {
     this.mapping = collection.mapping();
     this.patterns = task.patterns();
+    named = requireNonNullElse(task.named(), List.<Query.Term>of()).iterator();
+    totalsOfMatches = task.named() != null;
     this.snapshot = snapshot;
     this.shards = shards;
     this.account = account;
@@ -69,11 +77,15 @@ final class TermExpander implements SteppedTask {
 
   @Override
   public @Nullable Finding step() {
-    if (pattern == patterns.size()) {
+    if (pattern == patterns.size() && !named.hasNext()) {
       return new Finding.Measured(found);
     }
     if (filter != null && filtered < segments.length) {
       filtered += segments[filtered].narrowSome(filter, account) ? 0 : 1;
+      return null;
+    }
+    if (named.hasNext()) {
+      count(named.next());
       return null;
     }
     WordPattern wanted = patterns.get(pattern);
@@ -118,9 +130,28 @@ final class TermExpander implements SteppedTask {
     return true;
   }
 
+  private void count(Query.Term term) {
+    int number = mapping.numberOf(term.field());
+    if (number < 0) {
+      return;
+    }
+    found.fields().computeIfAbsent(term.field(), _ -> totals(number));
+    long holders = HolderCounter.count(segments, number, List.of(new BytesRef(term.text())))[0];
+    account.poll(holders);
+    if (holders > 0) {
+      found.documentFrequencies().put(term, holders);
+    }
+  }
+
+  private Statistics.Field totals(int number) {
+    return totalsOfMatches
+        ? HolderCounter.totals(segments, number, account)
+        : snapshot.totals(number, shards);
+  }
+
   private void finish(WordPattern wanted, int number) {
     if (number >= 0) {
-      found.fields().computeIfAbsent(wanted.field(), _ -> snapshot.totals(number, shards));
+      found.fields().computeIfAbsent(wanted.field(), _ -> totals(number));
     }
     closest.forEach(
         (variant, holders) -> {

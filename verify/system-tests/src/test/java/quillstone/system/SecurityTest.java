@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import static quillstone.system.harness.Program.quillstone;
 import static quillstone.system.harness.RunningCluster.PATIENCE;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -17,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashSet;
@@ -40,6 +42,7 @@ import quillstone.security.Keyring;
 import quillstone.security.NodeCredentials;
 import quillstone.system.harness.FreePorts;
 import quillstone.system.harness.Http;
+import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 import quillstone.transport.net.Address;
@@ -184,6 +187,71 @@ class SecurityTest {
           .containsOnly("0");
       assertThat(admin.send(Request.write("DELETE", "/papers", new byte[0])).join().ok()).isTrue();
     }
+  }
+
+  @Test
+  void aLimitedKeysAnswersAreTheSameWhateverIsHidden() throws IOException {
+    quillstone("credentials", "--out", credentials, "--key", "visitor=read:view-*").expectSuccess();
+    try (var admin = client(key("admin"));
+        var visitor = client(key("visitor"))) {
+      put(
+          admin,
+          "/deals",
+          """
+          {'settings': {'number_of_shards': 3}, 'aliases': {
+            'view-a': {'filter': {'match': {'state': 'open'}}},
+            'view-b': {'filter': {'bool': {'must_not': {'fuzzy': {'state': 'seeled'}}}}}}}""");
+      put(admin, "/deals/_doc/1", "{'state': 'open', 'n': 1, 'body': 'acme buys zorba'}");
+      put(admin, "/deals/_doc/2", "{'state': 'open', 'n': 1, 'body': 'acme buys a farm'}");
+      put(admin, "/deals/_doc/3", "{'state': 'open', 'n': 2, 'body': 'zorbs sells'}");
+      await()
+          .atMost(PATIENCE)
+          .until(() -> visitor.send(Request.read("/view-a/_doc/1")).join().ok());
+      List<JsonNode> beforeSecrets = pagesOfDeals(admin, "deals");
+      put(admin, "/deals/_doc/0", "{'state': 'sealed'}");
+      List<JsonNode> throughFuzzy = pagesOfDeals(visitor, "view-b");
+
+      for (int id = 4; id < 9; id++) {
+        put(admin, "/deals/_doc/" + id, "{'state': 'sealed', 'body': 'zorba buys zorba and more'}");
+      }
+
+      assertThat(pagesOfDeals(visitor, "view-a")).isEqualTo(beforeSecrets);
+      assertThat(pagesOfDeals(visitor, "view-b")).isEqualTo(throughFuzzy);
+      assertThat(pagesOfDeals(admin, "view-a")).isNotEqualTo(beforeSecrets);
+      assertThat(admin.send(Request.write("DELETE", "/deals", new byte[0])).join().ok()).isTrue();
+    }
+  }
+
+  /** The first two pages of each kind of query that goes by statistics. */
+  private static List<JsonNode> pagesOfDeals(Client client, String name) {
+    var pages = new ArrayList<JsonNode>();
+    for (String query :
+        List.of(
+            "{'match': {'body': 'zorba farm more'}}",
+            "{'match_phrase': {'body': 'acme buys'}}",
+            "{'match': {'body': {'query': 'zorbo', 'fuzziness': 1}}}",
+            "{'query_string': {'query': 'body:zorbo~1 OR body:zorbs OR state:sealed'}}",
+            "{'match_phrase_prefix': {'body': 'buys zo'}}",
+            "{'multi_match': {'query': 'zorba open', 'fields': ['body', 'state'], 'type': 'cross_fields'}}",
+            "{'span_near': {'clauses': [{'span_term': {'body': 'acme'}}, {'span_term': {'body': 'buys'}}]}}",
+            "{'more_like_this': {'fields': ['body'], 'like': 'zorba farm', 'min_term_freq': 1,"
+                + " 'min_doc_freq': 1, 'max_doc_freq': 2, 'boost_terms': 1}}")) {
+      String search = "{'size': 1, 'query': " + query;
+      pages.add(hits(client, name, search + ", 'collapse': {'field': 'n', 'inner_hits': {}}}"));
+      search += ", 'sort': ['_score', '_id']";
+      pages.add(hits(client, name, search + "}"));
+      String after = ", 'search_after': " + pages.getLast().requiredAt("/hits/0/sort");
+      pages.add(hits(client, name, search + after + "}"));
+    }
+    return pages;
+  }
+
+  private static JsonNode hits(Client client, String name, String search) {
+    String target = "/" + name + "/_search?timeout=1m&search_type=dfs_query_then_fetch";
+    Response response =
+        client.send(Request.write("POST", target, JsonCalls.json(search).getBytes(UTF_8))).join();
+    assertThat(response.ok()).as(response.text()).isTrue();
+    return response.json().required("hits");
   }
 
   private static void put(Client client, String target, String json) {

@@ -15,6 +15,7 @@ import quillstone.model.store.CollectionAccess;
  * A collection, as some name leads to it.
  *
  * @param filter the JSON of the query that limits what the name shows, or empty
+ * @param secret whether the caller may learn nothing of what the filter hides, even from scores
  * @param puts checks the documents that are put
  */
 public record Index(
@@ -22,7 +23,17 @@ public record Index(
     String filter,
     Documents documents,
     Searches searches,
-    Supplier<PutValidator> puts) {
+    Supplier<PutValidator> puts,
+    boolean secret) {
+  public Index(
+      CollectionEntry entry,
+      String filter,
+      Documents documents,
+      Searches searches,
+      Supplier<PutValidator> puts) {
+    this(entry, filter, documents, searches, puts, false);
+  }
+
   public String name() {
     return entry.name();
   }
@@ -45,6 +56,10 @@ public record Index(
                     made == null
                         ? new PutValidator(entry.spec().mapping(), entry.aliases())
                         : made));
+  }
+
+  Index keptSecret() {
+    return new Index(entry, filter, documents, searches, puts, true);
   }
 
   Index limitedTo(String other) {

@@ -214,10 +214,12 @@ public final class IndexNames {
     var chosen = new ArrayList<Index>();
     for (var each : new IndexResolver(entriesByName, selection, purpose, caller).resolve()) {
       Index index = latestOf(each.entry());
-      chosen.add(
-          each.whole()
-              ? index
-              : index.limitedToAny(each.parts().values(), each.excluded().values()));
+      if (!each.whole()) {
+        index = index.limitedToAny(each.parts().values(), each.excluded().values());
+        // An older data node would count none of the query's words.
+        index = permits(caller, index.name()) || !access.isUpgraded() ? index : index.keptSecret();
+      }
+      chosen.add(index);
     }
     if (chosen.isEmpty()) {
       requireConfirmed();

@@ -63,7 +63,8 @@ public final class AliasFilters {
   }
 
   /** See {@link QueryParser#limited}. */
-  static Query limit(Query query, String json, Context context, Function<JsonNode, Query> parser) {
+  static Query limit(
+      Query query, String json, boolean secret, Context context, Function<JsonNode, Query> parser) {
     JsonNode clause =
         Options.parse("alias", ("{\"filter\":" + json + "}").getBytes(UTF_8))
             .requiredNode("filter");
@@ -74,7 +75,7 @@ public final class AliasFilters {
                 range -> check(range, context.mapping()),
                 () -> QueryLimits.normalized(() -> parser.apply(clause)));
     checkRanges(filter, context.mapping());
-    return new QueryDraft.Shown(filter)
+    return new QueryDraft.Shown(filter, secret)
         .around(
             QueryLimits.normalized(
                 () -> new Query.Bool(List.of(query), List.of(), List.of(filter), List.of(), 0)));

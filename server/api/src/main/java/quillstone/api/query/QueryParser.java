@@ -107,11 +107,16 @@ public final class QueryParser {
    * @param filter the JSON of a query, or empty for all
    */
   public Query limited(Query query, String filter) {
+    return limited(query, filter, /* secret= */ false);
+  }
+
+  /** The same, but if what the alias hides is secret, it is scored as if that did not exist. */
+  public Query limited(Query query, String filter, boolean secret) {
     if (filter.isEmpty()) {
       return query;
     }
     return AliasFilters.limit(
-        query, filter, context, node -> clause("filter", node, Share.NOTHING));
+        query, filter, secret, context, node -> clause("filter", node, Share.NOTHING));
   }
 
   /** What is wrong with the query that was read, if it proves to match nothing. */

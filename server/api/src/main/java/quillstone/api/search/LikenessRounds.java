@@ -129,7 +129,7 @@ final class LikenessRounds {
   }
 
   private Question countingDocuments(Lookup lookup) {
-    var all = new Query.MatchAll();
+    Query all = counted(lookup.index);
     return new Question(
         lookup.index,
         new Search(all, 0, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING),
@@ -141,7 +141,11 @@ final class LikenessRounds {
   private Question countingTerms(Lookup lookup) {
     var none =
         new Query.Bool(
-            List.of(), List.copyOf(lookup.terms), List.of(new Query.MatchNone()), List.of(), 1);
+            List.of(),
+            List.copyOf(lookup.terms),
+            List.of(new Query.MatchNone(), counted(lookup.index)),
+            List.of(),
+            1);
     return new Question(
         lookup.index,
         new Search(none, 1, List.of(), null, 0, List.of(), Fetch.NOTHING),
@@ -150,6 +154,12 @@ final class LikenessRounds {
                 lookup,
                 found,
                 new Counts(lookup.counts.documents(), found.statistics().documentFrequencies())));
+  }
+
+  /** The documents by which a term is rare or common. */
+  private static Query counted(Index index) {
+    return new QueryParser(index.spec().mapping(), System.currentTimeMillis())
+        .limited(new Query.MatchAll(), index.secret() ? index.filter() : "", index.secret());
   }
 
   private void keepCounts(Lookup lookup, Answer.Found found, Counts counts) {

@@ -28,12 +28,14 @@ import quillstone.model.search.Slice;
  *
  * @param searched has the fields of all the indices that the request names
  * @param filter the JSON of a query that every hit must match too, or empty
+ * @param secret whether what that hides must count for nothing in scores
  * @param clockMillis this node's time, read once for all those indices
  */
 record SearchParser(
     Mapping declared,
     Mapping searched,
     String filter,
+    boolean secret,
     RegularExpressions regexps,
     LikenessSource likenesses,
     long clockMillis) {
@@ -67,13 +69,17 @@ record SearchParser(
 
   /** For a search of one index. */
   SearchParser(
-      Mapping declared, String filter, RegularExpressions regexps, LikenessSource likenesses) {
-    this(declared, declared, filter, regexps, likenesses, System.currentTimeMillis());
+      Mapping declared,
+      String filter,
+      boolean secret,
+      RegularExpressions regexps,
+      LikenessSource likenesses) {
+    this(declared, declared, filter, secret, regexps, likenesses, System.currentTimeMillis());
   }
 
   /** The same for one of a request's several searches. */
   SearchParser sharing(RegularExpressions ofRequest) {
-    return new SearchParser(declared, searched, filter, ofRequest, likenesses, clockMillis);
+    return new SearchParser(declared, searched, filter, secret, ofRequest, likenesses, clockMillis);
   }
 
   /** Reads a search, or one page of the scroll whose search it is. */
@@ -267,7 +273,7 @@ record SearchParser(
 
   /** The filter goes by this node's clock, since a walk's comes from the client. */
   private Query limited(Query query) {
-    return new QueryParser(declared, clockMillis, regexps).limited(query, filter);
+    return new QueryParser(declared, clockMillis, regexps).limited(query, filter, secret);
   }
 
   private Mapping mappingFor(Parameters url, Options body) {

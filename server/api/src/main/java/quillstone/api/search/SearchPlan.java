@@ -43,7 +43,11 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
           indices,
           parse.apply(
               new SearchParser(
-                  only.spec().mapping(), only.filter(), regexps, likenesses.apply(only))),
+                  only.spec().mapping(),
+                  only.filter(),
+                  only.secret(),
+                  regexps,
+                  likenesses.apply(only))),
           only.searches());
     }
     if (indices.size() > MAX_INDICES) {
@@ -60,7 +64,13 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
                 union ->
                     parse.apply(
                         new SearchParser(
-                            union, union, "", regexps, LikenessSource.NOTHING, clockMillis)))
+                            union,
+                            union,
+                            "",
+                            /* secret= */ false,
+                            regexps,
+                            LikenessSource.NOTHING,
+                            clockMillis)))
             .toList();
     Mapping all = unions.getFirst();
     SearchRequest whole = checked.getFirst();
@@ -79,6 +89,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
                   index.spec().mapping().allowingUnmapped(),
                   all,
                   index.filter(),
+                  index.secret(),
                   regexps,
                   likenesses.apply(index),
                   clockMillis));

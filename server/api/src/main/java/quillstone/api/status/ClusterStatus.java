@@ -3,6 +3,7 @@ package quillstone.api.status;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quillstone.api.index.IndexSelection;
+import quillstone.http.Caller;
 import quillstone.http.Request;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
@@ -35,6 +36,19 @@ public interface ClusterStatus {
         List<String> warnings,
         List<HealthProblem> problems) {
       this(CollectionCatalog.of(collection), nodes, warnings, problems);
+    }
+
+    /** What the nodes report is free text, which may name any index or document. */
+    Snapshot shownTo(Caller caller) {
+      if (caller.indices().isEmpty()) {
+        return this;
+      }
+      String withheld = "The cluster has warnings that a key limited to some indices may not read.";
+      return new Snapshot(
+          catalog,
+          nodes,
+          warnings.isEmpty() ? warnings : List.of(withheld),
+          problems.stream().map(each -> new HealthProblem(each.severity(), withheld)).toList());
     }
 
     /**

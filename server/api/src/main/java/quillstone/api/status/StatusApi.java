@@ -133,7 +133,8 @@ public final class StatusApi {
         .snapshot()
         .thenComposeAsync(
             snapshot -> {
-              var health = new Health(snapshot, snapshot.chosenBy(request));
+              var health =
+                  new Health(snapshot.shownTo(request.caller()), snapshot.chosenBy(request));
               boolean met = wanted.test(health);
               if (met
                   || request.clock().nanos() - deadlineNanos >= 0

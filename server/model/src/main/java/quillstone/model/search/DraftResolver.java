@@ -77,7 +77,7 @@ public final class DraftResolver {
    */
   public static Task.@Nullable Measure recountOf(
       Search search, Task.Expand expansion, Statistics found) {
-    if (expansion.among() == null || !ScoredTerms.hasScores(search)) {
+    if (expansion.among() == null || expansion.named() != null || !ScoredTerms.hasScores(search)) {
       return null;
     }
     var chosen = new LinkedHashSet<Query.Term>();
@@ -89,9 +89,19 @@ public final class DraftResolver {
     return chosen.isEmpty() ? null : new Task.Measure(List.copyOf(chosen));
   }
 
+  /** Whether its statistics must come from its expansion, and not from the whole collection. */
+  public static boolean keepsSecrets(Search search) {
+    for (QueryDraft draft : draftsOf(search.query())) {
+      if (draft instanceof QueryDraft.Shown shown && shown.secret()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static @Nullable Query filterIn(List<QueryDraft> drafts) {
     for (QueryDraft draft : drafts) {
-      if (draft instanceof QueryDraft.Shown(Query filter)) {
+      if (draft instanceof QueryDraft.Shown(Query filter, _)) {
         return filter;
       }
     }
@@ -149,10 +159,10 @@ public final class DraftResolver {
 
   public Query resolve(Query query) {
     return switch (query) {
-      case Query.Draft(QueryDraft.Shown(Query filter)) ->
+      case Query.Draft(QueryDraft.Shown(Query filter, boolean secret)) ->
           only.isEmpty()
               ? new Query.MatchAll()
-              : new Query.Draft(new QueryDraft.Shown(resolve(filter)));
+              : new Query.Draft(new QueryDraft.Shown(resolve(filter), secret));
       case Query.Draft(QueryDraft draft) when !only.isEmpty() && !only.contains(draft) -> query;
       case Query.Bool bool when only.isEmpty() && onlySaysWhatIsShown(bool) ->
           resolve(bool.must().getFirst());

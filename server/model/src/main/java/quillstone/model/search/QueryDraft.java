@@ -1,6 +1,7 @@
 package quillstone.model.search;
 
 import java.util.List;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /**
@@ -29,9 +30,11 @@ public sealed interface QueryDraft {
    * Says that the client may see only the matches of a filter, which the query applies elsewhere.
    * All of the search's patterns then stand only for terms that those documents hold, since the
    * choice of terms shows in scores and hits. The clause itself matches everything.
+   *
+   * @param secret whether the statistics, too, must be of those documents alone
    */
   @Tag(5)
-  record Shown(Query filter) implements QueryDraft {
+  record Shown(Query filter, @Added(1) boolean secret) implements QueryDraft {
     public Query around(Query limited) {
       return new Query.Bool(
           List.of(limited), List.of(), List.of(new Query.Draft(this)), List.of(), 0);

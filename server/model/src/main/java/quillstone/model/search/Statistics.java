@@ -1,6 +1,7 @@
 package quillstone.model.search;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -33,6 +34,22 @@ public record Statistics(Map<String, Field> fields, Map<Query.Term, Long> docume
     var allTerms = new LinkedHashMap<>(documentFrequencies);
     other.documentFrequencies.forEach((term, count) -> allTerms.merge(term, count, Long::sum));
     return new Statistics(allFields, allTerms);
+  }
+
+  /** These, with the other's fields and its counts of some terms. */
+  public Statistics with(Statistics other, List<Query.Term> terms) {
+    var allTerms = new LinkedHashMap<>(documentFrequencies);
+    terms.forEach(term -> allTerms.put(term, other.documentFrequencies.getOrDefault(term, 0L)));
+    var allFields = new LinkedHashMap<>(fields);
+    allFields.putAll(other.fields);
+    return new Statistics(allFields, allTerms);
+  }
+
+  /** Only says which terms there are: each has one holder. */
+  public Statistics uncounted() {
+    var terms = new LinkedHashMap<>(documentFrequencies);
+    terms.replaceAll((_, _) -> 1L);
+    return new Statistics(Map.of(), terms);
   }
 
   /** Lucene's inverse document frequency. Old statistics may lack a term that now has matches. */

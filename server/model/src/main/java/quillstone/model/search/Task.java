@@ -46,7 +46,26 @@ public sealed interface Task {
    * Finds and counts these patterns' terms, and answers with {@link Finding.Measured}.
    *
    * @param among matches the documents to look at, or is null for all
+   * @param named unless it is null, those of these terms that such documents hold are counted too,
+   *     and the fields' totals are only theirs
    */
   @Tag(6)
-  record Expand(List<WordPattern> patterns, @Added(1) @Nullable Query among) implements Task {}
+  record Expand(
+      List<WordPattern> patterns,
+      @Added(1) @Nullable Query among,
+      @Added(2) @Nullable List<Query.Term> named)
+      implements Task {
+    public Expand(List<WordPattern> patterns, @Nullable Query among) {
+      this(patterns, among, null);
+    }
+
+    public Expand counting(List<Query.Term> terms) {
+      return new Expand(patterns, among, terms);
+    }
+
+    /** How many terms and patterns it looks up. */
+    public int size() {
+      return patterns.size() + (named == null ? 0 : named.size());
+    }
+  }
 }

@@ -18,8 +18,10 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Finding;
+import quillstone.model.search.Query;
 import quillstone.model.search.QueryDraft;
 import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
@@ -74,6 +76,9 @@ final class QueryRun {
   private final Loop.Timer waiting;
   private final Timeline timeline;
 
+  /** The terms that it counts among its filter's matches, or null if it is given statistics. */
+  private final @Nullable List<Query.Term> ownTerms;
+
   /** Its drafts are resolved before it is ranked. */
   private Search search;
 
@@ -105,6 +110,12 @@ final class QueryRun {
     this.context = context;
     this.collection = collection;
     this.search = search;
+    ownTerms =
+        search.statistics() == null
+                && ScoredTerms.hasScores(search)
+                && DraftResolver.keepsSecrets(search)
+            ? List.copyOf(ScoredTerms.of(search))
+            : null;
     this.hash = FloorGuesser.hash(collection, search);
     this.freshStatistics = freshStatistics;
     this.ticket = ticket;
@@ -123,6 +134,10 @@ final class QueryRun {
 
   Search search() {
     return search;
+  }
+
+  boolean countsForItself() {
+    return ownTerms != null;
   }
 
   boolean wantsFreshStatistics() {
@@ -166,8 +181,10 @@ final class QueryRun {
       rankWithBestGuess();
       return;
     }
-    Task.Expand expansion = DraftResolver.expansionOf(drafts);
-    if (expansion.patterns().isEmpty()) {
+    Task.Expand next = DraftResolver.expansionOf(drafts);
+    Task.Expand expansion =
+        ownTerms == null || next.among() == null ? next : next.counting(ownTerms);
+    if (expansion.size() == 0) {
       resolve(Statistics.NONE, over);
     } else {
       pending.whenRead(_ -> expand(expansion, over));
@@ -191,8 +208,14 @@ final class QueryRun {
         expansion,
         over,
         (found, expanded) -> {
+          if (expansion.named() != null) {
+            statistics = statistics.with(found, expansion.named());
+          }
           Task recount = DraftResolver.recountOf(search, expansion, found);
-          if (recount == null) {
+          if (expansion.among() == null && DraftResolver.keepsSecrets(search)) {
+            // These are the terms of the filter itself, whose counts a cursor would show.
+            resolve(found.uncounted(), expanded);
+          } else if (recount == null) {
             resolve(found, expanded);
           } else {
             measure(

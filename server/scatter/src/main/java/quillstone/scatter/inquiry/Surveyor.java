@@ -82,7 +82,7 @@ final class Surveyor {
     var surveys = new ArrayList<Survey>();
     var ready = new ArrayList<Waiter>();
     for (QueryRun query : batch) {
-      Statistics given = query.search().statistics();
+      Statistics given = query.countsForItself() ? Statistics.NONE : query.search().statistics();
       if (given != null) {
         ready.add(new Waiter(query, given, List.of()));
         continue;

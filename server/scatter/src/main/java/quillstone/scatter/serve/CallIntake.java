@@ -76,8 +76,9 @@ final class CallIntake {
       case Task.Rank rank -> SearchWeight.of(rank.search());
       case Task.Read read -> SearchWeight.of(read.query());
       case Task.Measure measure -> SearchWeight.of(measure.terms());
-      case Task.Expand(var patterns, var among) ->
-          Finding.ITEM_BYTES * patterns.size() + (among == null ? 0 : SearchWeight.of(among));
+      case Task.Expand expand ->
+          Finding.ITEM_BYTES * expand.size()
+              + (expand.among() == null ? 0 : SearchWeight.of(expand.among()));
       case Task.ListWords _, Task.CountWords _ -> 0;
     };
   }

@@ -89,8 +89,16 @@ public final class BruteForce {
       pattern.choose(all).forEach(each -> chosen.add(new Query.Term(pattern.field(), each.text())));
       fields.add(pattern.blended());
     }
+    for (Query.Term term : requireNonNullElse(task.named(), List.<Query.Term>of())) {
+      fields.add(term);
+      if (live(shown).stream()
+          .anyMatch(each -> each.field(term.field()).terms().contains(term.text()))) {
+        chosen.add(term);
+      }
+    }
     return new Statistics(
-        measure(fields, documents).fields(), measure(chosen, shown).documentFrequencies());
+        measure(fields, task.named() == null ? documents : shown).fields(),
+        measure(chosen, shown).documentFrequencies());
   }
 
   /** What resolves the search's drafts among these documents, on these statistics. */
