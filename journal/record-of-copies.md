@@ -24,7 +24,7 @@ Coordinators guessed from names whether a move was a swap, and accepted what the
 | --- | --- | --- |
 | Writes during a swap | Carry before answering. A read then costs two more, and at times a write. | A seal. Its last walk reads every id, so the pause grows with the index. |
 | Partial copies | Look for later writes, and refuse. | Keeping the query and applying it again: `max_docs` and `now` cannot be applied again. |
-| Telling a client's write from a copier's | A copy's write id names its source, so the way back lists only what the old index did not supply. | Comparing every document at a swap back, which would also put trimmed documents over whole ones. A new field in every stored version. |
+| Telling a client's write from a copier's | A copy's write id names its source. | Passing over, at a swap back, all that the old index supplied: [it may have lost some](bugs/a-swap-back-assumes-that-the-old-index-has-what-it-supplied.md). A new field in every stored version. |
 | `DELETE` of a source | Check its copies for half of the `timeout`, and record those that lack nothing. | Carrying: a snapshot would get the deletes that it was kept against. Not checking: "reindex, delete, add the alias" would always need the flag. |
 | Writes with old stamps that spread late | Each replica pulls from both peers before a walk. If one cannot in 2 s, the next catch-up compares everything. | Always comparing everything. Going by marks and seats, which was built first: a paused replica has no mark until it misses a write. |
 | A reindex into an index in service | Refuse it if the source has been filled or retired since it last led. Otherwise a newer document is a conflict. | Ancestry as a graph, which must keep deleted indices. |

@@ -1,6 +1,6 @@
 # A swap after an override gives the unredacted text the redaction's version
 
-**Found by** a tester, a model. Its case has the same name.
+**Found by** a tester, a model. Its case has the same name, and `a-swap-gives-an-old-text-the-version-of-a-failed-write-that-the-reindex-copied` needs no override.
 
 **How it showed.** An override lost version 2 in the source after a reindex had copied it. The swap stored the text of version 1 as version 2, so the feed got 409 for its redaction.
 

@@ -264,6 +264,7 @@ final class CopyRules {
   private static void level(Copy.Draft edge) {
     edge.scope = Scope.RECENT;
     edge.unsure = false;
+    edge.preloaded = false;
     edge.since = edge.revision;
     edge.ownSince = Math.min(edge.ownSince, edge.revision);
   }
@@ -299,6 +300,10 @@ final class CopyRules {
               kin ? inService || !homes.isInService(source) : homes.succeeds(target, source);
           long seen = back != null && back.lacksOnlyRecent() ? back.since() : 0;
           edge.inherited = back == null ? 0 : back.inherited();
+          edge.preloaded =
+              !guarded
+                  && !begin.targetEmpty()
+                  && ledger.featureVersion() >= FeatureVersion.SUCCESSION;
           edge.ownSince = guarded ? seen : unseenSince(plain, seen, view);
         });
   }

@@ -59,6 +59,7 @@ public final class NameGate {
   private final boolean keepsOrder;
   private final CopyRecord copies;
   private final NameHomes homes;
+  private final List<Alias.Action> actions;
   private final AliasChange change;
   private final List<Pass> passes = new ArrayList<>();
   private final List<Departure> departures = new ArrayList<>();
@@ -76,6 +77,7 @@ public final class NameGate {
   /** A logged command must take effect as it did at the cluster's feature version of the time. */
   NameGate(CollectionCatalog catalog, List<Alias.Action> actions, int featureVersion) {
     this.catalog = catalog;
+    this.actions = actions;
     keepsOrder = featureVersion >= FeatureVersion.SUCCESSION;
     copies = catalog.copies();
     homes = new NameHomes(catalog);
@@ -128,8 +130,8 @@ public final class NameGate {
 
   /** Why no catch-up could let the names pass, or null if one could. */
   public @Nullable String obstacle() {
-    return passes.stream()
-        .map(this::obstacleTo)
+    return Stream.concat(
+            passes.stream().map(this::obstacleTo), actions.stream().map(this::obstacleTo))
         .filter(Objects::nonNull)
         .findFirst()
         .map(NameGate::waivable)
@@ -361,6 +363,28 @@ public final class NameGate {
     return copies.into(pass.to).stream().anyMatch(each -> holdsUp(each, edge))
         ? "the reindex into [%s] has not ended well: wait for it, or run it again, into a new index if it met newer documents"
             .formatted(to)
+        : null;
+  }
+
+  /** The later of two swaps from one index would only put its copy beside the other. */
+  private @Nullable String obstacleTo(Alias.Action action) {
+    if (!keepsOrder || !(action instanceof Alias.Remove(int from, String name))) {
+      return null;
+    }
+    List<CollectionEntry> before = homes.holders(name);
+    List<CollectionEntry> after = change.holders(name);
+    boolean overtaken =
+        !idsOf(before).contains(from)
+            && idsOf(before).stream()
+                .anyMatch(
+                    id ->
+                        copies.areKin(id, from)
+                            && takesWrites(id, name, before)
+                            && idsOf(after).contains(id))
+            && idsOf(after).stream().noneMatch(id -> takesWrites(id, name, after));
+    return overtaken
+        ? "[%s] has left [%s] already, and would have no write index: remove it from the index that has it now"
+            .formatted(name, nameOf(from))
         : null;
   }
 

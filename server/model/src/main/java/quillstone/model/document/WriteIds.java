@@ -27,6 +27,10 @@ public final class WriteIds {
     return markOf(source) << RANDOM_BITS | random >>> (Long.SIZE - RANDOM_BITS);
   }
 
+  public static boolean isClients(long writeId) {
+    return writeId >>> (CLIENT_RANDOM_BITS + REVISION_BITS + 1) == CLIENT_PREFIX;
+  }
+
   static boolean isCopy(long writeId) {
     return writeId >>> (RANDOM_BITS + SOURCE_BITS) == PREFIX;
   }
@@ -39,7 +43,7 @@ public final class WriteIds {
   static long begunBy(long writeId, long view) {
     long mark = writeId >>> CLIENT_RANDOM_BITS;
     long revision = view - ((view - mark) & REVISION_MASK);
-    return mark >>> (REVISION_BITS + 1) == CLIENT_PREFIX && revision >= 0 ? revision : view;
+    return isClients(writeId) && revision >= 0 ? revision : view;
   }
 
   static boolean isUnnumbered(long writeId) {

@@ -3,6 +3,7 @@ package quillstone.model.schema;
 import java.util.List;
 import java.util.function.Consumer;
 import quillstone.model.document.Version;
+import quillstone.model.document.WriteIds;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
@@ -24,6 +25,8 @@ import quillstone.model.wire.Tag;
  * @param trims whether any of its reindexes has left out parts of documents
  * @param inherited the views up to this one were recorded by 5c2822c0, whose write ids are all
  *     random
+ * @param preloaded whether the target had documents before the first reindex, which no catch-up has
+ *     compared yet
  */
 public record Copy(
     int source,
@@ -40,7 +43,8 @@ public record Copy(
     long revision,
     List<Run> unfinished,
     @Added(1) boolean trims,
-    @Added(2) long inherited) {
+    @Added(2) long inherited,
+    @Added(3) boolean preloaded) {
   /** How far the copy is. */
   public enum Stage {
     /** A reindex is unfinished, so the target may lack anything. */
@@ -67,7 +71,7 @@ public record Copy(
     /** The source's versions from {@code since} on. */
     @Tag(0)
     RECENT,
-    /** All that the source did not get from the target. */
+    /** All of the source's, since the target may even have lost some that it supplied. */
     @Tag(1)
     ALL,
     /** All of both, since the target may have old documents from another of the family. */
@@ -102,7 +106,8 @@ public record Copy(
         view,
         List.of(),
         false,
-        0);
+        0,
+        false);
   }
 
   /** The source lacks whatever the target did not get from it, even before this view. */
@@ -123,6 +128,11 @@ public record Copy(
   /** Whether the write surely began before this one of the edge's views. */
   public boolean beganBefore(Version write, long view) {
     return (view > inherited ? write.begunBy() : write.latestStamp().view()) < view;
+  }
+
+  /** Whether a client surely began the write in this one of the edge's views, or later. */
+  public boolean beganSince(Version write, long view) {
+    return WriteIds.isClients(write.writeId()) && !beganBefore(write, view);
   }
 
   /** Whether answers from the source must first see to the target. */
@@ -156,7 +166,8 @@ public record Copy(
         draft.revision,
         List.copyOf(draft.unfinished),
         draft.trims,
-        draft.inherited);
+        draft.inherited,
+        draft.preloaded);
   }
 
   /** A copy's components, while they are being changed. */
@@ -174,6 +185,7 @@ public record Copy(
     public List<Run> unfinished;
     public boolean trims;
     public long inherited;
+    public boolean preloaded;
 
     private Draft(Copy original) {
       whole = original.whole;
@@ -189,6 +201,7 @@ public record Copy(
       unfinished = original.unfinished;
       trims = original.trims;
       inherited = original.inherited;
+      preloaded = original.preloaded;
     }
 
     /** Takes back whatever a catch-up has shown, or is about to. */

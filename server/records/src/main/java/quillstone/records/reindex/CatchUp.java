@@ -113,10 +113,9 @@ record CatchUp(
   }
 
   static Listings.Changes toList(Copy edge) {
-    if (edge.unsure() || edge.scope() == Scope.MIXED) {
-      return Listings.Changes.ALL;
-    }
-    return new Listings.Changes(edge.since(), edge.scope() == Scope.RECENT ? -1 : edge.target());
+    return edge.unsure() || edge.preloaded() || edge.scope() != Scope.RECENT
+        ? Listings.Changes.ALL
+        : new Listings.Changes(edge.since(), -1);
   }
 
   private Supplier<DocumentCopier.Rule> whileWatched(Copy edge, DocumentCopier.Rule choice) {

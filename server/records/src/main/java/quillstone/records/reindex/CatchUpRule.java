@@ -71,11 +71,11 @@ record CatchUpRule(
     var both = new Comparison(edge, original, held);
     Need need = both.toCatchUp(inService, superseded && !carries(), late);
     if (need == Need.COPY && trimmed && both.mayStrip()) {
-      if (original.version().isCopiedFrom(edge.target())) {
+      if (original.version().isCopiedFrom(edge.target()) && !edge.unsure()) {
         return null;
       }
       throw lack(
-          "[%s] has been updated in [%s], which got only part of it, and would replace the whole document in [%s]: put it again with all its fields"
+          "[%s] may be later in [%s], which got only part of it, and would replace the whole document in [%s]: put it again with all its fields"
               .formatted(id, source.name(), target.name()));
     }
     if (need == Need.COPY && original.action() == Action.TAKEDOWN) {

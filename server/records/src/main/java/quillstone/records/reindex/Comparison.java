@@ -41,17 +41,24 @@ record Comparison(Copy edge, Change original, Change held) {
         .onCondition(new Condition.Copies(held.version().writeId(), source));
   }
 
-  /** For a reindex that would replace what the target has. */
-  Need toReindex() {
+  /**
+   * For a reindex that would replace what the target has.
+   *
+   * @param alongside whether that came from another of the same reindex's sources
+   */
+  Need toReindex(boolean alongside) {
     if (hasLostNumber() && original.version().external() != 0) {
       return Need.DECISION;
     }
     if (!(isOwn() || isThirds()) || outranks(original, held)) {
       return Need.COPY;
     }
-    if (viewOf(held) >= edge.begun()) {
-      // A client's stands as if it had been written just after the copy.
-      return isOwn() ? Need.NOTHING : Need.COPY;
+    if (edge.beganSince(held.version(), edge.begun())) {
+      return Need.NOTHING; // It stands as if it had been written just after the copy.
+    }
+    if (isThirds()
+        && (edge.ownSince() >= edge.begun() || (alongside && viewOf(held) >= edge.begun()))) {
+      return Need.COPY;
     }
     return isUnseen() ? Need.DECISION : Need.COPY;
   }
@@ -75,7 +82,7 @@ record Comparison(Copy edge, Change original, Change held) {
     if (!mayBeStale && isReplacedSinceSwap()) {
       need = prevails ? Need.NOTHING : unlessStoredSince(edge.swapped());
     } else if (!mayBeStale && original.version().isCopiedFrom(edge.target())) {
-      need = forReturned(prevails);
+      need = prevails ? Need.NOTHING : forReturned();
     } else {
       need = late || viewOf(original) >= edge.since() ? forRecent(inService) : forEarly(inService);
     }
@@ -132,20 +139,18 @@ record Comparison(Copy edge, Change original, Change held) {
   }
 
   /**
-   * The target supplied the original. One of its replicas may have a failed write from before it
-   * was retired, which must not undo a noop.
+   * The target supplied the original, and may have lost it since. One of its replicas may also have
+   * a failed write from before it was retired, which must not undo a noop.
    */
-  private Need forReturned(boolean prevails) {
-    if (viewOf(original) < edge.since()) {
-      return Need.NOTHING;
+  private Need forReturned() {
+    boolean mayBeNoop = viewOf(original) >= edge.since();
+    if (!isSources() && isUnseen()) {
+      return mayBeNoop ? unlessStoredSince(edge.ownSince()) : Need.NOTHING;
     }
-    if (isOwn() && isUnseen()) {
-      return prevails ? Need.NOTHING : unlessStoredSince(edge.ownSince());
+    if (Arrays.equals(original.body(), held.body())) {
+      return mayBeNoop ? Need.REWRITE : Need.NOTHING;
     }
-    if (isSame()) {
-      return Need.REWRITE;
-    }
-    return isOwn() ? Need.COPY : Need.NOTHING;
+    return edge.whole() || (mayBeNoop && isOwn()) ? Need.COPY : Need.NOTHING;
   }
 
   /** The target's is from this view on, and stands unless the original may be a noop as late. */
@@ -181,7 +186,8 @@ record Comparison(Copy edge, Change original, Change held) {
     if (stands) {
       // The reindex may have missed the original, and then only a client's choice replaces it.
       boolean mayBeCopied = held.action() == Action.PUT && edge.since() <= edge.inherited();
-      return edge.unsure() && (mayRepeat() || mayBeCopied)
+      boolean mayBeOlder = edge.preloaded() && !edge.beganSince(held.version(), edge.since());
+      return mayBeOlder || (edge.unsure() && (mayRepeat() || mayBeCopied))
           ? unlessSame(Need.DECISION)
           : Need.NOTHING;
     }
@@ -203,7 +209,7 @@ record Comparison(Copy edge, Change original, Change held) {
 
   /** Whether it is new, and a client chose all of it. */
   private boolean isEdit() {
-    return isOwn() && isNew() && !mayRepeat();
+    return edge.beganSince(held.version(), edge.since()) && isUnseen() && !mayRepeat();
   }
 
   /** Whether it may be an older document stored again, as by an update by query. */

@@ -41,9 +41,14 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
   /** It calls {@code undecided} for a conflict that the request has not asked for. */
   DocumentCopier.Rule along(CollectionCatalog catalog, Copy edge, Runnable undecided) {
     boolean allDeletions = hasOlderRelative(catalog, edge);
+    List<Integer> sources =
+        catalog.copies().into(edge.target()).stream()
+            .filter(other -> other.begun() == edge.begun())
+            .map(Copy::source)
+            .toList();
     return (original, held) ->
         switch (original.action()) {
-          case PUT -> forPut(edge, trimmed(original), held, undecided);
+          case PUT -> forPut(edge, sources, trimmed(original), held, undecided);
           // A reindex deletes nothing, but a record that has a version keeps older puts out.
           case DELETE ->
               (allDeletions || original.version().external() != 0)
@@ -61,13 +66,16 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
         .anyMatch(id -> id != edge.target() && catalog.copies().trails(id, edge.source()));
   }
 
-  private @Nullable Write forPut(Copy edge, Change original, Change held, Runnable undecided) {
+  private @Nullable Write forPut(
+      Copy edge, List<Integer> sources, Change original, Change held, Runnable undecided) {
     Write asked = asked(original);
     Outcome conflict = asked.conflictWith(held.head());
     if (conflict != null && !held.version().takenDown()) {
       throw WriteResult.errorOf(conflict);
     }
-    Comparison.Need need = new Comparison(edge, original, held).toReindex();
+    Comparison.Need need =
+        new Comparison(edge, original, held)
+            .toReindex(sources.stream().anyMatch(held.version()::isCopiedFrom));
     if (need == Comparison.Need.DECISION) {
       undecided.run();
     }

@@ -54,9 +54,8 @@ record SourceOrder(CollectionCatalog catalog, List<Integer> sources) {
   }
 
   /** Moves it to the ordered ones, after all that precede it. */
-  private static void take(
-      Integer id, List<Integer> left, List<Integer> ordered, CopyRecord copies) {
-    if (left.remove(id)) {
+  private static void take(int id, List<Integer> left, List<Integer> ordered, CopyRecord copies) {
+    if (left.removeIf(each -> each == id)) {
       for (Integer other : List.copyOf(left)) {
         if (copies.precedes(other, id)) {
           take(other, left, ordered, copies);

@@ -331,7 +331,10 @@ final class ModelCluster {
     try {
       caughtUp.add(catchUp(edge, step));
     } catch (ApiException _) {
-      give(AdvanceCopy.of(edge(edge.source(), edge.target()), Step.ABANDON));
+      Copy now = catalog().copies().edge(edge.source(), edge.target());
+      if (now != null) {
+        give(AdvanceCopy.of(now, Step.ABANDON));
+      }
     }
   }
 

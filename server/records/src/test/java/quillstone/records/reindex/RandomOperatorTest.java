@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quillstone.control.state.CollectionCommand;
 import quillstone.http.ApiException;
+import quillstone.model.document.Version;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionEntry;
 
@@ -26,6 +27,7 @@ class RandomOperatorTest {
 
   private boolean varied;
   private boolean tangled;
+  private boolean unsettled;
   private int movesWithWrites;
 
   @Test
@@ -44,6 +46,13 @@ class RandomOperatorTest {
   @Test
   void norWithTradesGuestsAndSwapsThatDieOnceTheyHaveCaughtUp() {
     tangled = true;
+    IntStream.range(0, SEEDS).forEach(seed -> new Sequence(seed).run());
+    assertThat(movesWithWrites).as("moves between copies that passed").isGreaterThan(SEEDS / 3);
+  }
+
+  @Test
+  void norWithNoopsAndReadsThatStoreAgain() {
+    unsettled = true;
     IntStream.range(0, SEEDS).forEach(seed -> new Sequence(seed).run());
     assertThat(movesWithWrites).as("moves between copies that passed").isGreaterThan(SEEDS / 3);
   }
@@ -91,6 +100,9 @@ class RandomOperatorTest {
           story.add("update by query " + index);
           cluster.updateByQuery(index);
         }
+        if (unsettled) {
+          unsettle();
+        }
         try {
           operate();
         } catch (ApiException | IllegalArgumentException refusal) {
@@ -98,6 +110,24 @@ class RandomOperatorTest {
         }
         check();
       }
+    }
+
+    private void unsettle() {
+      int index = ids[variety.nextInt(INDICES)];
+      String id = storeAgain(index);
+      String text = cluster.texts(index).get(id);
+      if (index == writeIndex() && text != null) {
+        written.put(id, text); // A noop.
+      }
+    }
+
+    private String storeAgain(int index) {
+      String id = "d" + variety.nextInt(3);
+      if (!cluster.read(index, id).version().equals(Version.NONE)) {
+        story.add("store %s again in %d".formatted(id, index));
+        cluster.storeAgain(index, id);
+      }
+      return id;
     }
 
     private void operate() {
@@ -153,6 +183,9 @@ class RandomOperatorTest {
         int joined = familyOf(source);
         int kept = familyOf(target);
         families.replaceAll((_, family) -> family == joined ? kept : family);
+      }
+      if (unsettled && variety.nextBoolean()) {
+        storeAgain(target);
       }
       if (!dies) {
         cluster.finish(begun, mode, true);

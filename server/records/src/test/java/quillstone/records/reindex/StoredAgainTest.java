@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.model.schema.Alias;
 import quillstone.records.reindex.ReindexRule.Mode;
+import quillstone.testkit.KnownBug;
 
 /** Swaps over versions whose stamp or number misleads: a noop's, and that of a lost write. */
 class StoredAgainTest {
@@ -78,6 +80,62 @@ class StoredAgainTest {
   void norDoesOneThatHadNoNumber() {
     loseSecondVersion(0);
     assertRefused(a, b, Step.FOLLOW);
+  }
+
+  @Test
+  void aReindexDoesNotTakeItsOwnReadForAClientsDelete() {
+    cluster.reindex(a, b);
+    cluster.write(b, "x", null);
+    var again = cluster.begin(List.of(a), b, 0);
+    cluster.storeAgain(b, "x");
+    cluster.finish(again, Mode.INTERNAL, false);
+    assertThat(cluster.texts(b)).containsEntry("x", "sealed");
+  }
+
+  @Test
+  void norForTheWorkOfAnotherOfItsSources() {
+    int c = cluster.create("c");
+    cluster.change(new Alias.Add(b, "live", "", true));
+    cluster.write(b, "x", "redacted");
+    cluster.reindex(b, c);
+    cluster.change(new Alias.Remove(b, "live"), new Alias.Add(c, "live", "", true));
+    cluster.give(new CollectionCommand.Join(List.of(a, c)));
+    var backfill = cluster.begin(List.of(a), c, 0);
+    cluster.storeAgain(c, "x");
+    cluster.finish(backfill, Mode.INTERNAL, true);
+    assertThat(cluster.texts(c)).containsEntry("x", "redacted");
+  }
+
+  @Test
+  void aSwapBackReturnsWhatTheOldIndexSuppliedAndHasLost() {
+    long before = cluster.viewOf(a);
+    swapIn();
+    cluster.spread(a, "x", "earlier", 0, before);
+    cluster.change(move(b, a));
+    assertThat(cluster.texts(a)).containsEntry("x", "sealed");
+  }
+
+  @Test
+  @KnownBug("a-swap-back-assumes-that-the-old-index-has-what-it-supplied")
+  void oneFromATrimmedCopyIsRefusedThen() {
+    long before = cluster.viewOf(a);
+    cluster.finish(cluster.begin(List.of(a), b, ModelCluster.TRIMMING), Mode.INTERNAL, false);
+    cluster.change(move(a, b));
+    cluster.spread(a, "x", "earlier", 0, before);
+    assertRefused(b, a, Step.FOLLOW);
+  }
+
+  @Test
+  void aDocumentThatTheCopyHadBeforehandUndoesNoDelete() {
+    cluster.write(b, "x", "sample");
+    cluster.write(b, "own", "text");
+    cluster.write(a, "x", null);
+    cluster.reindex(a, b);
+    assertRefused(a, b, Step.FOLLOW);
+
+    cluster.write(b, "x", null);
+    cluster.change(move(a, b));
+    assertThat(cluster.texts(b)).containsOnlyKeys("own");
   }
 
   private void loseSecondVersion(long first) {
