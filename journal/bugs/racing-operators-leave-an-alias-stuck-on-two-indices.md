@@ -12,4 +12,6 @@ An alias was added to a former home beside the present one. Removing it from eit
 
 Now both stay homes, and the swap records an edge each way between them. It is of the kind that compares everything, so the next move reads both indices. Partial copies get none.
 
-**Test.** `CopyHistoryTest.aCopyThatIsSwappedInBesideAGuestCanBecomeTheWriteIndex`, and `CopyHistoryTest.aFormerHomeThatIsAddedBesideThePresentOneCanBeRemovedAgain`.
+**A third form**, found by `RacingOperatorsTest`. The later of two swaps from one index removed nothing, and put its copy beside the first. It is now refused, since it would leave the alias with no write index.
+
+**Test.** `RacingOperatorsTest.theLaterOfTwoSwapsFromOneIndexLeavesTheNameWritable`, `CopyHistoryTest.aCopyThatIsSwappedInBesideAGuestCanBecomeTheWriteIndex`, and `CopyHistoryTest.aFormerHomeThatIsAddedBesideThePresentOneCanBeRemovedAgain`.
