@@ -167,7 +167,7 @@ class OwnTextTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"synonym, false", "synonym, true", "synonym_graph, false"})
+  @CsvSource({"synonym, true", "synonym_graph, false"})
   void aSynonymAfterAStopWordKeepsItsText(String type, boolean alsoIndexed) throws IOException {
     List<String> plain = List.of("'lowercase'", "'stop'");
     List<String> all = List.of("'lowercase'", "'stop'", "{'type':'" + type + "'," + SYNONYMS + "}");

@@ -30,6 +30,10 @@ final class TermGraph {
   private final List<Reading> readings = new ArrayList<>();
   private final List<String> terms = new ArrayList<>();
   private final List<Integer> positions = new ArrayList<>();
+
+  /** The same, with the gaps of stop words that synonyms have closed. */
+  private final List<Integer> written = new ArrayList<>();
+
   private int termsLeft;
 
   private TermGraph(List<Token> tokens, int maxTerms) {
@@ -72,6 +76,11 @@ final class TermGraph {
   /** Goes on with each token that starts where this one does, as the term at this position. */
   private void walk(int first, int position) {
     int start = tokens.get(first).position();
+    written.add(
+        written.isEmpty()
+            ? 0
+            : written.getLast()
+                + Math.max(position - positions.getLast(), 1 + tokens.get(first).gap()));
     for (int i = first; i < tokens.size() && tokens.get(i).position() == start; i++) {
       Token token = tokens.get(i);
       terms.add(token.term());
@@ -84,18 +93,23 @@ final class TermGraph {
         // Where no token starts, a stop word was.
         walk(next, position + 1 + tokens.get(next).position() - token.end());
       } else {
-        addReading();
+        addReading(positions);
+        // The index has the gaps closed only if its own analyzer has the synonyms too.
+        if (!written.equals(positions)) {
+          addReading(written);
+        }
       }
       terms.removeLast();
       positions.removeLast();
     }
+    written.removeLast();
   }
 
-  private void addReading() {
+  private void addReading(List<Integer> places) {
     termsLeft -= terms.size();
     if (termsLeft < 0) {
       throw new IndexSearcher.TooManyClauses();
     }
-    readings.add(new Reading(List.copyOf(terms), List.copyOf(positions)));
+    readings.add(new Reading(List.copyOf(terms), List.copyOf(places)));
   }
 }

@@ -16,6 +16,7 @@ import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
 import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 import quillstone.model.schema.analysis.AnalyzerSpec;
 import quillstone.model.schema.analysis.ChainAnalyzer;
 import quillstone.model.schema.analysis.FoldingAnalyzer;
@@ -34,8 +35,14 @@ public final class Analyzers {
    *
    * @param end where the next term of its reading would be, since a synonym may stand for several
    * @param isSynonym whether a rule of synonyms put it there
+   * @param offset where it starts among the text's characters
+   * @param gap how many stop words stood right before it, if synonyms may have closed that gap
    */
-  public record Token(String term, int position, int end, boolean isSynonym) {}
+  public record Token(String term, int position, int end, boolean isSynonym, int offset, int gap) {
+    Token after(int stopWords) {
+      return new Token(term, position, end, isSynonym, offset, stopWords);
+    }
+  }
 
   private Analyzers() {}
 
@@ -115,6 +122,7 @@ public final class Analyzers {
     var tokens = new ArrayList<Token>();
     try (TokenStream stream = analyzer.tokenStream("", text)) {
       var type = stream.addAttribute(TypeAttribute.class);
+      var offsets = stream.addAttribute(OffsetAttribute.class);
       var length = stream.addAttribute(PositionLengthAttribute.class);
       var term = stream.addAttribute(CharTermAttribute.class);
       var step = stream.addAttribute(PositionIncrementAttribute.class);
@@ -127,12 +135,37 @@ public final class Analyzers {
                 term.toString(),
                 position,
                 position + length.getPositionLength(),
-                type.type().equals(SynonymGraphFilter.TYPE_SYNONYM)));
+                type.type().equals(SynonymGraphFilter.TYPE_SYNONYM),
+                offsets.startOffset(),
+                0));
       }
       stream.end();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    return analyzer instanceof ChainAnalyzer chain
+            && chain.beforeSynonyms() instanceof Analyzer plain
+            && tokens.stream().anyMatch(Token::isSynonym)
+        ? withGaps(tokens, plain, text)
+        : tokens;
+  }
+
+  /** Notes each gap that an analyzer leaves on the first of the tokens that start behind it. */
+  private static List<Token> withGaps(List<Token> tokens, Analyzer analyzer, String text) {
+    int last = tokens.stream().mapToInt(Token::offset).max().orElseThrow();
+    var gaps = new IntIntHashMap();
+    try (TokenStream stream = analyzer.tokenStream("", text)) {
+      var offsets = stream.addAttribute(OffsetAttribute.class);
+      var step = stream.addAttribute(PositionIncrementAttribute.class);
+      stream.reset();
+      while (stream.incrementToken() && offsets.startOffset() <= last) {
+        gaps.putIfAbsent(offsets.startOffset(), Math.max(0, step.getPositionIncrement() - 1));
+      }
+      stream.end();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    tokens.replaceAll(token -> token.after(gaps.remove(token.offset())));
     return tokens;
   }
 

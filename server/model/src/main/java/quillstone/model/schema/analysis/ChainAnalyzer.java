@@ -38,6 +38,7 @@ public final class ChainAnalyzer extends Analyzer {
   private final Function<WorkBudget, Tokenizer> tokenizer;
   private final List<Part<TokenStream>> filters;
   private final boolean keepsReadings;
+  private final @Nullable Analyzer beforeSynonyms;
   private final Map<Kind, Analyzer> ofOneTerm = new ConcurrentHashMap<>();
   private volatile @Nullable Analyzer ofQueries;
 
@@ -45,14 +46,16 @@ public final class ChainAnalyzer extends Analyzer {
       List<Part<Reader>> charFilters,
       Function<WorkBudget, Tokenizer> tokenizer,
       List<Part<TokenStream>> filters) {
-    this(charFilters, tokenizer, filters, false);
+    this(charFilters, tokenizer, filters, false, null);
   }
 
   private ChainAnalyzer(
       List<Part<Reader>> charFilters,
       Function<WorkBudget, Tokenizer> tokenizer,
       List<Part<TokenStream>> filters,
-      boolean keepsReadings) {
+      boolean keepsReadings,
+      @Nullable Analyzer beforeSynonyms) {
+    this.beforeSynonyms = beforeSynonyms;
     this.keepsReadings = keepsReadings;
     this.charFilters = List.copyOf(charFilters);
     this.tokenizer = tokenizer;
@@ -66,13 +69,19 @@ public final class ChainAnalyzer extends Analyzer {
     var charFilters = ofChars.stream().map(CharFilters::of).toList();
     var tokenizer = tokenizerSettings.read(type -> Tokenizers.of(type, tokenizerSettings));
     var filters = new ArrayList<Part<TokenStream>>();
+    Analyzer beforeSynonyms = null;
     for (PartSettings settings : ofTerms) {
+      if (beforeSynonyms == null
+          && settings.isOfSynonyms()
+          && filters.stream().anyMatch(filter -> filter.kind() == Kind.LINEAR)) {
+        beforeSynonyms = new ChainAnalyzer(charFilters, tokenizer, filters);
+      }
       var ofRules = upTo(Kind.LINEAR, settings.isRevised() ? plainest(filters) : filters);
       try (var before = new ChainAnalyzer(charFilters, tokenizer, ofRules)) {
         filters.add(TokenFilters.of(settings, before));
       }
     }
-    return new ChainAnalyzer(charFilters, tokenizer, filters);
+    return new ChainAnalyzer(charFilters, tokenizer, filters, false, beforeSynonyms);
   }
 
   ChainAnalyzer asNormalizer() {
@@ -96,10 +105,18 @@ public final class ChainAnalyzer extends Analyzer {
   private synchronized Analyzer firstOfQueries() {
     Analyzer known = ofQueries;
     if (known == null) {
-      known = stacks() ? new ChainAnalyzer(charFilters, tokenizer, filters, true) : this;
+      known =
+          stacks()
+              ? new ChainAnalyzer(charFilters, tokenizer, filters, true, beforeSynonyms)
+              : this;
       ofQueries = known;
     }
     return known;
+  }
+
+  /** Its parts before its synonyms. Null unless it has those, behind one that may drop terms. */
+  public @Nullable Analyzer beforeSynonyms() {
+    return beforeSynonyms;
   }
 
   /** Respells a piece of a word, such as a prefix, as one term. */

@@ -38,6 +38,10 @@ final class PartSettings {
     return new PartSettings(JsonNodeFactory.instance.objectNode().put("type", type), false);
   }
 
+  boolean isOfSynonyms() {
+    return node.path("type").asText().startsWith("synonym");
+  }
+
   /** What the reader makes of this part, given its type. */
   <T> T read(Function<String, T> reader) {
     if (!node.hasNonNull("type")) {
