@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import quillstone.testkit.KnownBug;
 
 /** Under a random analyzer, a document is found by its own text in every query that should. */
 class OwnTextTest {
@@ -181,6 +183,17 @@ class OwnTextTest {
             "ruling of SCOTUS",
             "the supreme of court",
             "Köln and the Cologne of old"),
+        FOR_TEXT);
+  }
+
+  @Test
+  @KnownBug("the-older-synonym-filter-misses-a-word-with-a-longer-synonym")
+  void theOlderFilterFindsAWordThatHasALongerSynonym() throws IOException {
+    checkText(
+        "'tokenizer':'standard'",
+        List.of("'lowercase'"),
+        List.of("'lowercase'", "{'type':'synonym'," + SYNONYMS + "}"),
+        List.of("SCOTUS"),
         FOR_TEXT);
   }
 

@@ -143,9 +143,8 @@ public final class Analyzers {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return analyzer instanceof ChainAnalyzer chain
-            && chain.beforeSynonyms() instanceof Analyzer plain
-            && tokens.stream().anyMatch(Token::isSynonym)
+    Analyzer plain = analyzer instanceof ChainAnalyzer chain ? chain.beforeSynonyms() : null;
+    return plain != null && tokens.stream().anyMatch(Token::isSynonym)
         ? withGaps(tokens, plain, text)
         : tokens;
   }
