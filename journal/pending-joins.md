@@ -6,7 +6,7 @@
 
 ## The design
 
-`ImpliedJoins` records a `PendingJoin` before the check, in a new view. A put that settled earlier is found by the check. Any other has a coordinator that knows of the join, and its `JoinGate` reads the id in the other lineage before it answers. The record goes when the lineage is settled.
+`ImpliedJoins` records a `PendingJoin` before the check, in a new view. A put that settled earlier is found by the check. Any other has a coordinator that knows of the join, and its `JoinGate` reads the id in the other lineage before it answers. So it does for a read or a conflict that would show a document. The record goes when the lineage is settled.
 
 The joining coordinator renews it every 3 s, and any coordinator ends one that is 10 s old. That gives the lineages new revisions, so the controllers reject a late join. Safety rests on no clock.
 
@@ -26,6 +26,6 @@ Only the last was built.
 ## Costs and limits
 
 - One more command for each implied join, and two for a refused one. Implied joins, and restores beside other indices, wait for the end of an upgrade to feature version 6.
-- Each call of writes looks at the catalog twice. During a join it also reads its ids in each index of the other lineage, and gets a 500 if one cannot be read. None of this has been timed.
+- Each call of writes or of reads by id looks at the catalog twice. During a join it also reads its ids in each index of the other lineage, and fails if one cannot be read. A document that will make the check refuse the join gets 503 until then. None of this has been timed.
 - A put that got the 500 may still be found by the check, so that both fail. On three real nodes, 60 puts were aimed at a move: 11 got 201 and refused it, 23 got 500 and were taken down, and 26 got 500 and refused it.
 - A restore's own takedowns are checked bundle by bundle, within a lineage that is already joined. A put that overlaps such a bundle can lose to it, as to any takedown.

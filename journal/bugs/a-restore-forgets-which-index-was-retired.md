@@ -6,14 +6,16 @@
 
 **Cause.** A backup had its lineage, but nothing of the [record of copies](../record-of-copies.md). `NameGate` guards only moves within a family, and restored indices are in none.
 
-**Fix.** A backup's origin says whether its index was `lagging`: retired, unfinished, waiting for its swap, or itself from such a backup. The controllers keep that with the restore, and `RestoredCopies` lets no name move to that index or its copies without `?catch_up=false`. An earlier release's backup does not say, so it replaces no other index of its cluster without the flag.
+**Fix.** A backup's origin says whether its index was `lagging`: retired, unfinished, waiting for its swap, or itself from such a backup. It also lists the names that the index had. The catalog keeps both for the restored index and its copies, and `RestoredCopies` lets no other name come to show them without `?catch_up=false`. An earlier release's backup does not say, so it replaces no other index of its cluster without the flag.
+
+The first fix guarded only moves from a name's home. A tester, a model, found six ways round it within half an hour, which have files of their own.
 
 **Rejected.** Putting a restored index in its relatives' family, with no edge: the usual rollback would need the flag too.
 
 **Costs and limits.**
 
 - A copy that clients use by its own name, beside its source, counts as waiting for its swap.
-- A name that has stood for nothing in the cluster may be given to any index, since backups have no aliases.
+- An earlier release's backup may get any name that has no home in the cluster.
 - A backup that is resumed, or made in parts, records where its index stood during the last command.
 - An earlier release's `restore` command passes none of this on.
 

@@ -118,6 +118,29 @@ class AliasMoveTakedownsTest {
   }
 
   @Test
+  void noReadShowsAPutThatTheJoinWillTakeDown() {
+    createBoth();
+    assertThat(write("old", script.takedown())).isInstanceOf(Outcome.Written.class);
+    Fabric.Rule noJoin = drop("JoinAsSeen");
+    CompletableFuture<Boolean> move = move();
+    script.world.runFor(SECONDS / 2);
+    assertThat(write("new", script.put(5))).isInstanceOf(Outcome.Unknown.class);
+    Outcome conflict = write("new", script.put(4));
+    Outcome read =
+        script
+            .world
+            .await(service(X).documentsOf(entry("new")).get(List.of(ID), SECONDS))
+            .getFirst();
+    noJoin.lift();
+
+    assertThat(script.world.await(move)).isTrue();
+    assertThat(List.of(read, conflict))
+        .allMatch(
+            each ->
+                each instanceof Outcome.Refused no && no.reason() == Outcome.Reason.NO_MAJORITY);
+  }
+
+  @Test
   void aRefusedJoinHoldsNoPutBack() {
     createBoth();
     assertThat(write("old", script.takedown())).isInstanceOf(Outcome.Written.class);

@@ -206,6 +206,32 @@ class RestoredRelativesTest {
     assertThat(calls.ids("acts", "")).contains("3");
   }
 
+  @Test
+  void aLaggingBackupReachesOnlyTheNamesThatItsIndexHad() {
+    fill("bills-1");
+    calls.ok("PUT /bills-1/_alias/bills", "");
+    calls.ok("PUT /bills-1/_alias/preview", "");
+    reindex("bills-1", "bills-2");
+    calls.ok("POST /_aliases", move("preview", "bills-1", "bills-2"));
+    calls.ok("PUT /bills/_doc/3", "{}");
+    run("restore", cluster, "bills-3", backUp(cluster, "bills-2", "bills-2"), NO_LIST)
+        .expectSuccess();
+    calls.ok("POST /_aliases", move("bills", "bills-1", "bills-2"));
+
+    expectLagging("POST /_aliases", move("bills", "bills-2", "bills-3"));
+    expectLagging("POST /_reindex", "{'source':{'index':'bills-3'},'dest':{'index':'bills-2'}}");
+    reindex("bills-3", "bills-4");
+    calls.ok("DELETE /bills-3", "");
+    expectLagging("POST /_aliases", move("bills", "bills-2", "bills-4"));
+    calls.ok("DELETE /bills-1,bills-2", "");
+    expectLagging("PUT /bills-4/_alias/bills", "");
+    calls.ok("PUT /bills-4/_alias/preview", "");
+  }
+
+  private void expectLagging(String request, String body) {
+    assertThat(calls.send(request, body).text()).contains("not yet swapped in", "catch_up=false");
+  }
+
   private void reindex(String source, String target) {
     calls.ok("PUT /" + target, "");
     calls.ok(

@@ -54,7 +54,12 @@ record Export(
     // The first pages were read before any swap that has come since.
     return Boolean.TRUE.equals(origin.lagging())
         ? new Export(
-            session, now.origin.withLagging(true), indexUuid, incomplete, now.settings, now.mapping)
+            session,
+            now.origin.withStandingOf(origin),
+            indexUuid,
+            incomplete,
+            now.settings,
+            now.mapping)
         : now;
   }
 

@@ -40,6 +40,7 @@ record RestoreSource(Manifest backup, @Nullable ReceiptList list, String copyOf,
       body.put("cluster_uuid", origin.cluster()).put("index_uuid", backup.index());
       if (origin.lagging() != null) {
         body.put("lagging", origin.lagging());
+        origin.names().forEach(body.putArray("names")::add);
       }
     }
     return body.put("copy_of", copyOf).put("separate", separate);

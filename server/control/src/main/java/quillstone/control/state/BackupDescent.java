@@ -1,6 +1,7 @@
 package quillstone.control.state;
 
 import org.jspecify.annotations.Nullable;
+import quillstone.model.schema.BackupStanding;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.wire.Added;
 

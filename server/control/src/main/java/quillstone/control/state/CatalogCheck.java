@@ -122,6 +122,9 @@ final class CatalogCheck {
       return "an index has been deleted meanwhile";
     }
     String objection = new CopyRules(before).objectionTo(begin);
+    if (objection == null) {
+      objection = new RestoredCopies(LineageIdentities.in(before)).objectionTo(begin);
+    }
     return objection != null || begin.separate() || isAsSeen(ids, begin.seen())
         ? objection
         : OVERTAKEN;

@@ -34,6 +34,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Alias;
+import quillstone.model.schema.BackupStanding;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
@@ -71,6 +72,7 @@ final class CatalogTransition {
   private final TreeMap<Integer, Restoration> restores;
   private final CopyRecordDraft copies;
   private final List<PendingJoin> joins;
+  private final TreeMap<Integer, BackupStanding> standings;
   private ShardLedger shards;
   private ShardSet dropped;
   private int nextShard;
@@ -89,6 +91,7 @@ final class CatalogTransition {
     restores = new TreeMap<>(before.laterRestores());
     copies = new CopyRecordDraft(catalog.copies());
     joins = new ArrayList<>(catalog.joins());
+    standings = new TreeMap<>(catalog.standings());
     shards = before.shards();
     dropped = catalog.dropped();
     nextShard = catalog.nextShard();
@@ -199,6 +202,7 @@ final class CatalogTransition {
   /** A write that settles in the new view has a coordinator which knows of the copy. */
   private ShardSet begin(BeginCopy begin) {
     ShardSet joined = begin.separate() ? ShardSet.EMPTY : join(begin.ids());
+    new RestoredCopies(LineageIdentities.in(before)).passOn(begin, standings);
     new CopyRules(before).begin(begin, nextView(), copies);
     return joined.union(renew(begin.ids().stream().map(this::entry).toList()));
   }
@@ -255,9 +259,9 @@ final class CatalogTransition {
   }
 
   private ShardSet rename(Rename rename) {
-    new RestoredCopies(LineageIdentities.in(before))
-        .takeovers(rename.forced() ? rename.actions() : List.of())
-        .forEach(move -> restores.computeIfPresent(move.to(), (_, was) -> was.inService()));
+    if (rename.forced()) {
+      new RestoredCopies(LineageIdentities.in(before)).accept(rename, standings);
+    }
     var gate = new NameGate(before.catalog(), rename.actions(), before.featureVersion());
     return rename(rename.actions(), gate.record(rename, nextView(), copies));
   }
@@ -356,6 +360,7 @@ final class CatalogTransition {
       if (member.isClosing()) {
         entries.remove(member.id());
         restores.remove(member.id());
+        standings.remove(member.id());
         dropped = dropped.union(member.shards());
         shards = ShardLifecycle.drop(shards, member.shards());
       } else {
@@ -445,6 +450,7 @@ final class CatalogTransition {
             era,
             Collections.unmodifiableMap(templates),
             before.featureVersion() < FeatureVersion.PROVENANCE ? null : copies.build(entries))
-        .withJoins(List.copyOf(joins));
+        .withJoins(List.copyOf(joins))
+        .withStandings(standings);
   }
 }

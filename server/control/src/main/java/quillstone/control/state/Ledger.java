@@ -227,9 +227,10 @@ public record Ledger(
       return rejected(String.valueOf(refusal.getMessage()));
     }
     Restore begun = requireNonNull(applied.ledger.restorationOf(id).restore());
-    Restore placed =
-        begun.asPlaced(begun.standing() != null ? begun.standing() : place.descent().standing());
-    Ledger bound = applied.ledger.progress(id, new Restoration(true, placed)).ledger;
+    Ledger bound = applied.ledger.progress(id, new Restoration(true, begun.asPlaced())).ledger;
+    var standings = new TreeMap<>(catalog().standings());
+    standings.computeIfAbsent(id, _ -> place.descent().standing());
+    bound = bound.with(bound.catalog().withStandings(standings));
     bound = bound.with(LineageIdentities.in(bound).adding(target.lineage(), placement.gained()));
     bound = bound.with(LineageIdentities.in(bound).inheritingNames());
     if (placement.lineages().size() == 1) {

@@ -126,7 +126,8 @@ public record LineageIdentities(
         catalog.identities(),
         catalog.ended(),
         catalog.remains(),
-        catalog.joins());
+        catalog.joins(),
+        catalog.standings());
   }
 
   /** Gives the catalog that one command has made of this one its identities. */

@@ -11,13 +11,6 @@ import org.jspecify.annotations.Nullable;
 public record Restoration(boolean running, @Nullable Restore restore) {
   static final Restoration NONE = new Restoration(false, null);
 
-  /** The operator has put it in another's place as it is, so it no longer counts as lagging. */
-  Restoration inService() {
-    return restore == null || restore.standing() == null
-        ? this
-        : new Restoration(running, restore.asPlaced(restore.standing().inService()));
-  }
-
   /** Whether it has yet to write takedowns that were made before the collection existed. */
   public boolean mayLackTakedowns() {
     return running && (restore == null || !restore.takedownsInPlace());

@@ -4,7 +4,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.wire.Added;
 
@@ -19,7 +18,6 @@ import quillstone.model.wire.Added;
  * @param takedownsInPlace whether those of that list and of the backup are all settled. Settled
  *     bundles do not show it: f9b1651 wrote a backup's takedowns among its documents.
  * @param placed whether its lineage was chosen by the backup's identity, and so has that
- * @param standing null unless the backup names its index, and the restore passed that on
  */
 public record Restore(
     String backup,
@@ -29,8 +27,7 @@ public record Restore(
     Map<Integer, Integer> nextBundles,
     @Added(1) long listMillis,
     @Added(2) boolean takedownsInPlace,
-    @Added(3) boolean placed,
-    @Added(4) @Nullable BackupStanding standing) {
+    @Added(3) boolean placed) {
   static Restore of(Command.BeginRestore begin) {
     return new Restore(
         begin.backup(),
@@ -40,21 +37,12 @@ public record Restore(
         Map.of(),
         begin.listMillis(),
         begin.takedownsInPlace(),
-        false,
-        null);
+        false);
   }
 
-  Restore asPlaced(@Nullable BackupStanding newStanding) {
+  Restore asPlaced() {
     return new Restore(
-        backup,
-        parts,
-        ancestors,
-        finished,
-        nextBundles,
-        listMillis,
-        takedownsInPlace,
-        true,
-        newStanding);
+        backup, parts, ancestors, finished, nextBundles, listMillis, takedownsInPlace, true);
   }
 
   public boolean isComplete() {
@@ -83,8 +71,7 @@ public record Restore(
         nextBundles,
         again.listMillis(),
         again.takedownsInPlace(),
-        placed,
-        standing);
+        placed);
   }
 
   Restore after(Command.SettleBundle settled) {
@@ -105,8 +92,7 @@ public record Restore(
         Collections.unmodifiableMap(next),
         listMillis,
         takedownsInPlace,
-        placed,
-        standing);
+        placed);
   }
 
   private int nextBundleOf(int part) {

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quillstone.model.schema.Alias;
+import quillstone.control.state.CollectionCommand.BeginCopy;
+import quillstone.control.state.CollectionCommand.Rename;
+import quillstone.model.schema.BackupStanding;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Copy;
@@ -15,117 +18,144 @@ import quillstone.model.schema.CopyRecord;
 /**
  * The rule on names for restored collections, which are in no family of the {@link NameGate}.
  *
- * <p>Whoever moves a name to a backup gives up what was written since. Invariant: unless it is
- * forced, no name moves to one that lacked writes even when it was taken.
+ * <p>Whoever goes back to a backup gives up what was written since. Invariant: unless it is forced,
+ * no name comes to show a backup that may have lacked its writes even when it was taken, be that by
+ * an alias or by any chain of reindexes.
  */
 public final class RestoredCopies {
-  /** A name, or its writes, on the way from a home to a collection of another family. */
-  record Takeover(String name, int from, int to) {}
+  /** A name that is about to show a collection's documents, in the place of its homes'. */
+  private record Exposure(String name, int id, List<Integer> homes) {}
 
-  private final LineageIdentities known;
+  private final String cluster;
   private final CollectionCatalog catalog;
   private final CopyRecord copies;
+  private final NameHomes homes;
 
   public RestoredCopies(LineageIdentities known) {
-    this.known = known;
+    cluster = known.cluster();
     catalog = known.catalog();
     copies = catalog.copies();
+    homes = new NameHomes(catalog);
   }
 
-  /**
-   * Whether another collection may have writes that this one lacks: it is retired, its reindex is
-   * unfinished, it awaits its swap, or it comes from a backup of which that was so.
-   */
-  public boolean lags(int id) {
-    CopyRecord.Relative place = copies.relative(id);
-    boolean unswapped = place.filled() > place.promoted();
-    return place.isRetired()
-        || (unswapped && copies.into(id).stream().anyMatch(this::mayLackWrites))
-        || restoredSourcesOf(id).anyMatch(each -> Boolean.TRUE.equals(backupOf(each).lagging()));
+  /** Whether another collection may have writes that this one lacks. */
+  public boolean lags(CollectionEntry entry) {
+    int id = entry.id();
+    BackupStanding backup = catalog.standings().get(id);
+    return copies.relative(id).isRetired()
+        || copies.into(id).stream().anyMatch(this::mayLackWrites)
+        || (backup != null && Boolean.TRUE.equals(backup.lagging()))
+        || mayBeRetiredOffRecord(entry);
+  }
+
+  /** The names whose writes it has. */
+  public List<String> namesOf(CollectionEntry entry) {
+    return Stream.concat(Stream.of(entry.name()), entry.aliases().keySet().stream())
+        .filter(name -> homes.shows(name, entry.id()))
+        .toList();
   }
 
   /** Why the change must be refused, or null if it may be made. */
-  public @Nullable String objectionTo(CollectionCommand.Rename rename) {
-    if (rename.forced()) {
-      return null;
+  public @Nullable String objectionTo(Rename rename) {
+    return rename.forced() ? null : objectionTo(exposuresBy(rename));
+  }
+
+  @Nullable String objectionTo(BeginCopy begin) {
+    return begin.forced() ? null : objectionTo(exposuresBy(begin));
+  }
+
+  /** Notes the backups that a forced change puts in service. */
+  void accept(Rename rename, Map<Integer, BackupStanding> standings) {
+    exposuresBy(rename).stream()
+        .filter(this::mayUndoWrites)
+        .forEach(each -> standings.computeIfPresent(each.id, (_, was) -> was.accepted()));
+  }
+
+  /** A copy that no alias relies on yet is no better than its source. */
+  void passOn(BeginCopy begin, Map<Integer, BackupStanding> standings) {
+    for (int source : homes.isInService(begin.target()) ? List.<Integer>of() : begin.sources()) {
+      BackupStanding backup = standings.get(source);
+      if (backup != null && backup.mayLag()) {
+        standings.merge(
+            begin.target(), backup, (own, _) -> Boolean.TRUE.equals(own.lagging()) ? own : backup);
+      }
     }
-    return takeovers(rename.actions()).stream()
-        .flatMap(
-            move ->
-                restoredSourcesOf(move.to)
-                    .filter(source -> mayTrail(backupOf(source), move.from))
-                    .map(source -> refusalOf(move, source)))
+  }
+
+  private List<Exposure> exposuresBy(Rename rename) {
+    var change = new AliasChange(catalog, rename.actions(), Long.MAX_VALUE);
+    var all = new ArrayList<Exposure>();
+    for (String name : change.names()) {
+      change.holders(name).forEach(to -> all.add(new Exposure(name, to.id(), homes.of(name))));
+    }
+    return all;
+  }
+
+  private List<Exposure> exposuresBy(BeginCopy begin) {
+    CollectionEntry target = requireNonNull(catalog.ownerOf(begin.target()));
+    var all = new ArrayList<Exposure>();
+    for (String name : namesOf(target)) {
+      if (!name.equals(target.name()) || begin.content() != BeginCopy.Content.NOTHING) {
+        begin.sources().forEach(source -> all.add(new Exposure(name, source, homes.of(name))));
+      }
+    }
+    return all;
+  }
+
+  private @Nullable String objectionTo(List<Exposure> exposures) {
+    return exposures.stream()
+        .filter(this::mayUndoWrites)
         .findFirst()
+        .map(this::refusalOf)
         .orElse(null);
   }
 
-  List<Takeover> takeovers(List<Alias.Action> actions) {
-    var change = new AliasChange(catalog, actions, Long.MAX_VALUE);
-    var homes = new NameHomes(catalog);
-    var moves = new ArrayList<Takeover>();
-    for (String name : change.names()) {
-      List<CollectionEntry> after = change.holders(name);
-      List<Integer> holders = NameHomes.idsOf(after);
-      for (int to : holders) {
-        boolean promoted =
-            NameHomes.takesWrites(to, name, after)
-                && !NameHomes.takesWrites(to, name, homes.holders(name));
-        homes.of(name).stream()
-            .filter(from -> !copies.areKin(from, to) && (promoted || !holders.contains(from)))
-            .forEach(from -> moves.add(new Takeover(name, from, to)));
-      }
+  /** Within a family, the record of copies knows better. */
+  private boolean mayUndoWrites(Exposure exposure) {
+    BackupStanding backup = catalog.standings().get(exposure.id);
+    return backup != null
+        && backup.mayLag()
+        && !backup.names().contains(exposure.name)
+        && exposure.homes.stream().noneMatch(home -> copies.areKin(home, exposure.id))
+        && (backup.lagging() != null
+            || exposure.homes.stream().anyMatch(home -> mayHaveReplaced(home, backup)));
+  }
+
+  /** Whether the home is, or was restored from, another index of the backup's cluster. */
+  private boolean mayHaveReplaced(int home, BackupStanding backup) {
+    var indices = new ArrayList<Integer>();
+    if (cluster.equals(backup.cluster())) {
+      indices.add(home);
     }
-    return moves;
+    BackupStanding ofHome = catalog.standings().get(home);
+    if (ofHome != null && ofHome.cluster().equals(backup.cluster())) {
+      indices.add(ofHome.index());
+    }
+    return !indices.isEmpty() && !indices.contains(backup.index());
   }
 
   private boolean mayLackWrites(Copy edge) {
+    CopyRecord.Relative target = copies.relative(edge.target());
+    boolean unswapped = target.filled() > target.promoted();
     return catalog.isListed(edge.source())
-        || (edge.stage() != Copy.Stage.CHECKED && edge.stage() != Copy.Stage.FOLLOWED);
+        ? unswapped || homes.isInService(edge.source())
+        : unswapped && edge.stage() != Copy.Stage.CHECKED && edge.stage() != Copy.Stage.FOLLOWED;
   }
 
-  /** Going back to a backup of the home itself loses only what was written since. */
-  private boolean mayTrail(BackupStanding backup, int home) {
-    List<BackupStanding> ofHome =
-        Stream.concat(
-                Stream.of(new BackupStanding(known.cluster(), home, null)),
-                Stream.ofNullable(standingOf(home)))
-            .toList();
-    if (ofHome.stream().anyMatch(backup::isOfSameIndexAs)) {
-      return false;
-    }
-    Boolean lagging = backup.lagging();
-    return lagging != null
-        ? lagging
-        : ofHome.stream().anyMatch(each -> each.cluster().equals(backup.cluster()));
+  /** 5c2822c0 did not record every copy, so any index may have taken this one's alias. */
+  private boolean mayBeRetiredOffRecord(CollectionEntry entry) {
+    return entry.id() < copies.firstRecorded()
+        && !homes.isInService(entry.id())
+        && catalog.entries().stream()
+            .anyMatch(
+                other ->
+                    !other.aliases().isEmpty()
+                        && copies.mayBeUnrecordedKin(entry.id(), other.id()));
   }
 
-  /** The collection, if it was restored, and those restored ones that it is a mere copy of. */
-  private Stream<CollectionEntry> restoredSourcesOf(int id) {
-    return catalog.entries().stream()
-        .filter(each -> standingOf(each.id()) != null)
-        .filter(
-            each ->
-                each.id() == id
-                    || (copies.relative(id).promoted() == 0
-                        && copies.areKin(id, each.id())
-                        && copies.trails(id, each.id())));
-  }
-
-  private String refusalOf(Takeover move, CollectionEntry source) {
+  private String refusalOf(Exposure exposure) {
     return NameGate.waivable(
-        "[%s] is from a backup of an index that %s retired or not yet swapped in, so it may lack writes that [%s] had even then: restore a backup of the index that was in use"
-            .formatted(
-                source.name(),
-                backupOf(source).lagging() == null ? "may have been" : "was",
-                move.name));
-  }
-
-  private BackupStanding backupOf(CollectionEntry restored) {
-    return requireNonNull(standingOf(restored.id()));
-  }
-
-  private @Nullable BackupStanding standingOf(int id) {
-    Restore restore = known.restorations().apply(id).restore();
-    return restore == null ? null : restore.standing();
+        "[%s] is from a backup of an index that may have been retired or not yet swapped in, so it may lack writes that [%s] had even then: restore a backup of the index that had that name"
+            .formatted(requireNonNull(catalog.ownerOf(exposure.id)).name(), exposure.name));
   }
 }

@@ -1,6 +1,7 @@
 package quillstone.model.schema;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import quillstone.model.wire.Added;
  * @param ended the latest lineages that left no takedown, the earliest first
  * @param remains whose the dropped shards were, while some disk may have them
  * @param joins those that are being checked, or are made and not yet settled
+ * @param standings by id, that of the backup which a collection was restored or copied from
  */
 public record CollectionCatalog(
     List<CollectionEntry> entries,
@@ -43,7 +45,8 @@ public record CollectionCatalog(
     @Added(6) Map<Integer, LineageIdentity> identities,
     @Added(7) List<EndedLineage> ended,
     @Added(9) List<Remains> remains,
-    @Added(10) List<PendingJoin> joins) {
+    @Added(10) List<PendingJoin> joins,
+    @Added(11) Map<Integer, BackupStanding> standings) {
   /** Every node is sent them all whenever one changes. */
   public static final int MAX_COLLECTIONS = 1000;
 
@@ -89,7 +92,8 @@ public record CollectionCatalog(
         Map.of(),
         List.of(),
         List.of(),
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   public CollectionCatalog with(
@@ -107,7 +111,8 @@ public record CollectionCatalog(
         newIdentities,
         newEnded,
         remains,
-        joins);
+        joins,
+        standings);
   }
 
   public CollectionCatalog withRemains(List<Remains> newRemains) {
@@ -124,7 +129,8 @@ public record CollectionCatalog(
         identities,
         ended,
         newRemains,
-        joins);
+        joins,
+        standings);
   }
 
   public CollectionCatalog withJoins(List<PendingJoin> newJoins) {
@@ -141,7 +147,26 @@ public record CollectionCatalog(
         identities,
         ended,
         remains,
-        newJoins);
+        newJoins,
+        standings);
+  }
+
+  public CollectionCatalog withStandings(Map<Integer, BackupStanding> newStandings) {
+    return new CollectionCatalog(
+        entries,
+        unsettled,
+        formerNames,
+        leftBehind,
+        dropped,
+        nextShard,
+        era,
+        templates,
+        copyRecord,
+        identities,
+        ended,
+        remains,
+        joins,
+        Collections.unmodifiableMap(new TreeMap<>(newStandings)));
   }
 
   /** That of a cluster which has only the collection that it was created with. */

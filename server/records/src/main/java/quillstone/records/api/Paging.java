@@ -93,12 +93,13 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
       origin.put("restoring", true);
     }
     if (export.equals(Export.BACKUP)) {
-      origin.put("lagging", new RestoredCopies(LineageIdentities.in(state)).lags(collection.id()));
+      CollectionEntry now = Objects.requireNonNull(state.catalog().ownerOf(collection.id()));
+      var copies = new RestoredCopies(LineageIdentities.in(state));
+      origin.put("lagging", copies.lags(now));
+      copies.namesOf(now).forEach(origin.putArray("names")::add);
       // As this node last heard them, if the controllers have no majority.
       origin.set("settings", JSON.valueToTree(state.settings()));
-      origin.set(
-          "mapping",
-          IndexJson.mappingOf(Objects.requireNonNull(state.catalog().ownerOf(collection.id()))));
+      origin.set("mapping", IndexJson.mappingOf(now));
     }
     return Response.jsonValue(200, json -> JSON.writeValue(json, origin));
   }

@@ -21,7 +21,6 @@ import quillstone.api.mapping.PutValidator;
 import quillstone.control.ControlClient;
 import quillstone.control.RestoreProgress;
 import quillstone.control.state.BackupDescent;
-import quillstone.control.state.BackupStanding;
 import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
 import quillstone.http.Access;
@@ -38,6 +37,8 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.BackupStanding;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.store.CollectionAdmin;
@@ -191,6 +192,10 @@ public final class RestoreApi {
     String cluster = body.text("cluster_uuid", "");
     String index = body.text("index_uuid", "");
     Boolean lagging = body.node("lagging") != null ? (Boolean) body.flag("lagging", false) : null;
+    List<String> names = body.texts("names").stream().map(Names::requireId).toList();
+    if (names.size() > Alias.MAX_ALIASES + 1) {
+      throw new IllegalArgumentException("[names] has more than an index can have");
+    }
     if (index.isEmpty()) {
       return null;
     }
@@ -199,7 +204,8 @@ public final class RestoreApi {
     }
     int id = IndexJson.idIn(index);
     var _ = LineageIdentity.ofIndex(cluster, id); // Refuses what is no cluster's id.
-    return new BackupStanding(cluster, id, lagging);
+    return new BackupStanding(
+        cluster, id, lagging, Boolean.TRUE.equals(lagging) ? names : List.of());
   }
 
   private CompletableFuture<Response> begin(Request request, Index index) {

@@ -25,23 +25,25 @@ import quillstone.model.schema.LineageIdentity;
  * @param lineage that of the index. Empty in those files, and in a single receipt
  * @param lagging see {@link quillstone.control.state.RestoredCopies#lags}. Null in those files, and
  *     in all but a backup
+ * @param names those whose writes the index had. Empty if that is null
  */
 public record Origin(
     String cluster,
     List<String> restoredFrom,
     @Nullable String publicKey,
     LineageIdentity lineage,
-    @Nullable Boolean lagging) {
+    @Nullable Boolean lagging,
+    List<String> names) {
   public Origin(
       String cluster,
       List<String> restoredFrom,
       @Nullable String publicKey,
       LineageIdentity lineage) {
-    this(cluster, restoredFrom, publicKey, lineage, null);
+    this(cluster, restoredFrom, publicKey, lineage, null, List.of());
   }
 
-  public Origin withLagging(boolean now) {
-    return new Origin(cluster, restoredFrom, publicKey, lineage, now);
+  public Origin withStandingOf(Origin other) {
+    return new Origin(cluster, restoredFrom, publicKey, lineage, other.lagging, other.names);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -51,7 +53,8 @@ public record Origin(
         json.required("restored_from").valueStream().map(JsonNode::asText).toList(),
         json.path("public_key").textValue(),
         new LineageIdentity(json.path("lineage").valueStream().map(JsonNode::asText).toList()),
-        json.has("lagging") ? (Boolean) json.get("lagging").asBoolean() : null);
+        json.has("lagging") ? (Boolean) json.get("lagging").asBoolean() : null,
+        json.path("names").valueStream().map(JsonNode::asText).toList());
   }
 
   @JsonValue
@@ -63,6 +66,7 @@ public record Origin(
     }
     if (lagging != null) {
       json.put("lagging", lagging);
+      names.forEach(json.putArray("names")::add);
     }
     return publicKey == null ? json : json.put("public_key", publicKey);
   }

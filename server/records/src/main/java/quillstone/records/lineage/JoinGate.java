@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -28,7 +29,8 @@ import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.LineageIdentity;
 
 /**
- * Acknowledges no put that a pending join would take down. Thread-safe.
+ * Vouches for no document that a pending join would take down, by an acknowledgement, a conflict or
+ * a read. Thread-safe.
  *
  * <p>A join begins a view. A put that settled before that is found by the {@link JoinCheck}, and
  * any other has a coordinator which knows of the join once the put has settled. So the gate looks
@@ -43,23 +45,49 @@ record JoinGate(
     Supplier<CollectionCatalog> catalogs,
     LongSupplier nanos)
     implements ForwardingDocuments {
-  private static final Outcome DOOMED =
-      new Outcome.Unknown(
-          "the index is being joined to a lineage that has taken this id down: send it again");
-  private static final Outcome UNREAD =
-      new Outcome.Unknown(
-          "the index is being joined to a lineage whose takedowns cannot be read: send it again");
+  private static final String DOOMED =
+      "the index is being joined to a lineage that has taken this id down: send it again";
+  private static final String UNREAD =
+      "the index is being joined to a lineage whose takedowns cannot be read: send it again";
 
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+    return reviewing(() -> documents.write(writes, terms), place -> writes.get(place).id(), terms);
+  }
+
+  @Override
+  public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
+    return reviewing(
+        () -> documents.get(ids, timeoutNanos), ids::get, WriteTerms.within(timeoutNanos));
+  }
+
+  @Override
+  public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
+    return reviewing(
+        () -> documents.getWithoutSources(ids, timeoutNanos),
+        ids::get,
+        WriteTerms.within(timeoutNanos));
+  }
+
+  private CompletableFuture<List<Outcome>> reviewing(
+      Supplier<CompletableFuture<List<Outcome>>> start, IntFunction<String> ids, WriteTerms terms) {
     CollectionCatalog first = catalogs.get();
     long startNanos = nanos.getAsLong();
-    CompletableFuture<List<Outcome>> call = documents.write(writes, terms);
+    CompletableFuture<List<Outcome>> call = start.get();
     return call.thenCompose(
         outcomes ->
             isQuietSince(first)
                 ? call
-                : new Review(writes, outcomes, first, terms, startNanos).proceed());
+                : new Review(ids, outcomes, first, terms, startNanos).proceed());
+  }
+
+  private static boolean showsDocument(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Written written -> written.head().live();
+      case Outcome.Found(Change read) -> read.action() == Action.PUT;
+      case Outcome.Refused refused -> refused.reason() == Outcome.Reason.VERSION_CONFLICT;
+      case Outcome.Unknown _ -> false;
+    };
   }
 
   @SuppressWarnings("ReferenceEquality") // Only a shortcut.
@@ -67,9 +95,9 @@ record JoinGate(
     return first.joins().isEmpty() && catalogs.get() == first;
   }
 
-  /** Looks one call's stored puts up in one collection after another. */
+  /** Looks the documents that one call shows up in one collection after another. */
   private final class Review {
-    private final List<Write> writes;
+    private final IntFunction<String> ids;
     private final List<Outcome> outcomes;
     private final CollectionCatalog first;
     private final WriteTerms terms;
@@ -77,12 +105,12 @@ record JoinGate(
     private final Set<Integer> asked = new HashSet<>();
 
     Review(
-        List<Write> writes,
+        IntFunction<String> ids,
         List<Outcome> outcomes,
         CollectionCatalog first,
         WriteTerms terms,
         long startNanos) {
-      this.writes = writes;
+      this.ids = ids;
       this.outcomes = new ArrayList<>(outcomes);
       this.first = first;
       this.terms = terms;
@@ -97,28 +125,27 @@ record JoinGate(
               .flatMap(id -> Stream.ofNullable(catalog.ownerOf(id)))
               .findFirst()
               .orElse(null);
-      List<Integer> puts =
-          IntStream.range(0, writes.size())
-              .filter(place -> writes.get(place).action() == Action.PUT)
-              .filter(place -> outcomes.get(place) instanceof Outcome.Written)
+      List<Integer> shown =
+          IntStream.range(0, outcomes.size())
+              .filter(place -> showsDocument(outcomes.get(place)))
               .boxed()
               .toList();
-      if (next == null || puts.isEmpty()) {
+      if (next == null || shown.isEmpty()) {
         return completedFuture(outcomes);
       }
       long leftNanos = terms.nanosLeftAfter(nanos.getAsLong() - startNanos);
       if (leftNanos <= 0) {
-        note(puts, Collections.nCopies(puts.size(), UNREAD));
+        note(shown, Collections.nCopies(shown.size(), new Outcome.Unknown(UNREAD)));
         return completedFuture(outcomes);
       }
       return members
           .apply(next)
-          .getWithoutSources(puts.stream().map(place -> writes.get(place).id()).toList(), leftNanos)
+          .getWithoutSources(shown.stream().map(ids::apply).toList(), leftNanos)
           .thenCompose(
               theirs -> {
                 if (theirs.stream().noneMatch(Outcome::isIndexChanged)) {
                   asked.add(next.id());
-                  note(puts, theirs);
+                  note(shown, theirs);
                 }
                 return proceed();
               });
@@ -138,27 +165,29 @@ record JoinGate(
     }
 
     /** A client sends such a put again, and so must send its id's later puts and deletes too. */
-    private void withdraw(Map<Integer, Outcome> byPlace) {
-      var byId = new HashMap<String, Outcome>();
-      for (int place = 0; place < writes.size(); place++) {
-        Write write = writes.get(place);
-        Outcome unknown = byPlace.getOrDefault(place, byId.get(write.id()));
-        if (unknown != null
-            && write.action() != Action.TAKEDOWN
-            && outcomes.get(place) instanceof Outcome.Written) {
-          byId.put(write.id(), unknown);
-          outcomes.set(place, unknown);
+    private void withdraw(Map<Integer, String> byPlace) {
+      var byId = new HashMap<String, String>();
+      for (int place = 0; place < outcomes.size(); place++) {
+        String why = byPlace.getOrDefault(place, byId.get(ids.apply(place)));
+        if (why != null) {
+          byId.put(ids.apply(place), why);
+          if (outcomes.get(place) instanceof Outcome.Written done
+              && !done.head().version().takenDown()) {
+            outcomes.set(place, new Outcome.Unknown(why));
+          } else if (byPlace.containsKey(place)) {
+            outcomes.set(place, new Outcome.Refused(Outcome.Reason.NO_MAJORITY, why));
+          }
         }
       }
     }
 
-    private void note(List<Integer> puts, List<Outcome> theirs) {
-      var unsafe = new HashMap<Integer, Outcome>();
-      for (int i = 0; i < puts.size(); i++) {
+    private void note(List<Integer> shown, List<Outcome> theirs) {
+      var unsafe = new HashMap<Integer, String>();
+      for (int i = 0; i < shown.size(); i++) {
         if (!(theirs.get(i) instanceof Outcome.Found(Change held))) {
-          unsafe.put(puts.get(i), UNREAD);
+          unsafe.put(shown.get(i), UNREAD);
         } else if (held.version().takenDown()) {
-          unsafe.put(puts.get(i), DOOMED);
+          unsafe.put(shown.get(i), DOOMED);
         }
       }
       withdraw(unsafe);

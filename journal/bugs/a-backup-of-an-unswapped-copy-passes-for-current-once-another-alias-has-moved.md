@@ -1,0 +1,11 @@
+# A backup of an unswapped copy passed for current once another alias had moved
+
+**Found by** a tester, a model. The case is `a-backup-of-an-unswapped-copy-passes-for-current-once-another-alias-has-moved`.
+
+**How it showed.** One of two aliases had moved to a copy. The other then moved to a backup of that copy. That undid a redaction and a delete from before the backup.
+
+**Cause.** Any swap counted, though the source still took the writes of another name.
+
+**Fix.** A copy lags while its source is in service, for all but the names that it has itself.
+
+**Test.** `RestoredRelativesTest.aLaggingBackupReachesOnlyTheNamesThatItsIndexHad`.
