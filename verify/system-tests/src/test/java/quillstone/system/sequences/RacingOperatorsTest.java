@@ -22,7 +22,6 @@ import quillstone.system.harness.RunningCluster;
 import quillstone.system.sequences.SwapStep.Aliases;
 import quillstone.system.sequences.SwapStep.Create;
 import quillstone.system.sequences.SwapStep.Reindex;
-import quillstone.testkit.KnownBug;
 
 /** Runs {@link OperatorRace}. A seed draws the requests, and threads decide their order. */
 class RacingOperatorsTest {
@@ -49,7 +48,6 @@ class RacingOperatorsTest {
   }
 
   @Test
-  @KnownBug("racing-operators-leave-an-alias-stuck-on-two-indices")
   void theLaterOfTwoSwapsFromOneIndexLeavesTheNameWritable() {
     Http node = cluster.http("n1");
     try (var namespace =
