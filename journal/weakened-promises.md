@@ -10,7 +10,7 @@ A model compared the manuals of the releases, and found these promises dropped o
 | P4 | A page of over 100 hits has more time. | Right: it is only the default, and an export would otherwise fail. A `timeout` that is given holds. |
 | P5, L1 | Without the controllers, a coordinator must have heard of an index's last change. | Right, now that [the answer says so](bugs/a-coordinator-goes-by-outdated-names.md). Indices could not change before, and one that has not changed is served as it was. |
 | P6 | A takedown holds in a lineage. | Right (X5). For a cluster of one index it is the same promise. |
-| P7, L3 | A deleted index delayed every receipt. | [Restored](bugs/deleting-an-index-while-a-node-is-away-holds-up-every-receipt.md). |
+| P7, L3 | A deleted index delayed every receipt. | [Restored](bugs/deleting-an-index-while-a-node-is-away-holds-up-every-receipt.md) for other lineages, unless an earlier release deleted it, some 1,000 have been deleted since, or an old disk brings it back. |
 | P8 | `erased` can be null again. | Right (X14). |
 | P9 | `routing` is accepted. | Right: stock tools send it (Y8). |
 | P10 | A cut-off node accepts keys. | Right (Y24). The old sentence was about an unreadable list, which still gives 503. |
