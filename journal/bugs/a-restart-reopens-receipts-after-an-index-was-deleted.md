@@ -1,15 +1,32 @@
-# A restart reopens receipts after an index was deleted
+# A restart reopened receipts after an index was deleted
 
-Open. **Found by** the stress tester, a model: 300 receipts said `erased`, and a few seconds after a full restart none did. One restart of one of three real nodes did not show it again. The wait below was shown in simulated time.
+**Found by** the stress tester, a model: 300 receipts said `erased`, and a few seconds after a full restart none did.
 
-**Cause.** A disk may be from before a purge, and its log need not show that. So at each start `Transition.suspect` makes the node a former holder of all that it has ever purged, deleted indices included. Their `Remains` went with the first purge, so `UnpurgedShards` takes them for any lineage's that has ever changed.
-Until the node has purged again, such a lineage's receipts show `erased` as null. If it dies first, they wait for it, though it never held the lineage. No receipt says `erased` too early.
+**Cause.** A disk may be from before a purge, and its log need not show that. So at each start the controllers made the node a former holder of all that it had ever purged. Until it had purged again, the receipts of every lineage that had ever changed showed `erased` as null. If it died first, they waited for it. So did new receipts of shards that had moved away from it. No receipt said `erased` too early.
 
-**Cures, none tried.**
+**Fix.** `Boot.traces` names the shards of which the starting disk may have text, and only those are suspected. They are the shards of its segments, of the frames in its log, and of deleted indices whose folders it could not remove.
+A purge's report that is still on its way no longer clears a disk that has started since with such traces.
 
-| cure | against it |
+| not chosen | why |
 | --- | --- |
-| `Boot` says which dropped shards the disk has, and only those are suspected. | The controllers must apply it alike, so it needs a feature version. The log may have text of an index whose folder is gone. |
-| Keep `Remains` after the purge, up to their limit. | That too changes how logged commands apply. The deleted index's own lineage would still be reopened. |
+| Name only the shards that have folders. | A start removes a deleted index's folder before it asks for a boot number. On the old disk below, only the log then had the text. |
+| Suspect only a disk whose log ends before its last report. | A copy from just before the purge can pass for current, and an empty disk would be suspected. |
+| Keep the deleted index's `Remains`. | Its own lineage would still be reopened. |
 
-**Test.** `ErasureAmongIndicesTest.norDoesOneThatHadPurgedItAndDiesAsItRestarts`, marked `@KnownBug`.
+On three real nodes, with 10 receipts in a lineage that had lost an index, one run each:
+
+| receipts that say `erased` | before | after |
+| --- | --- | --- |
+| A node restarts, and is killed once it has its boot number. | 0 | 10 |
+| The same, on a copy of its disk from before the deletion | 0 | 0, and 10 once it has run |
+| All three restart. | 10 | 10 |
+
+So the tester's own scene did not repeat: these small nodes had purged again before a receipt could be read.
+
+**Limit.** A node that cannot tell is suspected as before. That takes a torn or damaged frame in its log, as a power cut during a write can leave, or the folder of an unknown index. A damaged segment makes it suspect for that index.
+
+**Cost.** A component of `Boot`, from feature version 6, and one more listing of each index's folder at a start.
+
+**Tests.** `ErasureAmongIndicesTest` restarts a node on its own disk, an empty one, an old one, an old log and a torn one. Also `IndexRouterTest.aStartFindsTracesOfADroppedShardUntilItHasBeenErased` and `FormerHoldersTest`.
+
+`norDoesOneThatHadPurgedItAndDiesAsItRestarts` was marked `@KnownBug`, and no fix could have passed it. It waited for the node to be suspected, and after the deletion a replica of the lineage moved to that very node, so the receipt was right to wait. It now chooses its node after the moves, and waits for its boot.

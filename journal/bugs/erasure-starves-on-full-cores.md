@@ -15,6 +15,6 @@ A process that may not raise a priority could not undo the lowering. It finds th
 
 **Cost.** Searches yield to merges while a pass is late: by default, one that has run for over 450 s. Without `LimitNICE` they always share the cores with merges as equals, though merges still rest. Neither was timed.
 
-**Not covered.** The rewriting of superseded text has a day, and no haste of its own. It is raised only while a pass waits for it.
+**Superseded text** has a day, and was raised only while a pass waited for it. That was read in the code, and not run. Now `DeadTextClock.haste` rises between its 21st and 22nd hour, raises the same threads, and ends the merges' rests. It is 0 while no merge can take that text, as for want of room, or searches would yield to other merges for ever. A node that returns after a day therefore rewrites ahead of its searches. `DeadTextClockTest` shows the rule. No real node was run for that long.
 
 **Tests.** `PrioritiesTest`, `EraserTest.aPassIsInFullHasteWithHalfOfItsTimeLeftAndNoLongerOnceItEnds`, and the two runs above.

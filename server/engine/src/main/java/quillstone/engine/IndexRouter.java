@@ -91,6 +91,11 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
     return open.problems();
   }
 
+  /** The greatest {@link SegmentStore#haste}. Any thread may call it. */
+  public double haste() {
+    return open.all().stream().mapToDouble(index -> index.store().haste()).max().orElse(0);
+  }
+
   /** The collections whose stores have fields that the controllers have lost, each with those. */
   public List<CollectionEntry> withLostFields() {
     return open.withLostFields();
@@ -128,6 +133,11 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
   @Override
   public ShardSet incomplete() {
     return incomplete.get();
+  }
+
+  @Override
+  public ShardSet traces() {
+    return open.traces();
   }
 
   @Override

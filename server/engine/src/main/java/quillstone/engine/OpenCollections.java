@@ -119,6 +119,15 @@ final class OpenCollections implements AutoCloseable {
     return all().stream().filter(index -> index.shards().intersects(shards)).toList();
   }
 
+  /** The stores' {@link SegmentStore#traces}, and whatever a folder without a store may have. */
+  ShardSet traces() {
+    // In this order, since a store that is closed passes from the first to the second.
+    ShardSet ofStores = ShardSet.unionOf(all(), index -> index.outward(index.store().traces()));
+    return unknown.isEmpty()
+        ? unremoved.values().stream().reduce(ofStores, ShardSet::union)
+        : ShardSet.ALL;
+  }
+
   /** The index has every field that this node has heard of. */
   @SuppressWarnings("ReferenceEquality") // It is the same instance until it changes.
   @Nullable CollectionIndex find(int shard) {

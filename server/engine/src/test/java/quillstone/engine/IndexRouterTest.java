@@ -205,6 +205,29 @@ class IndexRouterTest {
   }
 
   @Test
+  void aStartFindsTracesOfADroppedShardUntilItHasBeenErased() throws IOException {
+    ShardSet dropped = ShardSet.of(LATE.keyOf("d0").shard());
+    ShardSet all = FIRST.shards().union(LATE.shards());
+    IndexRouter index = start();
+    // The other shards have so much more that no merge finds the segment wasteful.
+    index
+        .apply(
+            IntStream.range(0, 300)
+                .mapToObj(i -> put(LATE, "d" + i, "motion"))
+                .filter(put -> put.key().id().equals("d0") || !dropped.contains(put.key().shard()))
+                .toList())
+        .join();
+    index.checkpoint().join();
+    index.drop(dropped).join();
+
+    index = start();
+    assertThat(index.traces()).isEqualTo(all);
+
+    assertThat(index.erase(dropped, 0).join()).isEmpty();
+    assertThat(start().traces()).isEqualTo(all.minus(dropped));
+  }
+
+  @Test
   void erasuresThatOverlapAllSucceedThoughOneRemovesTheStore() throws IOException {
     IndexRouter index = start();
     index.apply(List.of(put(FIRST, "1", "habeas"))).join();
@@ -264,9 +287,11 @@ class IndexRouterTest {
     assertThat(index.erase(ShardSet.ALL, 0).join()).isEqualTo(LATE.shards());
     index = start();
     assertThat(index.erase(ShardSet.ALL, 0).join()).isEqualTo(LATE.shards());
+    assertThat(index.traces()).isEqualTo(FIRST.shards().union(LATE.shards()));
 
     disk.inject(Fault.NONE);
     assertThat(index.erase(ShardSet.ALL, 0).join()).isEmpty();
+    assertThat(index.traces()).isEqualTo(FIRST.shards());
     assertThat(real.resolve("collection-" + LATE.firstShard())).doesNotExist();
   }
 

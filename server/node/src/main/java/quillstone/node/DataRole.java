@@ -128,7 +128,8 @@ final class DataRole {
     var copies = new Copies(index, replica::inUse, replica::trimLog);
     var eraser = Eraser.start(loop, network, copies, replica::watchServing, eraseWithin, metrics);
     controllers.reportProblemsFrom(() -> eraser.problems(replica.keepsDamagedFiles()));
-    priorities.ifPresent(threads -> threads.hurryWith(eraser::haste));
+    priorities.ifPresent(
+        threads -> threads.hurryWith(() -> Math.max(eraser.haste(), index.haste())));
     Purger.start(loop, network.self(), controllers, copies, eraseWithin);
     return index;
   }

@@ -66,6 +66,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
 
   private final StoreSettings settings;
   private final SegmentFiles files;
+  private final ShardSet foundAtStart;
   private final BufferBudget buffers;
   private final IndexState state;
   private final Pace pace;
@@ -116,6 +117,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
       loaded =
           new CatalogLoader(collection, files, settings.badSectorAge(), settings.applyThreads())
               .load();
+      foundAtStart = files.shardsInFolder(collection.shards());
       unindexed.restore(loaded.unindexed(), loaded.catalog());
       state =
           new IndexState(
@@ -332,6 +334,11 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   }
 
   @Override
+  public ShardSet traces() {
+    return foundAtStart.union(shards()).union(incomplete());
+  }
+
+  @Override
   public void afterErasure(Runnable action) {
     afterErasure = action;
   }
@@ -422,6 +429,11 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     problems.addAll(salvager.problems());
 
     return problems;
+  }
+
+  /** How late the rewriting of superseded text is, from 0 to 1. It never blocks. */
+  public double haste() {
+    return upkeep.merger().haste();
   }
 
   /** Merges now what the node would merge once writes had slowed. */

@@ -9,13 +9,18 @@ import static quillstone.testkit.world.Delay.SECONDS;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quillstone.api.document.Receipt;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
+import quillstone.model.document.Write;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
@@ -23,7 +28,7 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.records.ErasureWatch;
-import quillstone.testkit.KnownBug;
+import quillstone.testkit.world.Drive;
 
 /** What becomes of other indices holds up a receipt only if they may have its text. */
 class ErasureAmongIndicesTest {
@@ -48,19 +53,63 @@ class ErasureAmongIndicesTest {
   }
 
   @Test
-  @KnownBug("a-restart-reopens-receipts-after-an-index-was-deleted")
   void norDoesOneThatHadPurgedItAndDiesAsItRestarts() {
     var _ = s.world.await(collections.join(List.of(filings, create("copy", 1)), TERMS));
-    NodeId node = holderOfDocketsButNot("filings", "copy");
+    var purgers = new TreeSet<>(holdersOf("dockets"));
     var _ = s.world.await(collections.delete(List.of(dockets), /* separate= */ true, TERMS));
     s.world.runFor(MANY_PASSES);
-    s.restart(node);
-    s.await(() -> !s.cluster.register().ledger().shards().formerHolders().shardsOf(node).isEmpty());
-    s.crash(node);
+    // The deletion has set other replicas moving.
+    purgers.removeAll(holdersOf("filings"));
+    purgers.removeAll(holdersOf("copy"));
+    dieAsItRestarts(purgers.first(), () -> {});
 
     takeDown();
 
     assertThat(s.world.runUntil(this::saysErased, MANY_PASSES)).as("erased").isTrue();
+  }
+
+  @Test
+  void norDoesItIfTheIndexWasOfTheLineage() {
+    purgeDocketsAndDieOn((_, _) -> {});
+
+    assertThat(s.world.runUntil(this::saysErased, MANY_PASSES)).as("erased").isTrue();
+  }
+
+  @Test
+  void norOnAnEmptyDisk() {
+    purgeDocketsAndDieOn((drive, _) -> drive.wipe());
+
+    assertThat(s.world.runUntil(this::saysErased, MANY_PASSES)).as("erased").isTrue();
+  }
+
+  @Test
+  void onADiskFromBeforeThePurgeItHoldsItUp() {
+    purgeDocketsAndDieOn(Drive::restore);
+
+    assertItWaitsForTheNode();
+  }
+
+  @Test
+  void soItDoesIfOnlyTheLogHasTheText() {
+    ShardSet shards = entry("dockets").shards();
+    purgeDocketsAndDieOn(
+        (drive, old) -> {
+          drive.restore(old);
+          drive.removeShardFiles(shards);
+        });
+
+    assertItWaitsForTheNode();
+  }
+
+  @Test
+  void orIfTheLogEndsInATornFrameWhichMayBeAnyShards() {
+    purgeDocketsAndDieOn(
+        (drive, _) ->
+            drive.files().stream()
+                .filter(file -> file.name().endsWith(".log"))
+                .forEach(file -> drive.appendZeros(file.name(), 3)));
+
+    assertItWaitsForTheNode();
   }
 
   @Test
@@ -107,9 +156,37 @@ class ErasureAmongIndicesTest {
     var _ = s.world.await(collections.delete(List.of(dockets), /* separate= */ true, TERMS));
   }
 
-  private NodeId holderOfDocketsButNot(String... others) {
+  /**
+   * Ends with a takedown.
+   *
+   * @param change is given the stopped node's drive, and a copy from before the purge
+   */
+  private void purgeDocketsAndDieOn(BiConsumer<Drive, Drive.Snapshot> change) {
+    var _ = s.world.await(collections.join(List.of(filings, dockets), TERMS));
+    NodeId node = holderOfDocketsButNot("filings");
+    List<Write> puts =
+        IntStream.range(0, 20)
+            .mapToObj(
+                i -> new Write(Action.PUT, "d" + i, s.put().externalVersion(), s.put().body()))
+            .toList();
+    var documents = s.cluster.node(X).front().own().apply(entry("dockets"));
+    var _ = s.world.await(documents.write(puts, 2 * SECONDS));
+    s.world.runFor(20 * MILLIS);
+    Drive.Snapshot old = s.drive(node).snapshot();
+    var _ = s.world.await(collections.delete(List.of(dockets), /* separate= */ true, TERMS));
+    s.world.runFor(MANY_PASSES);
+    dieAsItRestarts(node, () -> change.accept(s.drive(node), old));
+    takeDown();
+  }
+
+  private void dieAsItRestarts(NodeId node, Runnable whileDown) {
+    s.restart(node, whileDown);
+    s.crash(node);
+  }
+
+  private NodeId holderOfDocketsButNot(String other) {
     return holdersOf("dockets").stream()
-        .filter(node -> Stream.of(others).noneMatch(other -> holdersOf(other).contains(node)))
+        .filter(node -> !holdersOf(other).contains(node))
         .findFirst()
         .orElseThrow();
   }

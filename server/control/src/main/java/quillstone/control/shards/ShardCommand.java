@@ -24,6 +24,7 @@ public sealed interface ShardCommand {
    * @param clockMillis its time of day, for {@link ViewFloors}. Releases without epochs logged 0
    * @param damaged the shards of which it found only a part, or null if there are none
    * @param leftOut the shards that, by its log, this disk has yet to hand over, or null if none
+   * @param traces the shards of which this disk may have any text, or null if it cannot tell
    */
   @Tag(4238)
   record Boot(
@@ -33,7 +34,8 @@ public sealed interface ShardCommand {
       ShardSet intact,
       @Added(1) long clockMillis,
       @Added(2) @Nullable ShardSet damaged,
-      @Added(3) @Nullable ShardSet leftOut)
+      @Added(3) @Nullable ShardSet leftOut,
+      @Added(4) @Nullable ShardSet traces)
       implements ShardCommand {
     public Boot {
       damaged = damaged == null || damaged.isEmpty() ? null : damaged;
@@ -41,7 +43,7 @@ public sealed interface ShardCommand {
 
     /** As a release without epochs gave it. */
     public Boot(NodeId node, long after, LogPosition logEnd, ShardSet intact) {
-      this(node, after, logEnd, intact, 0, null, null);
+      this(node, after, logEnd, intact, 0, null, null, null);
     }
   }
 

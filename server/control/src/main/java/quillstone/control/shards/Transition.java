@@ -73,7 +73,7 @@ final class Transition {
               endLeavingOut(node, shards, group -> group.view() == view);
           case TrackHolders _ -> trackHolders();
           case Purged purged -> purged(purged);
-          case Suspect(NodeId node) -> suspect(node, ShardSet.EMPTY);
+          case Suspect(NodeId node) -> suspect(node, ledger.logOf(node).purgedAnd(ShardSet.EMPTY));
         };
     return new Applied(ledger, outcome);
   }
@@ -103,8 +103,7 @@ final class Transition {
     if (diskIsOld) {
       leaveOutAgain(boot);
     }
-    // The disk may be from before a purge, and its log need not show that.
-    suspect(node, boot.intact());
+    suspect(node, mayHave(boot));
     setGroups(nextView, ledger.groups().list());
     return new Booted(nextView, diskIsOld, log.reported());
   }
@@ -161,9 +160,18 @@ final class Transition {
     }
   }
 
-  /** Makes the node a former holder of what it has purged or found, unless it holds that now. */
-  private ShardOutcome suspect(NodeId node, ShardSet found) {
-    ShardSet shards = ledger.logOf(node).purgedAnd(found);
+  /** The disk may be from before a purge, even one whose report is still on its way. */
+  private ShardSet mayHave(Boot boot) {
+    NodeLog log = ledger.logOf(boot.node());
+    if (boot.traces() == null) {
+      return log.purgedAnd(boot.intact());
+    }
+    ShardSet departed = log.purgedAnd(ledger.formerHolders().shardsOf(boot.node()));
+    return departed.intersect(boot.traces()).union(boot.intact());
+  }
+
+  /** Makes the node a former holder of those of the shards that it does not hold now. */
+  private ShardOutcome suspect(NodeId node, ShardSet shards) {
     return note(
         ledger.formerHolders().after(Map.of(node, shards), ledger.groups().holders(shards)));
   }

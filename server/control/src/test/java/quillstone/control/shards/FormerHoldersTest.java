@@ -59,6 +59,16 @@ class FormerHoldersTest {
     assertThat(former()).isEmpty();
   }
 
+  @Test
+  void norDoesItClearADiskThatHasStartedSinceWithTracesOfTheShard() {
+    apply(new TrackHolders(), new BeginMove(FIRST, C, D), new CancelMove(FIRST));
+    var late = new Purged(D, FIRST, ledger.formerHolders().serial());
+
+    apply(new Boot(D, Long.MAX_VALUE, LogPosition.START, SECOND, 1, null, null, BOTH), late);
+
+    assertThat(former()).isEqualTo(Map.of(D, FIRST));
+  }
+
   private void apply(ShardCommand... commands) {
     for (ShardCommand command : commands) {
       ledger = ledger.apply(command).ledger();

@@ -239,7 +239,7 @@ class ShardLedgerTest {
     apply(new Report(C, at(C, 1)));
     apply(new ShardCommand.Pooled(C, view(0), ALL));
 
-    apply(new Boot(C, Long.MAX_VALUE, takenOut, ShardSet.of(0), 1, ShardSet.of(1), null));
+    apply(new Boot(C, Long.MAX_VALUE, takenOut, ShardSet.of(0), 1, ShardSet.of(1), null, null));
 
     assertThat(ledger.groups().leftOutAt(C)).isEqualTo(ShardSet.range(0, 2));
   }
@@ -303,7 +303,8 @@ class ShardLedgerTest {
   }
 
   private ShardOutcome bootAt(long clockMillis, NodeId node, LogPosition logEnd) {
-    return apply(new Boot(node, ledger.groups().revision(), logEnd, ALL, clockMillis, null, null));
+    return apply(
+        new Boot(node, ledger.groups().revision(), logEnd, ALL, clockMillis, null, null, null));
   }
 
   private ShardOutcome apply(ShardCommand command) {

@@ -33,6 +33,14 @@ public interface ShardStore {
     return ShardSet.EMPTY;
   }
 
+  /**
+   * The shards, held or not, of which any file may have text. It may name too many. Call it before
+   * any shard is created or imported.
+   */
+  default ShardSet traces() {
+    return ShardSet.ALL;
+  }
+
   /** The shards for which damaged files are kept. */
   default ShardSet withDamagedFiles() {
     return ShardSet.EMPTY;

@@ -21,6 +21,9 @@ public abstract class FrameScan {
 
   protected abstract void damagedAt(long offset);
 
+  /** The file ends within a frame. */
+  protected void torn() {}
+
   /** Comes after each few frames, and before the end. */
   protected abstract void pause(Runnable resume);
 
@@ -40,6 +43,9 @@ public abstract class FrameScan {
       switch (seeking ? LogFormat.seek(bytes) : LogFormat.parse(bytes)) {
         case Whole(Frame frame, boolean sealed) -> found(frame, sealed);
         case Partial(int neededBytes) -> {
+          if (lastChunk && at < offset + chunk.length) {
+            torn();
+          }
           return lastChunk ? onEnd : () -> scan(at, Math.max(neededBytes, CHUNK_BYTES), onEnd);
         }
         case Damaged(int skipped) -> {

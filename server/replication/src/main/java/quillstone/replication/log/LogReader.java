@@ -44,6 +44,7 @@ public final class LogReader {
    * @param ofEarlierRelease whether a release that could lose a file unnoticed wrote any of it
    * @param unreadable the files that are kept since they could not all be read
    * @param pieces null unless the log ends in or before such a file, which may have more of it
+   * @param hasScraps whether any file has bytes outside a sound frame, which may be of any shard
    */
   public record Opened(
       LogWriter writer,
@@ -52,7 +53,8 @@ public final class LogReader {
       boolean damaged,
       boolean ofEarlierRelease,
       List<FileInfo> unreadable,
-      @Nullable Pieces pieces) {}
+      @Nullable Pieces pieces,
+      boolean hasScraps) {}
 
   private final Loop loop;
   private final Disk disk;
@@ -77,6 +79,7 @@ public final class LogReader {
   private boolean segmentHasFrame;
   private boolean anyStray;
   private boolean anyFrame;
+  private boolean anyScrap;
   private boolean damaged;
   private boolean anyUnsealed;
   private long lastNumber;
@@ -164,7 +167,13 @@ public final class LogReader {
 
     @Override
     protected void damagedAt(long offset) {
+      anyScrap = true;
       noteDamage(offset);
+    }
+
+    @Override
+    protected void torn() {
+      anyScrap = true;
     }
 
     @Override
@@ -251,6 +260,7 @@ public final class LogReader {
             damaged || outdated,
             anyUnsealed,
             unreadable,
-            unreadableNumber >= Math.max(0, endNumber) ? pieces : null));
+            unreadableNumber >= Math.max(0, endNumber) ? pieces : null,
+            anyScrap || !unreadable.isEmpty()));
   }
 }

@@ -17,6 +17,7 @@ import quillstone.control.Controllers;
 import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
@@ -237,7 +238,8 @@ public final class Replica implements Prover {
                           intact,
                           Math.max(1, outside.clock().millis()),
                           outside.store().incomplete(),
-                          log.knowledge().leftOut()),
+                          log.knowledge().leftOut(),
+                          state.featureVersion() < FeatureVersion.SUCCESSION ? null : traces(log)),
                       ATTEMPT_NANOS);
                 }),
         receipt -> {
@@ -249,6 +251,10 @@ public final class Replica implements Prover {
           }
         },
         _ -> bootLater(log, AWAITING_BOOT));
+  }
+
+  private @Nullable ShardSet traces(Opened log) {
+    return log.hasScraps() ? null : replayed.union(outside.store().traces());
   }
 
   /** The start goes on if the note cannot be written, since no answer depends on it. */

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
@@ -105,6 +106,12 @@ public final class SegmentFiles implements AutoCloseable {
   /** Every segment that is open, whether or not the index has it. */
   public List<SegmentFile> all() {
     return List.copyOf(open);
+  }
+
+  /** Those of the shards that the folder's segments may have. One that is not open may have any. */
+  public ShardSet shardsInFolder(ShardSet all) throws IOException {
+    Set<String> known = open.stream().map(SegmentFile::name).collect(Collectors.toSet());
+    return known.containsAll(list()) ? ShardSet.unionOf(all(), SegmentFile::shards) : all;
   }
 
   /** Of the segments that go once their readers are done. */

@@ -223,6 +223,11 @@ public final class Merger implements AutoCloseable {
     return lastingFailure;
   }
 
+  /** See {@link DeadTextClock#haste}. It never blocks. */
+  public double haste() {
+    return deadText.haste(System.nanoTime());
+  }
+
   /** Rests a while if merges are far behind. */
   void yieldToBacklog() {
     double crowding = (heapFill() - SLOWING_FILL) / (1 - SLOWING_FILL);
@@ -245,6 +250,14 @@ public final class Merger implements AutoCloseable {
   private Choice rested(Choice choice) {
     return (free, room) ->
         choice.among(free.stream().filter(each -> !failures.isResting(each.file())).toList(), room);
+  }
+
+  private Choice noted(Choice choice) {
+    return (free, room) -> {
+      List<MaskedSource> chosen = choice.among(free, room);
+      deadText.noteChoice(deathsIn(free), deathsIn(chosen));
+      return chosen;
+    };
   }
 
   private Choice byPolicy(int fanIn) {
@@ -307,7 +320,7 @@ public final class Merger implements AutoCloseable {
     // One that begins in spite of an export is not given up for it.
     boolean mayYield = !onlyDue && exports.get() == 0;
     BooleanSupplier unwanted = () -> mayYield && yieldsToExports();
-    List<MaskedSource> sources = claim(rested(choice), files.folder().space());
+    List<MaskedSource> sources = claim(noted(rested(choice)), files.folder().space());
     if (sources.isEmpty()) {
       return;
     }
@@ -402,7 +415,7 @@ public final class Merger implements AutoCloseable {
   }
 
   private double urgency() {
-    return Math.max(0, 2.0 * backlog() / URGENT_BACKLOG - 1);
+    return Math.max(haste(), 2.0 * backlog() / URGENT_BACKLOG - 1);
   }
 
   private synchronized List<MaskedSource> claim(Choice choice, Space space) throws IOException {
@@ -421,9 +434,7 @@ public final class Merger implements AutoCloseable {
       lastingFailure = failures.lasting(claimed::contains);
       searches.update(snapshot.catalog().maskedFiles(), pace.searches());
       deadText.update(
-          snapshot.catalog().maskedFiles().stream()
-              .map(MaskedSource::deadSinceMillis)
-              .collect(Collectors.toSet()),
+          deathsIn(snapshot.catalog().maskedFiles()),
           System.currentTimeMillis(),
           System.nanoTime());
       List<MaskedSource> chosen =
@@ -436,6 +447,13 @@ public final class Merger implements AutoCloseable {
       writingBytes.addAndGet(MergeRoom.keptBytes(chosen));
       return chosen;
     }
+  }
+
+  private static Set<Long> deathsIn(List<MaskedSource> segments) {
+    return segments.stream()
+        .map(MaskedSource::deadSinceMillis)
+        .filter(since -> since != 0)
+        .collect(Collectors.toSet());
   }
 
   private synchronized void release(List<MaskedSource> sources) {

@@ -164,6 +164,12 @@ public final class Drive {
     files.keySet().removeIf(path -> path.startsWith(prefix));
   }
 
+  /** Leaves only what the log has of these shards. */
+  public void removeShardFiles(ShardSet removed) {
+    shards.keySet().removeIf(removed::contains);
+    texts.removeIf(key -> removed.contains(key.shard()));
+  }
+
   public Snapshot snapshot() {
     note("is backed up");
     var snapshot = new Snapshot();

@@ -121,6 +121,11 @@ public final class MemoryStore implements ShardStore {
   }
 
   @Override
+  public ShardSet traces() {
+    return shards().union(ShardSet.of(textsOf(ShardSet.ALL), Key::shard));
+  }
+
+  @Override
   public void onLoss(Consumer<ShardSet> listener) {
     drive.onLoss(lost -> background.schedule(drawLatency(), () -> listener.accept(lost)));
   }
