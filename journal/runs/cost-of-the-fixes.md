@@ -16,3 +16,19 @@ perf/scripts/steps --docs 500000 --audit 5 unique:25:10:14000,18000 unique+fault
 | Good at 12,000 with slow shards and pauses, % | 95.9; 97.8; 97.8 | 97.1; 98.4; 98.6 |
 
 The first step takes about 5% more CPU. The others differ by less than their runs do. Neither build meets 99.9% under faults at this rate.
+
+## With notices of acknowledged writes
+
+`3fd55cdb` adds those, pending joins, erasure's priorities and the changes to admission. The command and the turns were the same.
+
+| | `5c2822c0` | `3fd55cdb` |
+| --- | --- | --- |
+| Seconds that the cores waited for the host | 335; 22; 4 | 85; 1; 1 |
+| Loading, thousands a second | 34.1; 40.9; 47.5 | 36.0; 49.4; 50.8 |
+| Good at 14,000 a second, % | 58.4; 93.9; 98.1 | 88.0; 100; 100 |
+| CPU for a query there, ms | 1.69; 1.93; 1.95 | 1.90; 1.71; 1.39 |
+| Good at 18,000, % | 66.6; 92.4; 100 | 86.6; 100; 100 |
+| CPU for a query there, ms | 1.36; 1.51; 1.31 | 1.52; 1.25; 1.21 |
+| Good at 12,000 with slow shards and pauses, % | 82.8; 97.2; 100 | 96.6; 99.94; 97.6 |
+
+The host grew quieter from run to run, which favours the later build in each pair. So these runs show no large cost, and cannot show a small one.
