@@ -42,6 +42,8 @@ class KeptLogTest {
   /** Of each file, at the start. */
   private int readableBytes;
 
+  private boolean noteStays;
+
   @BeforeEach
   void write() {
     trio.mustWrite(put("filing", "sealed"));
@@ -109,6 +111,32 @@ class KeptLogTest {
     restartWithUnreadableLogs(A, B, C);
 
     isBadBlock = _ -> false;
+
+    assertNoneServes();
+    assertNoneServes();
+  }
+
+  @Test
+  void norDoesTheNoteOfAStartOnAnOldDiskVouchForItsFirstFrame() {
+    trio.machine(A).crash();
+    Drive.Snapshot old = trio.drive(A).snapshot();
+    start(A);
+    trio.awaitServing(A);
+    trio.mustWrite(takedown("d1"));
+    trio.world.runFor(6 * SECONDS);
+    NODES.forEach(node -> trio.machine(node).crash());
+    trio.drive(A).restore(old);
+    List.of(B, C).forEach(node -> trio.drive(node).wipe());
+
+    noteStays = true;
+    restartWithUnreadableLogs(A);
+    trio.world.runFor(5 * SECONDS);
+    trio.machine(A).crash();
+    noteStays = false;
+    restartWithUnreadableLogs(A);
+    trio.world.runFor(5 * SECONDS);
+    isBadBlock = _ -> false;
+    start(B, C);
 
     assertNoneServes();
     assertNoneServes();
@@ -372,9 +400,13 @@ class KeptLogTest {
             Disk.class.getClassLoader(),
             new Class<?>[] {Disk.class},
             (_, called, arguments) ->
-                called.getName().equals("read")
-                        && !mended.contains(node)
-                        && fails((String) arguments[0], (long) arguments[1], (int) arguments[2])
+                (called.getName().equals("read")
+                            && !mended.contains(node)
+                            && fails(
+                                (String) arguments[0], (long) arguments[1], (int) arguments[2]))
+                        || (noteStays
+                            && called.getName().equals("delete")
+                            && ((String) arguments[0]).contains("start"))
                     ? CompletableFuture.failedFuture(new IOException("Input/output error"))
                     : called.invoke(disk, arguments));
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.lucene.util.StringHelper;
@@ -22,7 +23,9 @@ import quillstone.model.schema.CollectionEntry;
  * hashes of their ids. One that it forgets is only sent again. Owned by the loop.
  *
  * <p>An override may lose a takedown in one member alone, even one whose receipt in another says
- * erased. So nothing is known of a lineage from before its latest override.
+ * erased. So nothing is known of a lineage from before its latest override. A copy that it left out
+ * may bring one back to one member alone, so nor is anything known from before that has been
+ * merged.
  */
 final class FinishedTakedowns {
   /** 8 MB. */
@@ -31,17 +34,43 @@ final class FinishedTakedowns {
   /** It differs in each process, so that no client can prepare ids that collide. */
   private static final int SEED = ThreadLocalRandom.current().nextInt();
 
-  private static final Known NONE = new Known(List.of(), 0, new long[0]);
+  private static final Known NONE = new Known(List.of(), Overrides.NONE, new long[0]);
 
-  /** Sorted hashes of one shard's ids, which these collections have all taken down in the epoch. */
-  private record Known(List<Integer> heirs, long epoch, long[] hashes) {}
+  /**
+   * How a lineage stands with overrides. Any change voids what is known of it.
+   *
+   * @param epoch the view of the latest
+   * @param unmerged the groups that have copies left out
+   * @param spells see {@link FinishedTakedowns#spells}, or 0 if none concerned this lineage
+   */
+  private record Overrides(long epoch, List<Group> unmerged, long spells) {
+    static final Overrides NONE = new Overrides(0, List.of(), 0);
+  }
+
+  /** Sorted hashes of one shard's ids, which these collections have all taken down. */
+  private record Known(List<Integer> heirs, Overrides overrides, long[] hashes) {}
 
   private final Map<Integer, Known> byShard = new ConcurrentHashMap<>();
   private final Supplier<List<Group>> groups;
   private int count;
+  private ShardSet leftOut = ShardSet.EMPTY;
+  private volatile ShardSet everLeftOut = ShardSet.EMPTY;
+
+  /** How often copies have come to be left out. A disk that is put back begins no epoch. */
+  private final AtomicLong spells = new AtomicLong();
 
   FinishedTakedowns(Supplier<List<Group>> groups) {
     this.groups = groups;
+  }
+
+  /** Call it for each new state, since a copy can come and be merged between two walks. */
+  void noteLeftOut() {
+    ShardSet now = ShardSet.unionOf(unmergedAmong(groups.get()), Group::shards);
+    if (!leftOut.containsAll(now)) {
+      spells.incrementAndGet();
+      everLeftOut = now.union(everLeftOut);
+    }
+    leftOut = now;
   }
 
   /** Whether the whole lineage is known to have a member's takedown. Any thread may call it. */
@@ -52,7 +81,8 @@ final class FinishedTakedowns {
       return false;
     }
     Known known = byShard.getOrDefault(shard, NONE);
-    if (known.epoch < epochOf(shard, catalog)) {
+    if (!known.overrides.unmerged.isEmpty()
+        || !known.overrides.equals(overridesOf(shard, catalog))) {
       return false;
     }
     // A receipt says erased only once every member has it, and a later one gets it as it settles.
@@ -65,22 +95,31 @@ final class FinishedTakedowns {
 
   /** Begins a walk of the shard. */
   Review review(int shard, CollectionCatalog catalog) {
-    return new Review(shard, heirsOf(shard, catalog), epochOf(shard, catalog));
+    return new Review(shard, heirsOf(shard, catalog), overridesOf(shard, catalog));
   }
 
-  /** The view of the latest override in the shard's lineage, if that has several members, or 0. */
-  private long epochOf(int shard, CollectionCatalog catalog) {
+  /** Of the shard's lineage, if that has several members. */
+  private Overrides overridesOf(int shard, CollectionCatalog catalog) {
     CollectionEntry owner = catalog.ownerOf(shard);
     List<CollectionEntry> heirs = owner == null ? List.of() : catalog.heirsOf(owner.lineage());
     if (heirs.size() < 2) {
-      return 0;
+      return Overrides.NONE;
     }
-    return groups.get().stream()
-        .filter(group -> group.epoch() > 0)
-        .filter(group -> heirs.stream().anyMatch(heir -> heir.shards().intersects(group.shards())))
-        .mapToLong(Group::epoch)
-        .max()
-        .orElse(0);
+    List<Group> own =
+        groups.get().stream()
+            .filter(group -> group.epoch() > 0 || !group.leftOut().isEmpty())
+            .filter(
+                group -> heirs.stream().anyMatch(heir -> heir.shards().intersects(group.shards())))
+            .toList();
+    boolean concerned = heirs.stream().anyMatch(heir -> heir.shards().intersects(everLeftOut));
+    return new Overrides(
+        own.stream().mapToLong(Group::epoch).max().orElse(0),
+        unmergedAmong(own),
+        concerned ? spells.get() : 0);
+  }
+
+  private static List<Group> unmergedAmong(List<Group> groups) {
+    return groups.stream().filter(group -> !group.leftOut().isEmpty()).toList();
   }
 
   private static List<Integer> heirsOf(int shard, CollectionCatalog catalog) {
@@ -104,18 +143,18 @@ final class FinishedTakedowns {
   final class Review {
     private final int shard;
     private final List<Integer> heirs;
-    private final long epoch;
+    private final Overrides overrides;
     private final boolean overridden;
     private final long[] earlier;
     private final LongStream.Builder found = LongStream.builder();
     private int room;
 
-    private Review(int shard, List<Integer> heirs, long epoch) {
+    private Review(int shard, List<Integer> heirs, Overrides overrides) {
       this.shard = shard;
       this.heirs = heirs;
       Known known = byShard.getOrDefault(shard, NONE);
-      this.epoch = epoch;
-      this.overridden = known.epoch < epoch;
+      this.overrides = overrides;
+      this.overridden = !known.overrides.equals(overrides);
       this.earlier = !overridden && known.heirs.containsAll(heirs) ? known.hashes : NONE.hashes;
       this.room = MAX_HASHES - count + known.hashes.length;
     }
@@ -147,7 +186,7 @@ final class FinishedTakedowns {
       }
       long[] hashes = found.build().sorted().toArray();
       count += hashes.length - byShard.getOrDefault(shard, NONE).hashes.length;
-      byShard.put(shard, new Known(heirs, epoch, hashes));
+      byShard.put(shard, new Known(heirs, overrides, hashes));
     }
   }
 }

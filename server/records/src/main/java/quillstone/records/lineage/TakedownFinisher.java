@@ -41,8 +41,9 @@ final class TakedownFinisher {
     return finished;
   }
 
-  /** Hears of each new catalog. It is idle for as long as no lineage has several members. */
+  /** Hears of each new state. It is idle for as long as no lineage has several members. */
   void review() {
+    finished.noteLeftOut();
     if (!watching && !sharedShards().isEmpty()) {
       watching = true;
       pause(0);

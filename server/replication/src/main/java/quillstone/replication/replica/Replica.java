@@ -64,7 +64,7 @@ public final class Replica implements Prover {
   /** The shards into which the replay has put changes from before they were rebuilt. */
   private ShardSet revived = ShardSet.EMPTY;
 
-  private StartNote note = StartNote.blank(LogPosition.START);
+  private StartNote note = StartNote.blank(LogPosition.START, List.of());
   private boolean noteHasFile;
 
   private @Nullable Duties duties;
@@ -210,8 +210,8 @@ public final class Replica implements Prover {
         "looking for an unfinished start",
         () -> StartNote.read(outside.disk(), log.end()),
         earlier -> {
-          noteHasFile = earlier.isPresent();
-          note = earlier.orElse(StartNote.blank(log.end()));
+          noteHasFile = earlier.hasFile();
+          note = earlier.note();
           attemptBoot(log);
         });
   }

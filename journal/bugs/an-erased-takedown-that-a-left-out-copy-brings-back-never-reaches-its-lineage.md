@@ -1,0 +1,16 @@
+# An erased takedown that a left-out copy brought back never reached its lineage
+
+**Found by** a tester, a model. The case has this file's name.
+
+**How it showed.** An override left out the only copy of an erased takedown, and the index was reindexed. When the copy returned, the old index showed the receipt, and the new one went on serving the text.
+
+**Cause.** [A coordinator sent all takedowns again](takedown-sent-again-after-an-override-says-done-while-a-relative-serves-it.md) once for each epoch, and the merge of a left-out copy begins none.
+
+**Fix.** `FinishedTakedowns` also forgets what it knew whenever a group with left-out copies changes, and once the last is merged. While any is left out, answers spread a takedown before they show it.
+Having the controllers unsettle the lineage at a merge was not tried: that raises revisions on which copies and joins rely.
+
+**Cost.** A few more walks of all the lineage's takedowns for each override. While a copy is left out, each answer that shows a takedown writes it to the other members.
+
+**Limit.** A disk that is put back later is left out only for a while, and nothing records that it was. If every coordinator misses all of that time, and none restarts, its takedowns wait for the next start, join or swap. That was read in the code, and not run. The cure is a count of merges in the controllers' record.
+
+**Tests.** `ReturningTakedownTest`, which failed first, and `FinishedTakedownsTest`.
