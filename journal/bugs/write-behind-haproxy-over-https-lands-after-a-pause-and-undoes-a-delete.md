@@ -8,4 +8,4 @@
 
 **Cost.** For 2 s after a pause of 7 to 9 s or more, new single puts and deletes get 429 at that node. After one of 4 s, new bulks take 0.8 s longer.
 
-**Tests.** `WritesAfterAPauseTest` and `HoldupsTest`.
+**Tests.** `HangUpTest.aSmallPutThatComesJustAfterALongPauseOrWithALongGapIsRefused` and `HoldupsTest`.

@@ -8,4 +8,4 @@
 
 **Cost.** A single put whose own client leaves such gaps for 9 s in all gets 429, or for up to 25 s with a longer `timeout`. A bulk like that takes 0.8 s longer.
 
-**Tests.** `HangUpTest.aSmallPutWithALongGapIsRefused` and `HoldupsTest`.
+**Tests.** `HangUpTest.aSmallPutThatComesJustAfterALongPauseOrWithALongGapIsRefused` and `HoldupsTest`.

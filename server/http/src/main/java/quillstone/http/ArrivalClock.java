@@ -7,7 +7,6 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import java.time.Duration;
-import java.util.OptionalLong;
 
 /**
  * Tells when a connection's latest bytes reached this machine. They may have lain in the socket's
@@ -17,8 +16,6 @@ import java.util.OptionalLong;
 final class ArrivalClock {
   /** The kernel counts in ticks, so it may overstate a wait by one. */
   private static final long TICK_MILLIS = 4;
-
-  private static final int TCP_CLOSE_WAIT = 8;
 
   private final Channel channel;
   private final ServerClock clock;
@@ -33,18 +30,6 @@ final class ArrivalClock {
   long nanos() {
     long waitedNanos = MILLISECONDS.toNanos(Math.max(0, waitedMillis() - TICK_MILLIS));
     return clock.nanos() - waitedNanos;
-  }
-
-  /** When the close of a client that has hung up came, as far as the kernel knows. */
-  OptionalLong closeNanos() {
-    return refresh() && info.state() == TCP_CLOSE_WAIT
-        ? OptionalLong.of(clock.nanos() - MILLISECONDS.toNanos(info.lastAckRecv()))
-        : OptionalLong.empty();
-  }
-
-  /** Whether the kernel answered the latest question. */
-  boolean knows() {
-    return info.state() != 0;
   }
 
   /** Whether the kernel has sent data this recently. Only epoll knows, and elsewhere it has not. */

@@ -52,7 +52,7 @@ final class Call {
     this.answerShare = exchange.admitted().answerShare();
     this.arrivalNanos = arrival.arrivalNanos();
     this.channel = channel;
-    this.sender = new Sender(channel, exchange, resources.proxyQueues, resources.clock);
+    this.sender = new Sender(channel, exchange, arrival.silentSinceNanos(), resources.clock);
     this.resources = resources;
     this.loop = resources.paced(channel.eventLoop());
     this.workers = resources.workers(upload.lane());

@@ -23,7 +23,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.Stream;
@@ -89,7 +88,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** Only then is it worth reading ahead, so that its next write inherits no wait. */
   private boolean hasWritten;
 
-  private boolean hasHadRequest;
   private boolean closing;
   private boolean advancing;
   private boolean advanceAgain;
@@ -147,10 +145,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (!hasHadRequest) {
-      // A request may have waited for its handshake.
-      resources.proxyQueues.noteEnd(resources.clock.nanos());
-    }
     abandonRequests();
   }
 
@@ -176,8 +170,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
-    // It may have had a request that was never read.
-    resources.proxyQueues.noteEnd(resources.clock.nanos());
     close();
   }
 
@@ -197,7 +189,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private Exchange removeFirst() {
     Exchange first = unanswered.remove();
-    noteEnd(first, first.silence);
     releaseReadAhead(first);
     watchfulWrites -= first.mustSeeHangUp() ? 1 : 0;
     return first;
@@ -258,25 +249,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!unanswered.isEmpty()) {
       unanswered.getLast().behind = Exchange.Behind.REQUESTS;
     }
-    hasHadRequest = true;
+    var exchange = new Exchange(head, channel.remoteAddress(), resources.clock.nanos());
     holdups.noteHead();
-    Silence silence = holdups.silence();
-    var exchange =
-        new Exchange(head, channel.remoteAddress(), resources.clock.nanos(), silence.atWorst());
-    // A proxy may have given it up already, and have sent the next.
-    noteEnd(exchange, silence);
     incoming = exchange;
     unanswered.add(exchange);
     return exchange;
-  }
-
-  private void noteEnd(Exchange exchange, Silence silence) {
-    long nowNanos = resources.clock.nanos();
-    if (!exchange.endIsDated && resources.proxyQueues.mayHoldUpOthers(silence, nowNanos)) {
-      OptionalLong closeNanos = arrivalClock.closeNanos();
-      exchange.endIsDated = closeNanos.isPresent();
-      resources.proxyQueues.noteEnd(closeNanos.orElse(nowNanos));
-    }
   }
 
   private void admit(Exchange exchange, HttpRequest head) {
@@ -296,12 +273,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     boolean last = content instanceof LastHttpContent;
     exchange.awaitsContinue = false;
     passedBytes += content.content().readableBytes();
-    exchange.bodyBytes += content.content().readableBytes();
     if (exchange.stage() instanceof Receiving) {
       try {
         exchange.admitted().upload().add(content.content(), last);
         if (last) {
-          arrive(exchange);
+          long arrivalNanos = arrivalClock.nanos();
+          exchange.arrive(new Waiting(arrivalNanos, Math.min(arrivalNanos, holdups.sinceNanos())));
+          watchfulWrites += exchange.mustSeeHangUp() ? 1 : 0;
         }
       } catch (ApiException refusal) {
         exchange.answer(refused(refusal));
@@ -311,16 +289,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       incoming = null;
       holdups.noteEnd();
     }
-  }
-
-  private void arrive(Exchange exchange) {
-    long arrivalNanos = arrivalClock.nanos();
-    Silence silence = holdups.silence().begunBy(arrivalNanos);
-    // The first read of a full socket brings more bytes at once, and the kernel dates only those.
-    boolean dated = arrivalClock.knows() && exchange.bodyBytes <= Limits.SOCKET_BYTES;
-    exchange.silence = dated ? silence : silence.atWorst();
-    exchange.arrive(new Waiting(arrivalNanos));
-    watchfulWrites += exchange.mustSeeHangUp() ? 1 : 0;
   }
 
   private void keepOrDiscard(Exchange last, HttpObject piece, boolean behindWrite) {
@@ -542,7 +510,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
    */
   private Waiting timed(Route route, Waiting arrival) {
     return isSingleWrite(route)
-        ? new Waiting(Math.max(arrival.arrivalNanos(), turnNanos))
+        ? new Waiting(Math.max(arrival.arrivalNanos(), turnNanos), arrival.silentSinceNanos())
         : arrival;
   }
 

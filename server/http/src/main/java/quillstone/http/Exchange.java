@@ -34,7 +34,7 @@ final class Exchange {
 
   record Receiving() implements Stage {}
 
-  record Waiting(long arrivalNanos) implements Stage {}
+  record Waiting(long arrivalNanos, long silentSinceNanos) implements Stage {}
 
   record Running() implements Stage {}
 
@@ -89,15 +89,6 @@ final class Exchange {
   /** What {@link ReadAhead} holds for it until it is answered. */
   long readAheadBytes;
 
-  /** As they came, which may be compressed. */
-  long bodyBytes;
-
-  /** Whether the {@link ProxyQueues} know when its client hung up. */
-  boolean endIsDated;
-
-  /** It is final once the request is whole. */
-  Silence silence;
-
   private Stage stage = new Receiving();
   private @Nullable Admitted admitted;
   private @Nullable Call call;
@@ -109,8 +100,7 @@ final class Exchange {
   /** A handler or a worker may still be using the memory, even if the request is over. */
   private boolean calling;
 
-  Exchange(HttpRequest head, @Nullable SocketAddress peer, long openedNanos, Silence silence) {
-    this.silence = silence;
+  Exchange(HttpRequest head, @Nullable SocketAddress peer, long openedNanos) {
     this.openedNanos = openedNanos;
     this.version = head.protocolVersion();
     this.headOnly = head.method().equals(HttpMethod.HEAD);

@@ -36,12 +36,7 @@ final class Holdups extends ChannelInboundHandlerAdapter {
   private final LongSupplier arrivalClock;
   private Phase phase = Phase.IDLE;
   private long beganNanos;
-  private long cameNanos;
   private long heldNanos;
-
-  /** The part of the holdups that lies before the first bytes came. */
-  private long presumedNanos;
-
   private long readNanos;
   private long pausedAtReadNanos;
   private boolean reads = true;
@@ -148,10 +143,6 @@ final class Holdups extends ChannelInboundHandlerAdapter {
     return readNanos - heldNanos;
   }
 
-  Silence silence() {
-    return new Silence(cameNanos, sinceNanos() + presumedNanos, sinceNanos());
-  }
-
   /** When its sender may have begun to wait, if it counts the time in which bytes came too. */
   long earliestSentNanos() {
     return Math.min(beganNanos, sinceNanos());
@@ -164,10 +155,7 @@ final class Holdups extends ChannelInboundHandlerAdapter {
 
   /** It may have waited in a socket or in a proxy, for a pause to end and then to be read. */
   private void begin(long nowNanos, long inheritedNanos) {
-    cameNanos = arrivalClock.getAsLong();
-    beganNanos = pauses.heldUpSince(cameNanos, nowNanos);
-    // A pipeline may have filled the socket, so that its latest bytes could not come sooner.
-    presumedNanos = pipelines ? 0 : cameNanos - beganNanos;
+    beganNanos = pauses.heldUpSince(arrivalClock.getAsLong(), nowNanos);
     heldNanos = Math.max(nowNanos - beganNanos, pipelines ? inheritedNanos : 0);
   }
 }

@@ -21,9 +21,6 @@ public final class Limits {
    */
   static final int SMALL_REQUEST_BYTES = 16 << 10;
 
-  /** A socket that is not read takes a body of this size whole: half of Linux's first window. */
-  static final int SOCKET_BYTES = 32 << 10;
-
   /** A put or a bulk that costs no more than this has a {@link Lane} apart from larger ones. */
   static final int SMALL_WRITE_BYTES = 512 << 10;
 

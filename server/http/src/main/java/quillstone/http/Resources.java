@@ -33,7 +33,6 @@ final class Resources implements AutoCloseable {
 
   final ServerClock clock;
   final TreeBudget trees;
-  final ProxyQueues proxyQueues = new ProxyQueues();
 
   /** The bytes that are left for the {@link ReadAhead} of all connections. */
   final AtomicLong readAheadRoom;

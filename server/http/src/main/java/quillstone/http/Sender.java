@@ -17,25 +17,23 @@ import quillstone.model.document.Requester;
 public final class Sender implements Requester {
   private final Channel channel;
   private final ServerClock clock;
-  private final Silence silence;
-  private final ProxyQueues proxyQueues;
+  private final long silentSinceNanos;
   private final EarlyAnswer earlyAnswer;
   private final PeerState peer;
   private final CompletableFuture<Void> hungUp = new CompletableFuture<>();
   private volatile boolean keptWaiting;
 
-  Sender(Channel channel, Exchange exchange, ProxyQueues proxyQueues, ServerClock clock) {
+  Sender(Channel channel, Exchange exchange, long silentSinceNanos, ServerClock clock) {
     this.clock = clock;
     this.channel = channel;
-    this.silence = exchange.silence;
-    this.proxyQueues = proxyQueues;
-    this.earlyAnswer = new EarlyAnswer(channel, exchange, clock, silence.queuedSinceNanos());
+    this.silentSinceNanos = silentSinceNanos;
+    this.earlyAnswer = new EarlyAnswer(channel, exchange, clock, silentSinceNanos);
     this.peer = new PeerState(channel, exchange, earlyAnswer);
   }
 
   /** How long it may have waited, counting any pause here and any wait for room for its body. */
   public long silentNanos() {
-    return clock.nanos() - proxyQueues.sinceNanos(silence);
+    return clock.nanos() - silentSinceNanos;
   }
 
   @Override
@@ -58,8 +56,8 @@ public final class Sender implements Requester {
    * This sender, taken to have gone after so much silence. A proxy may hide its hang-up, and an
    * answer whose status is not yet known has no bytes with which to find out.
    */
-  public Requester givingUpAfterSilenceOf(Duration length) {
-    return unless(_ -> silentNanos() >= length.toNanos());
+  public Requester givingUpAfterSilenceOf(Duration silence) {
+    return unless(_ -> silentNanos() >= silence.toNanos());
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,7 @@ class SwapsTest {
   @AfterEach
   void awaitWritesAtThePausedNode() {
     await()
+        .during(Duration.ofSeconds(3))
         .atMost(RunningCluster.PATIENCE)
         .until(() -> one.http().send("PUT", "/archive/_doc/probe", "{}").status() < 300);
   }
