@@ -11,6 +11,8 @@
 | A swap back wrote nothing for a noop, and an absent replica's failed write outranked it. | It is written again. |
 | A noop in a partial copy passed for the last reindex's work, and hid a delete. | That exemption is gone. |
 
+**Wrong guess.** The second rule first held in trades too. Under load, what one try had carried refused every later one.
+
 **Rejected.** A new write id for a noop, which would give others' `if_seq_no` a 409.
 
 **Cost.** A read, or a write under way at a swap, can store a version again too, and so cause a needless refusal. A trimmed copy is refused if its source was written between two of its reindexes.

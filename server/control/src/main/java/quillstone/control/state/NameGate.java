@@ -55,6 +55,10 @@ public final class NameGate {
    */
   public record Succession(String name, int from, int to, boolean onward) {}
 
+  /** The controllers' refusal of a name for a collection that is not ready for it. */
+  public static final String TOO_EARLY =
+      "an index is still taking in the takedowns of its lineage: send the request again later";
+
   private final CollectionCatalog catalog;
   private final boolean keepsOrder;
   private final CopyRecord copies;

@@ -12,6 +12,8 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Copy;
 import quillstone.model.schema.Copy.Stage;
+import quillstone.model.schema.CopyRecord;
+import quillstone.records.reindex.Comparison.Leader;
 import quillstone.records.reindex.Comparison.Need;
 
 /**
@@ -19,7 +21,6 @@ import quillstone.records.reindex.Comparison.Need;
  * ApiException} if the target lacks something that it cannot be given.
  *
  * @param trimmed whether the source got only parts of the target's documents
- * @param superseded whether the source is the target's copy, or has been retired for it
  */
 record CatchUpRule(
     Copy edge,
@@ -27,7 +28,7 @@ record CatchUpRule(
     CollectionEntry target,
     boolean inService,
     boolean trimmed,
-    boolean superseded)
+    Leader leader)
     implements DocumentCopier.Rule {
   /** For the edge between the same two, as the catalog has it. */
   static CatchUpRule of(CollectionCatalog catalog, Copy earlier) {
@@ -45,7 +46,14 @@ record CatchUpRule(
         target,
         new NameHomes(catalog).isInService(target.id()),
         there != null && there.trims(),
-        catalog.copies().supersedes(target.id(), source.id()));
+        leaderOf(catalog.copies(), edge));
+  }
+
+  private static Leader leaderOf(CopyRecord copies, Copy edge) {
+    if (copies.supersedes(edge.source(), edge.target())) {
+      return Leader.SOURCE;
+    }
+    return copies.supersedes(edge.target(), edge.source()) ? Leader.TARGET : Leader.UNKNOWN;
   }
 
   /** For the documents of an index that is to get the other's name, and may be its copy. */
@@ -69,7 +77,9 @@ record CatchUpRule(
   @Nullable Write choose(Change original, Change held, boolean late) {
     String id = original.key().id();
     var both = new Comparison(edge, original, held);
-    Need need = both.toCatchUp(inService, superseded && !carries(), late);
+    Need need =
+        both.toCatchUp(
+            inService, leader == Leader.TARGET && carries() ? Leader.UNKNOWN : leader, late);
     if (need == Need.COPY && trimmed && both.mayStrip()) {
       if (original.version().isCopiedFrom(edge.target()) && !edge.unsure()) {
         return null;
@@ -103,7 +113,7 @@ record CatchUpRule(
             target,
             inService,
             trimmed,
-            superseded);
+            leader);
     return (original, held) ->
         original.version().isCopied() || edge.beganBefore(original.version(), retired)
             ? null

@@ -27,6 +27,13 @@ record Comparison(Copy edge, Change original, Change held) {
     DECISION
   }
 
+  /** Which of the two the other is a copy of, or has been retired for. */
+  enum Leader {
+    SOURCE,
+    TARGET,
+    UNKNOWN
+  }
+
   /** Replaces just what the target was seen to have. An external version is never lowered. */
   static Write replacing(int source, Change original, Change held) {
     return replacing(source, original, original.version().external(), held);
@@ -67,10 +74,10 @@ record Comparison(Copy edge, Change original, Change held) {
    * For a name that is to pass.
    *
    * @param inService whether clients rely on the target already
-   * @param prevails whether the target's writes stand against a noop, as a source's do in a swap
+   * @param leader whose writes stand against a noop in the other
    * @param late whether the original was written since the copy began, whatever its stamp says
    */
-  Need toCatchUp(boolean inService, boolean prevails, boolean late) {
+  Need toCatchUp(boolean inService, Leader leader, boolean late) {
     if (held.version().takenDown() || original.version().equals(Version.NONE)) {
       return Need.NOTHING;
     }
@@ -78,13 +85,17 @@ record Comparison(Copy edge, Change original, Change held) {
       return Need.COPY;
     }
     boolean mayBeStale = held.version().equals(Version.NONE) || mayBeFromElsewhere();
+    boolean prevails = leader == Leader.TARGET;
     Need need;
     if (!mayBeStale && isReplacedSinceSwap()) {
       need = prevails ? Need.NOTHING : unlessStoredSince(edge.swapped());
     } else if (!mayBeStale && original.version().isCopiedFrom(edge.target())) {
       need = prevails ? Need.NOTHING : forReturned();
     } else {
-      need = late || viewOf(original) >= edge.since() ? forRecent(inService) : forEarly(inService);
+      need =
+          late || viewOf(original) >= edge.since()
+              ? forRecent(inService, leader)
+              : forEarly(inService);
     }
     return need == Need.COPY && wouldLendNumber() ? Need.DECISION : need;
   }
@@ -158,7 +169,7 @@ record Comparison(Copy edge, Change original, Change held) {
     return viewOf(original) < view ? Need.NOTHING : unlessSame(Need.DECISION);
   }
 
-  private Need forRecent(boolean inService) {
+  private Need forRecent(boolean inService, Leader leader) {
     long external = original.version().external();
     boolean higher = isOwn() && external != 0 && held.version().external() > external;
     // A noop stores an early write again under a new ballot, just as an update stores a new one.
@@ -174,6 +185,7 @@ record Comparison(Copy edge, Change original, Change held) {
     }
     boolean mayBeLaterNoop =
         inService
+            && leader != Leader.SOURCE
             && edge.swapped() > edge.begun()
             && viewOf(held) >= edge.swapped()
             && viewOf(held) < edge.revision();

@@ -3,6 +3,7 @@ package quillstone.records.reindex;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.NameGate;
 
 /** Begins a change again if another has come between its checks and its command. */
 final class Overtaken {
@@ -16,6 +17,9 @@ final class Overtaken {
         return change.get();
       } catch (CompletionException | IllegalArgumentException e) {
         Throwable cause = e.getCause() == null ? e : e.getCause();
+        if (NameGate.TOO_EARLY.equals(cause.getMessage())) {
+          throw CatchUp.unavailable(NameGate.TOO_EARLY);
+        }
         if (tries == MAX_TRIES || !CollectionCommand.OVERTAKEN.equals(cause.getMessage())) {
           throw e;
         }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -14,6 +16,7 @@ import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.control.state.CollectionCommand.BeginCopy;
+import quillstone.control.state.Command;
 import quillstone.http.ApiException;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
@@ -240,6 +243,16 @@ class CopyHistoryTest {
 
     cluster.give(new AdvanceCopy(a, b, Step.FENCED, view));
     assertThat(cluster.catalog().copies().handovers()).isEmpty();
+  }
+
+  @Test
+  void aNameThatComesBeforeALineageHasSettledGets503() {
+    cluster.order(new Command.OnCollections(new CollectionCommand.Join(List.of(a, b))));
+    String why = requireNonNull(catchThrowable(() -> swap(a, b))).getMessage();
+    var rejected = CompletableFuture.failedFuture(new IllegalArgumentException(why));
+
+    assertThatThrownBy(() -> Overtaken.retrying(rejected::join))
+        .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.status()).isEqualTo(503));
   }
 
   @Test
@@ -509,6 +522,10 @@ class CopyHistoryTest {
     trade(a, b);
     assertThat(cluster.texts(b)).isEqualTo(EDITED);
 
+    cluster.update(b, "edited", "before a trade that is given up");
+    cluster
+        .prepare(tradeOf(b, a), true)
+        .forEach(edge -> cluster.give(AdvanceCopy.of(edge, Step.ABANDON)));
     cluster.update(b, "edited", "again");
     trade(b, a);
     assertThat(cluster.texts(a)).isEqualTo(Map.of("edited", "again"));

@@ -338,7 +338,7 @@ final class ModelCluster {
     }
   }
 
-  private void order(Command command) {
+  void order(Command command) {
     Ledger.Applied applied = ledger.apply(command);
     if (applied.outcome() instanceof ShardOutcome.Rejected(String why)) {
       throw ApiException.badRequest(why);
