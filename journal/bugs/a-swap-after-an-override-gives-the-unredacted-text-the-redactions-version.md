@@ -9,3 +9,5 @@
 **Fix.** It guards one that was copied too, in a swap and in a repeated reindex. The refusal says to write the id with a version as high.
 
 **Test.** `StoredAgainTest.anOldTextDoesNotGetTheNumberOfAVersionThatTheSourceHasLost`, and the one after it.
+
+**Open, caused by this fix.** A tester, a model, saw a swap refused after a reindex with `version_type=external`, a plain delete and the same reindex again. `hasLostNumber` also holds where the source never had a number.

@@ -20,3 +20,5 @@
 **Limits.** A noop in a copy that awaits its swap, or in the staging index of a trade, yields to any write of the source, as the manual says. In a trimmed copy a noop is not carried back, since it would strip the document.
 
 **Test.** `StoredAgainTest`.
+
+**Open, caused by this fix.** A tester, a model, moved a read alias first while clients wrote through a second alias. That one's move then got 400 "written in both". The likely cause is that `mayBeLaterNoop` takes a write that was carried in the swap's view for a noop.
