@@ -5,7 +5,7 @@ import io.micrometer.core.instrument.Tags;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds the memory of answers, from when what they say is known until their last byte has left.
+ * Bounds the memory of answers, from when their parts are built until their last byte has left.
  * Thread-safe.
  */
 final class AnswerBudget {
@@ -30,9 +30,12 @@ final class AnswerBudget {
   }
 
   /** What one answer holds. */
-  final class Share {
+  final class Share implements AnswerRoom {
     private final boolean refusable;
     private volatile long bytes;
+    private long bytesOfParts;
+    private boolean outgrown;
+    private boolean settled;
 
     private Share(boolean refusable) {
       this.refusable = refusable;
@@ -46,9 +49,8 @@ final class AnswerBudget {
       }
       boolean exempt = !refusable || totalBytes <= Limits.TINY_RESPONSE_BYTES;
       if (!exempt && totalBytes > capacity) {
-        throw ApiException.badRequest(
-            "the response would pass this node's limit of %d bytes: ask for fewer hits or less _source"
-                .formatted(capacity));
+        outgrown = true;
+        throw tooLarge();
       }
       long before = held.getAndUpdate(b -> exempt || b + moreBytes <= capacity ? b + moreBytes : b);
       if (!exempt && before + moreBytes > capacity) {
@@ -61,6 +63,54 @@ final class AnswerBudget {
 
     /** Holds exactly this much, which is in memory already. */
     synchronized void settleAt(long totalBytes) {
+      settled = true;
+      holdExactly(totalBytes);
+    }
+
+    @Override
+    public Part newPart() {
+      return new HeldPart();
+    }
+
+    @Override
+    public synchronized void requireNeverOutgrown() {
+      if (outgrown) {
+        throw tooLarge();
+      }
+    }
+
+    private ApiException tooLarge() {
+      return ApiException.badRequest(
+          "the response would pass this node's limit of %d bytes: ask for fewer hits or less _source, or for fewer buckets, fields or indices"
+              .formatted(capacity));
+    }
+
+    private final class HeldPart implements Part {
+      private long own;
+
+      @Override
+      public void resize(long wanted) {
+        synchronized (Share.this) {
+          // Work may outlast its answer, and nothing would give back what it took then.
+          if (!settled) {
+            long total = bytesOfParts - own + wanted;
+            growTo(total);
+            holdExactly(total);
+            bytesOfParts = total;
+            own = wanted;
+          }
+        }
+      }
+
+      @Override
+      public void add(long more) {
+        synchronized (Share.this) {
+          resize(own + more);
+        }
+      }
+    }
+
+    private void holdExactly(long totalBytes) {
       held.addAndGet(totalBytes - bytes);
       bytes = totalBytes;
     }

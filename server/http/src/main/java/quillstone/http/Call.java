@@ -152,6 +152,7 @@ final class Call {
               pass.cluster(),
               channel.eventLoop(),
               workers,
+              answerShare,
               resources.clock);
       Route route = pass.route();
       var response =

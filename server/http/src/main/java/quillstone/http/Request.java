@@ -34,6 +34,7 @@ public record Request(
     @Nullable String cluster,
     ScheduledExecutorService loop,
     Executor workers,
+    AnswerRoom answerRoom,
     ServerClock clock) {
   /** Whether the calling thread is that of its {@code loop}. */
   public boolean isOnLoop() {

@@ -2,6 +2,7 @@ package quillstone.api.aggregation;
 
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import quillstone.http.ApiException;
 import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Finding;
@@ -12,14 +13,17 @@ final class Counts {
   private static final int BUCKET_BYTES = 80;
 
   private final IntFunction<FacetCounts> byFacet;
+  private final LongConsumer charge;
 
   /** Those of all the matches, which keep the sums below. */
   private final Counts whole;
 
   private long shownBuckets;
   private long shownBytes;
+  private long chargedBytes;
 
-  Counts(List<FacetCounts> facets) {
+  Counts(List<FacetCounts> facets, LongConsumer charge) {
+    this.charge = charge;
     byFacet = facets::get;
     whole = this;
   }
@@ -27,6 +31,7 @@ final class Counts {
   private Counts(Counts outer, byte[] key) {
     byFacet = facet -> outer.of(facet).within(key);
     whole = outer.whole;
+    charge = outer.charge;
   }
 
   /** Those of the facet with this place in the search. */
@@ -51,6 +56,10 @@ final class Counts {
                   + " [min_doc_count] 1, a smaller [size] or fewer aggregations")
               .formatted(
                   aggregation, Aggregation.MAX_BUCKETS, 2 * (Finding.MAX_FACET_BYTES >> 20)));
+    }
+    if (whole.shownBytes - whole.chargedBytes > Finding.SMALL_BYTES) {
+      charge.accept(whole.shownBytes - whole.chargedBytes);
+      whole.chargedBytes = whole.shownBytes;
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.api.query.QueryParser;
@@ -71,12 +72,16 @@ public final class SearchAggregations {
     return dates;
   }
 
-  /** Null if the search has no aggregations. Throws if the buckets are too many. */
-  public @Nullable Chosen choose(List<FacetCounts> found) {
+  /**
+   * Null if the search has no aggregations. Throws if the buckets are too many.
+   *
+   * @param charge is given their bytes as they are made, and may throw
+   */
+  public @Nullable Chosen choose(List<FacetCounts> found, LongConsumer charge) {
     if (outermost.isEmpty()) {
       return null;
     }
-    var counts = new Counts(found);
+    var counts = new Counts(found, charge);
     return new Chosen(outermost.choose(counts), counts.shownBytes());
   }
 }

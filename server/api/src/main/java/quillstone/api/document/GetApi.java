@@ -17,6 +17,7 @@ import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.api.input.SourceChoice;
 import quillstone.http.Access;
+import quillstone.http.AnswerRoom;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.http.Request;
@@ -160,6 +161,7 @@ public final class GetApi {
     }
     var outcomes = new ArrayList<>(Collections.nCopies(wanted.size(), NONE));
     var reads = new ArrayList<CompletableFuture<Void>>();
+    AnswerRoom.Part held = request.answerRoom().newPart();
     places.forEach(
         (index, own) ->
             reads.add(
@@ -172,6 +174,7 @@ public final class GetApi {
                     .thenAccept(
                         found -> {
                           for (int i = 0; i < own.size(); i++) {
+                            held.add(bytesOf(wanted.get(own.get(i)), found.get(i)));
                             outcomes.set(own.get(i), found.get(i));
                           }
                         })));

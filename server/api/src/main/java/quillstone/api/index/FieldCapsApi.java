@@ -1,18 +1,21 @@
 package quillstone.api.index;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.HashSet;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import quillstone.api.index.IndexResolver.Purpose;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.MappingJson;
 import quillstone.http.Access;
+import quillstone.http.AnswerRoom;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
 import quillstone.http.Response;
@@ -24,6 +27,12 @@ import quillstone.model.schema.Mapping.Field;
 /** {@code _field_caps}: what can be done with each field, over several indices. */
 public record FieldCapsApi(Indices indices) {
   private record Capability(String type, boolean searchable, boolean aggregatable) {}
+
+  /** The indices in which a field has one capability, by their places in order of name. */
+  private record Holders(Capability can, BitSet places) {}
+
+  /** About the heap of one field's holders. */
+  private static final long FIELD_BYTES = 140;
 
   private static final Capability OBJECT = new Capability("object", false, false);
   private static final Capability UNMAPPED = new Capability("unmapped", false, false);
@@ -51,42 +60,94 @@ public record FieldCapsApi(Indices indices) {
               names.resolve(
                   IndexSelection.of(request.parameters()), Purpose.DESCRIBE, request.caller());
           return CompletableFuture.supplyAsync(
-              () -> TreeResponse.of(describe(chosen, patterns, unmapped)), Indices.OFF_LOOP);
+              () -> describe(chosen, patterns, unmapped, request.answerRoom().newPart()),
+              Indices.OFF_LOOP);
         });
   }
 
-  private static ObjectNode describe(List<Index> chosen, List<String> patterns, boolean unmapped) {
-    var byFieldAndIndex = new TreeMap<String, Map<String, Capability>>();
-    for (Index index : chosen) {
-      capabilitiesOf(index.spec().mapping())
+  /** Holds a bit for each field and index. Their names are paired only as they are written. */
+  private static Response describe(
+      List<Index> chosen, List<String> patterns, boolean unmapped, AnswerRoom.Part held) {
+    List<Index> sorted = chosen.stream().sorted(Comparator.comparing(Index::name)).toList();
+    List<String> names = sorted.stream().map(Index::name).toList();
+    Predicate<String> asked =
+        field -> patterns.stream().anyMatch(pattern -> Glob.matches(pattern, field));
+    var fields = new TreeMap<String, List<Holders>>();
+    for (Index index : sorted) {
+      capabilitiesOf(index.spec().mapping()).keySet().stream()
+          .filter(asked)
+          .flatMap(field -> Stream.concat(Stream.of(field), parentsOf(field).stream()))
           .forEach(
-              (field, can) ->
-                  byFieldAndIndex
-                      .computeIfAbsent(field, _ -> new TreeMap<>())
-                      .put(index.name(), can));
+              field -> {
+                if (fields.putIfAbsent(field, List.of()) == null) {
+                  held.add(FIELD_BYTES + field.length() + names.size() / Byte.SIZE);
+                }
+              });
     }
-    var wanted = new HashSet<String>();
-    for (String field : byFieldAndIndex.keySet()) {
-      if (patterns.stream().anyMatch(pattern -> Glob.matches(pattern, field))) {
-        wanted.add(field);
-        parentsOf(field).stream()
-            .filter(parent -> byFieldAndIndex.getOrDefault(parent, Map.of()).containsValue(OBJECT))
-            .forEach(wanted::add);
+    for (int i = 0; i < sorted.size(); i++) {
+      int place = i;
+      capabilitiesOf(sorted.get(i).spec().mapping())
+          .forEach(
+              (field, can) -> fields.computeIfPresent(field, (_, all) -> with(all, can, place)));
+    }
+    fields
+        .entrySet()
+        .removeIf(
+            field ->
+                !asked.test(field.getKey())
+                    && placesOf(field.getValue(), OBJECT::equals).isEmpty());
+    return Response.json(
+            200,
+            json -> {
+              json.writeArrayFieldStart("indices");
+              for (Index index : chosen) {
+                json.writeString(index.name());
+              }
+              json.writeEndArray();
+              json.writeObjectFieldStart("fields");
+              for (var field : fields.entrySet()) {
+                json.writeObjectFieldStart(field.getKey());
+                writeField(
+                    json,
+                    unmapped ? withUnmapped(field.getValue(), names.size()) : field.getValue(),
+                    names);
+                json.writeEndObject();
+              }
+              json.writeEndObject();
+            })
+        .expecting(fields.size() * (FIELD_BYTES + (unmapped ? names.size() : 0)));
+  }
+
+  private static List<Holders> with(List<Holders> all, Capability can, int place) {
+    for (Holders some : all) {
+      if (some.can.equals(can)) {
+        some.places.set(place);
+        return all;
       }
     }
-    byFieldAndIndex.keySet().retainAll(wanted);
+    return with(plus(all, new Holders(can, new BitSet())), can, place);
+  }
 
-    ObjectNode body = JsonNodeFactory.instance.objectNode();
-    chosen.stream().map(Index::name).forEach(body.putArray("indices")::add);
-    ObjectNode fields = body.putObject("fields");
-    byFieldAndIndex.forEach(
-        (field, byIndex) -> {
-          if (unmapped) {
-            chosen.forEach(index -> byIndex.putIfAbsent(index.name(), UNMAPPED));
-          }
-          describeField(byIndex, fields.putObject(field));
-        });
-    return body;
+  private static List<Holders> withUnmapped(List<Holders> all, int indexCount) {
+    BitSet lacking = placesOf(all, _ -> true);
+    lacking.flip(0, indexCount);
+    return lacking.isEmpty() ? all : plus(all, new Holders(UNMAPPED, lacking));
+  }
+
+  /** In the order of each one's first index. An empty one goes last. */
+  private static List<Holders> plus(List<Holders> all, Holders more) {
+    return List.copyOf(
+        Stream.concat(all.stream(), Stream.of(more))
+            .sorted(
+                Comparator.comparingInt(
+                    some -> some.places.stream().findFirst().orElse(Integer.MAX_VALUE)))
+            .toList());
+  }
+
+  private static BitSet placesOf(List<Holders> all, Predicate<Capability> test) {
+    var places = new BitSet();
+    all.stream().filter(some -> test.test(some.can)).forEach(some -> places.or(some.places));
+    return places;
   }
 
   private static Map<String, Capability> capabilitiesOf(Mapping mapping) {
@@ -111,27 +172,42 @@ public record FieldCapsApi(Indices indices) {
         .toList();
   }
 
-  private static void describeField(Map<String, Capability> byIndex, ObjectNode byType) {
-    for (String type : byIndex.values().stream().map(Capability::type).distinct().toList()) {
-      var alike = new TreeMap<>(byIndex);
-      alike.values().removeIf(can -> !can.type.equals(type));
-      ObjectNode json = byType.putObject(type).put("type", type);
-      addFlag("searchable", Capability::searchable, alike, json);
-      addFlag("aggregatable", Capability::aggregatable, alike, json);
-      if (alike.size() < byIndex.size()) {
-        alike.keySet().forEach(json.putArray("indices")::add);
+  private static void writeField(JsonGenerator json, List<Holders> all, List<String> names)
+      throws IOException {
+    for (String type : all.stream().map(some -> some.can.type).distinct().toList()) {
+      List<Holders> alike = all.stream().filter(some -> some.can.type.equals(type)).toList();
+      json.writeObjectFieldStart(type);
+      json.writeStringField("type", type);
+      writeFlag(json, "searchable", Capability::searchable, alike, names);
+      writeFlag(json, "aggregatable", Capability::aggregatable, alike, names);
+      if (alike.size() < all.size()) {
+        writeNames(json, "indices", placesOf(alike, _ -> true), names);
       }
+      json.writeEndObject();
     }
   }
 
   /** True if it holds in every index. If they differ, those in which it does not are named. */
-  private static void addFlag(
-      String name, Predicate<Capability> holds, Map<String, Capability> byIndex, ObjectNode json) {
-    var lacking = new TreeMap<>(byIndex);
-    lacking.values().removeIf(holds);
-    json.put(name, lacking.isEmpty());
-    if (!lacking.isEmpty() && lacking.size() < byIndex.size()) {
-      lacking.keySet().forEach(json.putArray("non_" + name + "_indices")::add);
+  private static void writeFlag(
+      JsonGenerator json,
+      String flag,
+      Predicate<Capability> holds,
+      List<Holders> alike,
+      List<String> names)
+      throws IOException {
+    BitSet lacking = placesOf(alike, holds.negate());
+    json.writeBooleanField(flag, lacking.isEmpty());
+    if (!lacking.isEmpty() && !placesOf(alike, holds).isEmpty()) {
+      writeNames(json, "non_" + flag + "_indices", lacking, names);
     }
+  }
+
+  private static void writeNames(JsonGenerator json, String key, BitSet places, List<String> names)
+      throws IOException {
+    json.writeArrayFieldStart(key);
+    for (int place : places.stream().toArray()) {
+      json.writeString(names.get(place));
+    }
+    json.writeEndArray();
   }
 }

@@ -34,6 +34,7 @@ public final class AnalyzeRequest {
   private static final int MAX_CHARS = 100_000;
   private static final int MAX_TERM_CHARS = 1_000_000;
   private static final int MAX_WAITING = 32;
+  private static final long TOKEN_BYTES = 100;
 
   /** Any reader may send a costly analyzer, so all share one thread, which serves nothing else. */
   private static final Executor ONE_THREAD =
@@ -80,7 +81,7 @@ public final class AnalyzeRequest {
     } catch (InvalidValueException e) {
       throw ApiException.badRequest("cannot analyze: " + e.getMessage());
     }
-    return Response.json(200, this::write);
+    return Response.json(200, this::write).expecting(TOKEN_BYTES * tokens.size() + termChars);
   }
 
   private String definition() {

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
@@ -35,6 +36,11 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
     SearchRequest read(SearchParser parser, List<Index> chosen);
   }
 
+  /** Makes the result of what was found, and charges for the bytes that it builds. */
+  interface Presenter {
+    Result apply(SearchPlan plan, Answer.Found found, LongConsumer charge);
+  }
+
   /**
    * See {@link SearchRunner#run}.
    *
@@ -46,7 +52,7 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
       IndexSelection selection,
       Reader reader,
       CompletableFuture<Void> others,
-      BiFunction<SearchPlan, Answer.Found, Result> present) {
+      Presenter present) {
     Request request = turns.request();
     Supplier<CompletableFuture<Result>> onWorker =
         () -> turns.defer(timeout, () -> run(turns, timeout, selection, reader, others, present));
@@ -54,16 +60,17 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
       return onWorker.get();
     }
     var caughtUp = new AtomicBoolean();
-    BiFunction<SearchPlan, Answer.Found, Result> noting =
-        (plan, found) -> {
-          caughtUp.compareAndSet(false, !found.coverage().partial());
-          return present.apply(plan, found);
-        };
     BiFunction<IndexNames, List<Index>, CompletableFuture<Result>> search =
         (names, chosen) -> {
           if (turns.isTooSlowHere(chosen)) {
             return onWorker.get();
           }
+          var held = new SearchRoom(request.answerRoom());
+          BiFunction<SearchPlan, Answer.Found, Result> noting =
+              (plan, found) -> {
+                caughtUp.compareAndSet(false, !found.coverage().partial());
+                return held.keep(present.apply(plan, found, held::add));
+              };
           Function<SearchParser, SearchRequest> read =
               parser -> {
                 SearchRequest parsed =
@@ -73,6 +80,7 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
                 if (chosen.size() > ParsingTurns.MAX_INDICES_ON_SOCKET) {
                   turns.requireTime(parsed.policy().timeout());
                 }
+                held.keep(parsed);
                 return parsed;
               };
           // After one complete answer, this node knows each field that is older than the request.
@@ -83,25 +91,28 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
               () -> {
                 SearchPlan plan =
                     InnerHitSearches.addTo(
-                        SearchPlan.of(chosen, indices.gate(), lookups::sourceFor, read),
+                        SearchPlan.of(
+                            held.charging(chosen), indices.gate(), lookups::sourceFor, read),
                         request.clock()::nanos);
                 return !chosen.isEmpty() && selection.isOpenEnded(names)
                     ? confirmingNames(plan, request)
                     : plan;
               };
-          return parseAndRun(request, parse, lookups, others, noting)
-              .thenApply(
-                  result -> {
-                    if (!indices.known().equals(names)) {
-                      requireSame(selection, request.caller(), chosen, mayLackFields);
-                      lookups
-                          .named()
-                          .forEach(
-                              (named, its) ->
-                                  requireSame(named, request.caller(), its, mayLackFields));
-                    }
-                    return result;
-                  });
+          return held.during(
+              () ->
+                  parseAndRun(request, parse, lookups, others, noting)
+                      .thenApply(
+                          result -> {
+                            if (!indices.known().equals(names)) {
+                              requireSame(selection, request.caller(), chosen, mayLackFields);
+                              lookups
+                                  .named()
+                                  .forEach(
+                                      (named, its) ->
+                                          requireSame(named, request.caller(), its, mayLackFields));
+                            }
+                            return result;
+                          }));
         };
     return indices.attempt(
         () -> readNanos(request),

@@ -172,7 +172,7 @@ public final class SearchApi {
             IndexSelection.of(request.parameters()),
             (parser, _) -> parser.count(request.parameters(), body, policy),
             NO_OTHERS,
-            (_, found) -> countOf(found))
+            (_, found, _) -> countOf(found))
         .thenApply(Result::toResponse);
   }
 
@@ -226,6 +226,7 @@ public final class SearchApi {
         .thenApply(
             _ -> {
               turns.requireAllBegun();
+              request.answerRoom().requireNeverOutgrown();
               List<Result> results = pending.stream().map(CompletableFuture::join).toList();
               return Response.json(200, json -> writeMany(json, results, request.stopwatch()))
                   .expecting(results.stream().mapToLong(Result::expectedBytes).sum())
@@ -316,8 +317,8 @@ public final class SearchApi {
           return reader.read(parser, chosen);
         },
         others,
-        (plan, found) -> {
-          var result = SearchResult.of(plan, found, turns.request().stopwatch());
+        (plan, found, charge) -> {
+          var result = SearchResult.of(plan, found, turns.request().stopwatch(), charge);
           onFound.accept(result.found().ranked());
           return result.toResult(indices.isUpgraded());
         });

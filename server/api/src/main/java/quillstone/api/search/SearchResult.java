@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.aggregation.SearchAggregations;
@@ -33,11 +34,12 @@ record SearchResult(
   private static final int HIT_FRAME_BYTES = 120;
 
   /** Chooses the buckets. Throws if they are too many, or if the page could skip hits. */
-  static SearchResult of(SearchPlan plan, Answer.Found found, LongSupplier tookMillis) {
+  static SearchResult of(
+      SearchPlan plan, Answer.Found found, LongSupplier tookMillis, LongConsumer charge) {
     SearchRequest request = plan.request();
     TermsCursor.requireSame(request, found);
     Finding.Ranked all = found.ranked();
-    SearchAggregations.Chosen chosen = request.aggregations().choose(all.facets());
+    SearchAggregations.Chosen chosen = request.aggregations().choose(all.facets(), charge);
     if (chosen == null) {
       return new SearchResult(plan, request, found, null, tookMillis);
     }

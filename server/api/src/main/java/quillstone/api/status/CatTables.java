@@ -6,12 +6,16 @@ import java.util.List;
 import java.util.Locale;
 import quillstone.api.status.ClusterStatus.Node;
 import quillstone.api.status.ClusterStatus.Snapshot;
+import quillstone.http.AnswerRoom;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionEntry;
 
 /** What {@code _cat} lists. */
 final class CatTables {
+  /** About the heap of a row's cells, or the length of its text. */
+  private static final long ROW_BYTES = 160;
+
   private CatTables() {}
 
   static Table nodes(Snapshot snapshot) {
@@ -33,12 +37,13 @@ final class CatTables {
     return table;
   }
 
-  static Table shards(Snapshot snapshot, List<CollectionEntry> collections) {
+  static Table shards(Snapshot snapshot, List<CollectionEntry> collections, AnswerRoom.Part held) {
     var table = new Table("index", "shard", "state", "node", "rack", "number").hidingLast();
     for (CollectionEntry collection : collections) {
       for (int shard : collection.isListed() ? collection.shards() : ShardSet.EMPTY) {
         for (Node node : snapshot.nodes()) {
           if (node.assigned().contains(shard)) {
+            held.add(ROW_BYTES + collection.name().length());
             table.add(
                 collection.name(),
                 Integer.toString(shard - collection.id()),

@@ -169,7 +169,9 @@ public final class StatusApi {
     return status
         .snapshot()
         .thenApplyAsync(
-            now -> CatTables.shards(now, now.chosenBy(request)).toResponse(request.parameters()),
+            now ->
+                CatTables.shards(now, now.chosenBy(request), request.answerRoom().newPart())
+                    .toResponse(request.parameters()),
             OFF_LOOP);
   }
 }
