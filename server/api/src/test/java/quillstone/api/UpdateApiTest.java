@@ -213,6 +213,19 @@ class UpdateApiTest {
     assertThat(statuses(reply)).isEqualTo("429 200");
   }
 
+  @Test
+  void aTakedownWhoseFirstTryMayHaveRemovedTheDocumentDoesNotSayThatThereWasNone()
+      throws IOException {
+    client.call("PUT /archive/_doc/there", "{}");
+    served.collection.forcedBesideOthers = new Outcome.Unknown("no answer in time");
+    String bulk =
+        "{'delete':{'_id':2}}\n{'takedown':{'_id':'gone'}}\n{'takedown':{'_id':'there'}}\n";
+
+    Reply reply = client.call("POST /archive/_bulk", bulk);
+
+    assertThat(reply.at("/items").findValuesAsText("was_live")).containsExactly("null", "true");
+  }
+
   private static String statuses(Reply bulk) {
     return String.join(" ", bulk.at("/items").findValuesAsText("status"));
   }

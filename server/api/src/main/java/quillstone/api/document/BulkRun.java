@@ -97,7 +97,12 @@ final class BulkRun {
                 // A refusal of this try does not say that the first had no effect.
                 WriteResult result = alone.results[i];
                 if (result != null && (result.status() == 200 || result.status() == 500)) {
-                  results[places.get(i)] = result;
+                  boolean mayBeStored =
+                      results[places.get(i)] instanceof Failed first && first.status() == 500;
+                  results[places.get(i)] =
+                      mayBeStored && result instanceof WriteResult.Acknowledged done
+                          ? done.asRepeated()
+                          : result;
                   items.set(places.get(i), again.get(i));
                 }
               }

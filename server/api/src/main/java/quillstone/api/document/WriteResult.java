@@ -16,7 +16,7 @@ public sealed interface WriteResult {
   /** The same, with this part of an updated source in the answer unless it is empty. */
   default WriteResult showing(byte[] source) {
     return this instanceof Acknowledged done
-        ? new Acknowledged(done.status, done.result, done.written, source)
+        ? new Acknowledged(done.status, done.result, done.written, source, done.repeated)
         : this;
   }
 
@@ -52,11 +52,21 @@ public sealed interface WriteResult {
     }
   }
 
-  record Acknowledged(int status, String result, Outcome.Written written, byte[] source)
+  /**
+   * The write is durable.
+   *
+   * @param repeated whether an earlier try, of which the client knows nothing, may have been stored
+   */
+  record Acknowledged(
+      int status, String result, Outcome.Written written, byte[] source, boolean repeated)
       implements WriteResult {
     private static final String NOOP = "noop";
     private static final int REPLICAS = 3;
     private static final int MAJORITY = 2;
+
+    Acknowledged asRepeated() {
+      return new Acknowledged(status, result, written, source, true);
+    }
 
     void writeFields(JsonGenerator json) throws IOException {
       Version version = written.head().version();
@@ -78,7 +88,11 @@ public sealed interface WriteResult {
       }
       if (written.receipt().length > 0) {
         // An id may be taken down before it is loaded, so only this shows a mistyped one.
-        json.writeBooleanField("was_live", written.wasLive());
+        if (repeated && !written.wasLive()) {
+          json.writeNullField("was_live");
+        } else {
+          json.writeBooleanField("was_live", written.wasLive());
+        }
         Response.writeRawField(json, "receipt", written.receipt());
       }
     }
@@ -89,7 +103,8 @@ public sealed interface WriteResult {
       return failure(outcome);
     }
     BiFunction<Integer, String, WriteResult> done =
-        (status, result) -> new Acknowledged(status, result, written, new byte[0]);
+        (status, result) ->
+            new Acknowledged(status, result, written, new byte[0], /* repeated= */ false);
     if (write.isKeeping()) {
       return done.apply(200, Acknowledged.NOOP);
     }
