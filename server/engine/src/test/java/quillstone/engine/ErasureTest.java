@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -119,27 +121,30 @@ class ErasureTest {
     IntFunction<String> noise =
         count -> random.ints(count, 0, 500).mapToObj(n -> "w" + n).collect(joining(" "));
     List<Change> puts =
-        IntStream.range(0, 20_000)
+        IntStream.range(0, 40_000)
             .mapToObj(i -> changes.put("d" + i, noise.apply(200) + (i % 4 == 0 ? secret : "")))
             .toList();
     try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
-      // Each fits one buffer, so the segments are alike and are all merged into one.
+      // However merges fall between these, one segment gets half, which is enough for a dictionary.
       for (int from = 0; from < puts.size(); from += 2000) {
         index.apply(puts.subList(from, from + 2000));
         index.checkpoint();
       }
       await(index.node.tidy());
-      String merged = Files.readString(index.segmentFiles().getLast(), ISO_8859_1);
+      Path largest =
+          Collections.max(
+              index.segmentFiles(), Comparator.comparingLong(file -> file.toFile().length()));
+      String merged = Files.readString(largest, ISO_8859_1);
       assertThat(merged.split("old mill on the", -1).length)
           .as("uncompressed copies")
           .isBetween(2, 499);
 
-      index.apply(IntStream.range(0, 5000).mapToObj(i -> changes.takedown("d" + 4 * i)).toList());
+      index.apply(IntStream.range(0, 10_000).mapToObj(i -> changes.takedown("d" + 4 * i)).toList());
       await(index.store().erase(index.all, 0));
 
       assertThat(DecodedFiles.text(folder)).doesNotContain("old mill");
-      assertThat(index.search(Search.top(new Query.MatchAll(), 20_000, Fetch.SOURCE)).hits())
-          .hasSize(15_000)
+      assertThat(index.search(Search.top(new Query.MatchAll(), 40_000, Fetch.SOURCE)).hits())
+          .hasSize(30_000)
           .allMatch(
               hit -> Arrays.equals(hit.source(), puts.get(parseInt(hit.id().substring(1))).body()));
     }
