@@ -5,8 +5,10 @@ import static quillstone.control.Operator.PATIENCE_NANOS;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import quillstone.control.placement.CollectionPlacer;
 import quillstone.control.shards.ShardOutcome;
+import quillstone.control.state.CatalogHeap;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.Command;
@@ -19,6 +21,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 import quillstone.model.schema.analysis.Revision;
 import quillstone.model.store.CollectionAdmin;
 
@@ -83,7 +86,27 @@ public record CollectionOrders(ControlClient client, Requester requester) {
     return tookEffect(new Command.OnCollections(remap));
   }
 
-  private Command withinHeap(CollectionCommand command) {
+  /** See {@link CollectionAdmin#requireRemappable}. */
+  public void requireRemappable(
+      List<CollectionEntry> entries, Function<CollectionEntry, Mapping> edit) {
+    long moreBytes = 0;
+    long heapBytes = 0;
+    for (CollectionEntry entry : entries) {
+      Mapping edited = edit.apply(entry);
+      heapBytes =
+          withinHeap(new CollectionCommand.Remap(entry.id(), entry.revision(), edited)).heapBytes();
+      moreBytes += CatalogHeap.growthOf(entry.spec().mapping(), edited);
+    }
+    String objection =
+        heapBytes == 0
+            ? null
+            : CatalogHeap.objectionToGrowth(client.state().catalog(), moreBytes, heapBytes);
+    if (objection != null) {
+      throw new IllegalArgumentException(objection);
+    }
+  }
+
+  private Command.OnCollections withinHeap(CollectionCommand command) {
     boolean understood = client.state().featureVersion() >= FeatureVersion.PROVENANCE;
     if (!understood && needsRevision(command)) {
       throw new IllegalArgumentException(

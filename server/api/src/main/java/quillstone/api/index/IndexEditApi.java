@@ -76,9 +76,12 @@ public record IndexEditApi(Indices indices, CollectionAdmin admin) {
     if (request.body().length == 0) {
       throw ApiException.badRequest("the body must say what is to change");
     }
-    // What one of them cannot take changes none.
-    for (CollectionEntry entry : chosen) {
-      var _ = sparingAliases(entry, edit).apply(entry.spec().mapping());
+    // What one of them cannot take, or the nodes cannot hold for all, changes none.
+    try {
+      admin.requireRemappable(
+          chosen, entry -> sparingAliases(entry, edit).apply(entry.spec().mapping()));
+    } catch (IllegalArgumentException refusal) {
+      return IndexChanges.acknowledge(CompletableFuture.failedFuture(refusal));
     }
     List<Integer> ids = chosen.stream().map(CollectionEntry::id).toList();
     CollectionAdmin.Terms terms = IndexChanges.termsOf(request);

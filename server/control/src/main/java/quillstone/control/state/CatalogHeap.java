@@ -12,7 +12,7 @@ import quillstone.model.schema.analysis.AnalyzerSpec;
  * The heap that a catalog takes on a node, which holds all of it, and several copies while it
  * changes. Every release must replay the log alike, so these figures never change.
  */
-final class CatalogHeap {
+public final class CatalogHeap {
   /** So the default heap holds as many indices as are allowed, of as many fields. */
   private static final int PARTS_OF_HEAP = 6;
 
@@ -26,7 +26,22 @@ final class CatalogHeap {
   /** Null if nodes with so much heap can hold the later catalog, or if it is no larger. */
   static @Nullable String objectionTo(
       CollectionCatalog before, CollectionCatalog after, long heapBytes) {
-    long bytes = bytesOf(after);
+    return objectionTo(before, bytesOf(after), heapBytes);
+  }
+
+  /** The same for a catalog that is to grow by so much. */
+  public static @Nullable String objectionToGrowth(
+      CollectionCatalog before, long moreBytes, long heapBytes) {
+    return objectionTo(before, bytesOf(before) + moreBytes, heapBytes);
+  }
+
+  /** It is 0 for a mapping that shrinks, which may be changed only after the others. */
+  public static long growthOf(Mapping before, Mapping after) {
+    return Math.max(0, bytesOf(after) - bytesOf(before));
+  }
+
+  private static @Nullable String objectionTo(
+      CollectionCatalog before, long bytes, long heapBytes) {
     return PARTS_OF_HEAP * bytes <= heapBytes || bytes <= bytesOf(before)
         ? null
         : "the cluster's indices, with their fields, analyzers and alias filters, would need nodes with %d MB of heap, and one has %d MB: delete some indices, or give every node more"

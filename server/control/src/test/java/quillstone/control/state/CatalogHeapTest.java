@@ -3,6 +3,7 @@ package quillstone.control.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.control.Fleet.dataNodes;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -10,9 +11,11 @@ import quillstone.control.placement.Layout;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.model.cluster.Member;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
+import quillstone.testkit.KnownBug;
 
 class CatalogHeapTest {
   private static final List<Member> NODES = dataNodes(3, 3);
@@ -63,6 +66,15 @@ class CatalogHeapTest {
       var _ = create("c" + i, 0);
     }
     assertThat(create("last", 4L << 30)).isInstanceOf(ShardOutcome.Changed.class);
+  }
+
+  @Test
+  @KnownBug("the-separate-bounds-on-a-heap-can-together-exceed-it")
+  void theCatalogMayTakeOnlyWhatTheSharesLeave() {
+    long heap = 4L << 30;
+    long left = heap - Arrays.stream(HeapShare.values()).mapToLong(share -> share.of(heap)).sum();
+
+    assertThat(CatalogHeap.objectionToGrowth(ledger.catalog(), left, heap)).isNotNull();
   }
 
   private ShardOutcome create(String name, long heapBytes) {

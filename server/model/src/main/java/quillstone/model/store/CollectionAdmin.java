@@ -3,10 +3,13 @@ package quillstone.model.store;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
 
 /**
  * Changes a cluster's collections. Any thread may call it, and no call blocks.
@@ -46,6 +49,9 @@ public interface CollectionAdmin {
 
   /** Their aliases leave them, as by {@link #changeAliases}. */
   CompletableFuture<Boolean> delete(List<Integer> ids, boolean separate, Terms terms);
+
+  /** Throws at once if the cluster, as this node knows it, could not take all these mappings. */
+  void requireRemappable(List<CollectionEntry> entries, Function<CollectionEntry, Mapping> edit);
 
   /** Waits until every coordinator goes by these collections as this node knows them. */
   CompletableFuture<Boolean> publish(List<Integer> ids, Terms terms);

@@ -119,6 +119,12 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   }
 
   @Override
+  public void requireRemappable(
+      List<CollectionEntry> entries, Function<CollectionEntry, Mapping> edit) {
+    new CollectionOrders(means.controllers, Requester.INSIDE).requireRemappable(entries, edit);
+  }
+
+  @Override
   public CompletableFuture<Boolean> publish(List<Integer> ids, Terms terms) {
     return new Call(terms).publish(ids);
   }

@@ -2,7 +2,6 @@ package quillstone.system.limits;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,23 +10,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.RunningCluster;
-import quillstone.testkit.KnownBug;
 
 class RefusedEditTest {
   @Test
-  @KnownBug("a-change-of-several-indices-gets-400-and-changes-some-of-them")
   void aMappingThatFitsOnlySomeOfTheIndicesChangesNone(@TempDir Path folder) throws IOException {
     try (var cluster = new RunningCluster(folder.resolve("cluster"), 3, 1, "--heap", "512m")) {
       Http http = cluster.http("n1");
       String filter = "{'s':{'type':'stop','stopwords':[" + each(100_000, "'wx%d'") + "]}}";
       String large = "{'settings':{'analysis':{'filter':" + filter + "}}}";
-      IntStream.range(0, 10).forEach(i -> assumeTrue(put(http, "/other-" + i, large) == 200));
-      IntStream.range(0, 6).forEach(i -> assumeTrue(put(http, "/logs-" + i, "{}") == 200));
+      IntStream.range(0, 10)
+          .forEach(i -> assertThat(put(http, "/other-" + i, large)).isEqualTo(200));
+      IntStream.range(0, 6).forEach(i -> assertThat(put(http, "/logs-" + i, "{}")).isEqualTo(200));
 
       String fields = each(900, "'f%d_" + "x".repeat(200) + "':{'type':'keyword'}");
       int status = put(http, "/logs-*/_mapping", "{'properties':{" + fields + "}}");
 
-      assumeTrue(status == 400);
+      assertThat(status).isEqualTo(400);
       assertThat(http.get("/logs-*/_mapping").text().indexOf("f0_")).isNegative();
     }
   }
