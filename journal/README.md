@@ -16,6 +16,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Conditional writes without a leader](conditional-writes.md)
 - [A noop is stored again under a ballot](final-noops.md)
 - [Decided versions outlast a restart](decisions-outlast-a-restart.md)
+- [Telling replicas what was acknowledged](acknowledgement-notices.md)
 - [Which cursors a damaged log may keep](damaged-logs.md)
 - [What a job relies on](what-a-job-relies-on.md)
 - [Seeing a hang-up behind a pipeline](pipelined-writes.md)
@@ -45,6 +46,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Mappings that grow](growing-mappings.md)
 - [Reindexing under load](reindexing.md)
 - [The record of copies](record-of-copies.md)
+- [Pending joins](pending-joins.md)
 - [Why five controllers formed no cluster of 975 nodes](thousand-nodes.md)
 - [When a node starts to search, and how it stops](starting-and-stopping.md)
 - [What a restart and a rebuild wait for](restarts-and-rebuilds.md)
@@ -180,6 +182,8 @@ and [the layout](layout.md) lists those that have changed since.
 - [Checking lineages from outside](checking-lineages.md)
 - [Random sequences of operators' requests](random-sequences.md)
 - [Every promise, checked under faults](promises-checked.md)
+- [Contradictions and warnings in the manual of `5c2822c0`](warnings-reread.md)
+- [Promises that `5c2822c0` had weakened](weakened-promises.md)
 - [Checking for the exact top 20 while writes stream in](auditing-answers.md)
 - [Checks side by side, each on cores of its own](checks-side-by-side.md)
 - [Mutants that name their tests](mutants-that-name-their-tests.md)
@@ -209,6 +213,7 @@ The records behind [the manual's figures](../docs/performance.md), and the older
 - [Goodput on one machine](runs/one-machine.md)
 - [Goodput and faults on separate machines](runs/separate-machines.md)
 - [Overload and late answers](runs/overload.md)
+- [A collector with short pauses](runs/short-pauses.md)
 - [Takedowns and searches beside a bulk load](runs/beside-a-load.md)
 - [Ranking on one node](runs/ranking.md)
 - [What a result page costs a node](runs/result-pages.md)

@@ -58,3 +58,19 @@ Ten others, and one patch of the checker, no longer applied, and were refitted. 
 ## Racing operators
 
 `RacingOperatorsTest` first demanded that the name end on one index. Its first run showed that two swaps from one index both get 200, and [leave the alias on two](bugs/racing-operators-leave-an-alias-stuck-on-two-indices.md). That has a case of its own. The race now asks that some index of the name has every write, and follows the recipe once more if there is only one.
+
+## A second reading
+
+A model that had written none of them read the changes to these tests since 62b7a7fa.
+
+| test | verdict |
+| --- | --- |
+| `LeadershipTest`, `SearchThreadsStopwatch`, `CallTest`, `DiskFaultSweepTest`, `LineageCheck`, `Served.quickRefusal` | Stricter, as described above. |
+| `AbsentHolder` | As strict. Only a placement that was seen adds a shard to the node's, and its receipts must then wait. |
+| `SimCluster.canVote` | As strict. It changes the world, and no rule of the oracle. |
+| `OperatorRace` | Laxer than it was meant to be: see above. |
+| `mappings/types.txt` | As strict: the same hits and values, and now their cursors too. |
+| `SwapModel`, `SwapSequencesTest`, `PromisedRequests`, `ModelCluster` | As strict, and the old seeds draw the same steps. The sequences never demand that a trade pass, but `CopyHistoryTest` does. |
+| `RandomOperatorTest` | Its old cases are as strict. The one with trades excuses a delete whose id an unrelated index of the alias has. |
+| `CopyHistoryTest` | Stricter. But its merge of a rollover now makes both copies before either swap, and no longer the second copy after the first swap. |
+| `AliasMoveTakedownsTest`, `RestoredRelativesTest` | Stricter. The cases that were expected to fail assert the same, and must pass. |
