@@ -32,7 +32,7 @@ A model that wrote none of the code listed 26 contradictions (X), and 26 warning
 | X23 | `backup` without `--collection` saves one index and fails. | Right: an old script keeps its backup, and its exit code says that more is needed. The examples have one index. |
 | X24 | A backup had no lineage. | [Fixed](lineage-identity.md). |
 | X25 | Statistics are fresh, yet fixed for a scroll. | Wording: they are fresh when it begins. Otherwise [pages would skip hits](paging-by-score.md). |
-| X26 | When relays are needed | Wording, and **open**: the page on sizing says that 300 nodes needed relays, and those on commands and the query path that only more do. |
+| X26 | When relays are needed | Wording: 300 is where `cluster plan` asks for them, and the page on sizing now says that small machines need them sooner. |
 
 ## Warnings
 
