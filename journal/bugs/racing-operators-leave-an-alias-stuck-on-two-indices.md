@@ -12,6 +12,6 @@ An alias was added to a former home beside the present one. Removing it from eit
 
 Now both stay homes, and the swap records an edge each way between them. It is of the kind that compares everything, so the next move reads both indices. Partial copies get none.
 
-**A third form**, found by `RacingOperatorsTest`. The later of two swaps from one index removed nothing, and put its copy beside the first. It is now refused, since it would leave the alias with no write index.
+**A third form**, found by `RacingOperatorsTest`. The later of two swaps from one index removed nothing, and put its copy beside the first. It is now refused, since it would leave the alias with no write index. The first fix passed in the model and failed on real nodes, where `AliasApi` dropped a removal that removes nothing. It now passes on those of an alias that the request adds.
 
 **Test.** `RacingOperatorsTest.theLaterOfTwoSwapsFromOneIndexLeavesTheNameWritable`, `CopyHistoryTest.aCopyThatIsSwappedInBesideAGuestCanBecomeTheWriteIndex`, and `CopyHistoryTest.aFormerHomeThatIsAddedBesideThePresentOneCanBeRemovedAgain`.

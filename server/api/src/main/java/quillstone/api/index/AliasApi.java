@@ -1,10 +1,12 @@
 package quillstone.api.index;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -129,6 +131,7 @@ public record AliasApi(Indices indices, Switch aliases) {
   private static List<Alias.Action> parseActions(Request request, IndexNames names) {
     Options body = Options.parse("aliases", request.body());
     var actions = new ArrayList<Alias.Action>();
+    var vain = new ArrayList<Alias.Remove>();
     List<JsonNode> nodes = body.nodes("actions");
     body.finish();
     if (nodes.isEmpty()) {
@@ -148,11 +151,11 @@ public record AliasApi(Indices indices, Switch aliases) {
       actions.addAll(
           switch (kind) {
             case "add" -> additions(chosen, oneOrMany(options, "alias", "aliases"), options);
-            case "remove" ->
-                removals(
-                    chosen,
-                    oneOrMany(options, "alias", "aliases"),
-                    options.flag("must_exist", false));
+            case "remove" -> {
+              List<String> aliases = oneOrMany(options, "alias", "aliases");
+              vain.addAll(vainRemovals(chosen, aliases));
+              yield removals(chosen, aliases, options.flag("must_exist", false));
+            }
             case "remove_index" ->
                 chosen.stream().map(entry -> new Alias.RemoveIndex(entry.id())).toList();
             default ->
@@ -167,7 +170,31 @@ public record AliasApi(Indices indices, Switch aliases) {
     if (actions.isEmpty()) {
       throw missing(List.of());
     }
+    // They change nothing, but show the controllers a swap that another has overtaken.
+    Set<String> added =
+        actions.stream()
+            .filter(Alias.Add.class::isInstance)
+            .map(add -> ((Alias.Add) add).alias())
+            .collect(toSet());
+    actions.addAll(
+        0,
+        vain.stream()
+            .filter(remove -> added.contains(remove.alias()))
+            .distinct()
+            .limit(Alias.MAX_ALIASES)
+            .toList());
     return actions;
+  }
+
+  /** The aliases that a single index is to lose, and does not have. */
+  private static List<Alias.Remove> vainRemovals(
+      List<CollectionEntry> chosen, List<String> aliases) {
+    return chosen.size() != 1
+        ? List.of()
+        : aliases.stream()
+            .filter(alias -> !chosen.getFirst().aliases().containsKey(alias))
+            .map(alias -> new Alias.Remove(chosen.getFirst().id(), alias))
+            .toList();
   }
 
   private static List<Alias.Action> additions(
