@@ -68,9 +68,11 @@ A model that had written none of them read the changes to these tests since 62b7
 | `LeadershipTest`, `SearchThreadsStopwatch`, `CallTest`, `DiskFaultSweepTest`, `LineageCheck`, `Served.quickRefusal` | Stricter, as described above. |
 | `AbsentHolder` | As strict. Only a placement that was seen adds a shard to the node's, and its receipts must then wait. |
 | `SimCluster.canVote` | As strict. It changes the world, and no rule of the oracle. |
-| `OperatorRace` | Laxer than it was meant to be: see above. |
+| `OperatorRace` | Still lax. Made to demand one index, it failed 6 of 12 seeds, and showed [two ways](bugs/racing-operators-leave-an-alias-stuck-on-two-indices.md) to leave the alias on two. The demand can return once the second is fixed. |
 | `mappings/types.txt` | As strict: the same hits and values, and now their cursors too. |
 | `SwapModel`, `SwapSequencesTest`, `PromisedRequests`, `ModelCluster` | As strict, and the old seeds draw the same steps. The sequences never demand that a trade pass, but `CopyHistoryTest` does. |
 | `RandomOperatorTest` | Its old cases are as strict. The one with trades excuses a delete whose id an unrelated index of the alias has. |
 | `CopyHistoryTest` | Stricter. But its merge of a rollover now makes both copies before either swap, and no longer the second copy after the first swap. |
 | `AliasMoveTakedownsTest`, `RestoredRelativesTest` | Stricter. The cases that were expected to fail assert the same, and must pass. |
+| `ErasureAmongIndicesTest` | As strict. The wait that it dropped was for the very suspicion that was the bug. |
+| `ErasureTest` | As strict: the same precondition and checks, on twice the documents. |
