@@ -6,6 +6,6 @@
 
 **Cause.** Any swap counted, though the source still took the writes of another name.
 
-**Fix.** A copy lags while its source is in service, for all but the names that it has itself.
+**Fix.** A copy lags while its source is in service, for [the names of its relatives](a-backup-of-the-live-index-counts-as-lagging-if-the-retired-one-has-an-alias.md).
 
 **Test.** `RestoredRelativesTest.aLaggingBackupReachesOnlyTheNamesThatItsIndexHad`.

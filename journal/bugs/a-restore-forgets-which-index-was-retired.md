@@ -16,7 +16,7 @@ The first fix guarded only moves from a name's home. A tester, a model, found si
 
 - A copy that clients use by its own name, beside its source, counts as waiting for its swap.
 - An earlier release's backup may get any name that has no home in the cluster.
-- A backup that is resumed, or made in parts, records where its index stood during the last command.
+- The parts of a backup that an earlier release wrote do not say [where its index stood](a-resumed-backup-forgets-that-its-index-lagged.md).
 - An earlier release's `restore` command passes none of this on.
 
 **Tests.** `RestoredRelativesTest.anAliasDoesNotMoveToARestoredIndexThatWasRetired`, `anAliasMovesToTheBackupOfAnUnswappedCopyOnlyOnTheOperatorsWord` and `aBackupThatDoesNotSayWhetherItLaggedReplacesOnlyItsOwnIndex`.

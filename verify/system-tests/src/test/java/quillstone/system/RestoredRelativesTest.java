@@ -22,6 +22,7 @@ import quillstone.records.backup.Bundle;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
+import quillstone.testkit.KnownBug;
 
 /** What a restore into a running cluster does to the indices and clients that are there. */
 class RestoredRelativesTest {
@@ -194,10 +195,8 @@ class RestoredRelativesTest {
     calls.ok("POST /_aliases", move("acts", "acts-1", "acts-2"));
     calls.ok("PUT /acts/_doc/3", "{}");
     for (String index : List.of("acts-1", "acts-2")) {
-      Path backup = backUp(cluster, index, index);
-      Path manifest = backup.resolve("backup.json");
-      Files.writeString(manifest, Files.readString(manifest).replace("\"lagging\"", "\"other\""));
-      run("restore", cluster, index + "-again", backup, NO_LIST).expectSuccess();
+      run("restore", cluster, index + "-again", backUpWithoutStanding(index), NO_LIST)
+          .expectSuccess();
     }
 
     calls.ok("POST /_aliases", move("acts", "acts-2", "acts-2-again"));
@@ -226,6 +225,73 @@ class RestoredRelativesTest {
     calls.ok("DELETE /bills-1,bills-2", "");
     expectLagging("PUT /bills-4/_alias/bills", "");
     calls.ok("PUT /bills-4/_alias/preview", "");
+  }
+
+  @Test
+  void aBackupOfTheLiveIndexLagsOnlyForTheNamesOfTheRetiredOne() {
+    fill("writs-1");
+    calls.ok("PUT /writs-1/_alias/writs", "");
+    reindex("writs-1", "writs-2");
+    calls.ok("POST /_aliases", move("writs", "writs-1", "writs-2"));
+    calls.ok("PUT /writs-1/_alias/previous", "");
+    calls.ok("PUT /previous/_doc/3", "{}");
+    run("restore", cluster, "writs-3", backUp(cluster, "writs", "writs"), NO_LIST).expectSuccess();
+    calls.ok("POST /_aliases", move("writs", "writs-2", "writs-3"));
+
+    calls.ok("PUT /writs-3/_alias/reports", "");
+    reindex("writs-3", "writs-4");
+    calls.ok("PUT /writs-4/_alias/digests", "");
+    run("restore", cluster, "writs-5", backUp(cluster, "writs", "writs-3"), NO_LIST)
+        .expectSuccess();
+    calls.ok("PUT /writs-5/_alias/extracts", "");
+
+    calls.ok("PUT /writs-1/_alias/former", "");
+    expectLagging("POST /_aliases", move("former", "writs-1", "writs-3"));
+    expectLagging("POST /_reindex", "{'source':{'index':'writs-3'},'dest':{'index':'writs-1'}}");
+    calls.ok("DELETE /writs-1,writs-2", "");
+    for (String index : List.of("writs-3", "writs-4", "writs-5")) {
+      expectLagging("PUT /" + index + "/_alias/previous", "");
+    }
+  }
+
+  @Test
+  void aBackupThatIsCompletedAfterTheSwapLagsAsItsFirstPartDid() {
+    fill("pleas-1");
+    calls.ok("PUT /pleas-1/_alias/pleas", "");
+    reindex("pleas-1", "pleas-2");
+    calls.ok("PUT /pleas/_doc/3", "{}");
+    Path backup = folder.resolve("pleas");
+    run("backup", cluster, "pleas-2", backup, "--part=1/1").expectSuccess();
+    calls.ok("POST /_aliases", move("pleas", "pleas-1", "pleas-2"));
+    run("backup", cluster, "pleas-2", backup, "--resume").expectSuccess();
+    run("restore", cluster, "pleas-3", backup, NO_LIST).expectSuccess();
+
+    expectLagging("POST /_aliases", move("pleas", "pleas-2", "pleas-3"));
+    assertThat(calls.ids("pleas", "")).contains("3");
+  }
+
+  @Test
+  @KnownBug("an-earlier-releases-backup-takes-a-name-that-has-no-home")
+  void aBackupThatDoesNotSayWhetherItLaggedGetsNoNameInANewCluster() throws IOException {
+    fill("deeds-1");
+    calls.ok("PUT /deeds-1/_alias/deeds", "");
+    reindex("deeds-1", "deeds-2");
+    calls.ok("POST /_aliases", move("deeds", "deeds-1", "deeds-2"));
+    calls.ok("PUT /deeds/_doc/3", "{}");
+    Path backup = backUpWithoutStanding("deeds-1");
+
+    try (var next = new RunningCluster(folder.resolve("next"), 3, 1)) {
+      run("restore", next, "deeds-3", backup, NO_LIST).expectSuccess();
+      assertThat(new JsonCalls(next.http("n1")).send("PUT /deeds-3/_alias/deeds", "").text())
+          .contains("catch_up=false");
+    }
+  }
+
+  private static Path backUpWithoutStanding(String index) throws IOException {
+    Path backup = backUp(cluster, index, index);
+    Path manifest = backup.resolve("backup.json");
+    Files.writeString(manifest, Files.readString(manifest).replace("\"lagging\"", "\"other\""));
+    return backup;
   }
 
   private void expectLagging(String request, String body) {

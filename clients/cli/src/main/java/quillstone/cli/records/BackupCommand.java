@@ -19,6 +19,7 @@ import quillstone.records.backup.BackupFolder;
 import quillstone.records.backup.BackupPage;
 import quillstone.records.backup.Manifest;
 import quillstone.records.backup.Manifest.Part;
+import quillstone.records.backup.Origin;
 import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Page;
 
@@ -112,6 +113,7 @@ public final class BackupCommand implements Callable<Integer> {
                       shard,
                       base == null ? null : base.folder(),
                       subject,
+                      export.origin(),
                       (id, known) -> read(export, new Key(shard, id), known, tally));
             }
           });
@@ -154,11 +156,17 @@ public final class BackupCommand implements Callable<Integer> {
       BackupFolder folder, Export export, List<BackupFolder.Note> notes, @Nullable Backup base)
       throws IOException, InterruptedException {
     Session session = export.session();
+    Origin origin = export.origin();
+    for (BackupFolder.Note note : notes) {
+      if (note.origin() != null) {
+        origin = origin.noBetterThan(note.origin());
+      }
+    }
     var manifest =
         new Manifest(
             Manifest.FORMAT,
             session.collection(),
-            export.origin(),
+            origin,
             notes.stream()
                 .map(note -> Instant.parse(note.began()))
                 .min(Instant::compareTo)

@@ -51,16 +51,7 @@ record Export(
     if (!now.sameIndex().equals(sameIndex())) {
       throw new IOException("another cluster now answers at this address: run this again");
     }
-    // The first pages were read before any swap that has come since.
-    return Boolean.TRUE.equals(origin.lagging())
-        ? new Export(
-            session,
-            now.origin.withStandingOf(origin),
-            indexUuid,
-            incomplete,
-            now.settings,
-            now.mapping)
-        : now;
+    return now;
   }
 
   static Origin originIn(JsonNode answer) throws IOException {

@@ -41,6 +41,7 @@ record RestoreSource(Manifest backup, @Nullable ReceiptList list, String copyOf,
       if (origin.lagging() != null) {
         body.put("lagging", origin.lagging());
         origin.names().forEach(body.putArray("names")::add);
+        origin.rivals().forEach(body.putArray("rivals")::add);
       }
     }
     return body.put("copy_of", copyOf).put("separate", separate);

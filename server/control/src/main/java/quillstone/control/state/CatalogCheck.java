@@ -176,9 +176,7 @@ final class CatalogCheck {
                 action ->
                     action instanceof Alias.Add
                         && catalog.unsettled().contains(entry(action.collection()).lineage()));
-    return early
-        ? "an index is still taking in the takedowns of its lineage: send the request again later"
-        : null;
+    return early ? NameGate.TOO_EARLY : null;
   }
 
   private @Nullable String objectionTo(Create create) {

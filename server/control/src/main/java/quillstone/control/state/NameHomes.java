@@ -85,7 +85,7 @@ public final class NameHomes {
   }
 
   /** A name that is out of use counts, since it may come back. */
-  private Stream<String> servedBy(int id) {
+  Stream<String> servedBy(int id) {
     Stream<String> held =
         entry(id).aliases().keySet().stream().filter(name -> of(name).contains(id));
     Stream<String> paused =

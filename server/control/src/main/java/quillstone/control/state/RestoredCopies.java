@@ -3,8 +3,10 @@ package quillstone.control.state;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.CollectionCommand.BeginCopy;
@@ -40,12 +42,31 @@ public final class RestoredCopies {
 
   /** Whether another collection may have writes that this one lacks. */
   public boolean lags(CollectionEntry entry) {
+    return lagsForAnyName(entry) || !rivalsOf(entry).isEmpty();
+  }
+
+  /**
+   * The only names whose writes it may lack: those of its relatives, if it is swapped in but its
+   * source is still in service. Empty if it may lack those of any name, or of none.
+   */
+  public List<String> rivalsOf(CollectionEntry entry) {
+    if (lagsForAnyName(entry)) {
+      return List.of();
+    }
     int id = entry.id();
     BackupStanding backup = catalog.standings().get(id);
-    return copies.relative(id).isRetired()
-        || copies.into(id).stream().anyMatch(this::mayLackWrites)
-        || (backup != null && Boolean.TRUE.equals(backup.lagging()))
-        || mayBeRetiredOffRecord(entry);
+    var rivals = new TreeSet<String>(backup == null ? List.of() : backup.rivals());
+    if (copies.into(id).stream()
+        .map(Copy::source)
+        .anyMatch(source -> catalog.isListed(source) && homes.isInService(source))) {
+      for (CollectionEntry other : catalog.entries()) {
+        if (other.id() != id && copies.areKin(other.id(), id)) {
+          rivals.add(other.name());
+          homes.servedBy(other.id()).forEach(rivals::add);
+        }
+      }
+    }
+    return List.copyOf(rivals);
   }
 
   /** The names whose writes it has. */
@@ -71,13 +92,15 @@ public final class RestoredCopies {
         .forEach(each -> standings.computeIfPresent(each.id, (_, was) -> was.accepted()));
   }
 
-  /** A copy that no alias relies on yet is no better than its source. */
+  /** A copy is no better than its source, unless the aliases that rely on it vouch for it. */
   void passOn(BeginCopy begin, Map<Integer, BackupStanding> standings) {
-    for (int source : homes.isInService(begin.target()) ? List.<Integer>of() : begin.sources()) {
+    boolean inService = homes.isInService(begin.target());
+    for (int source : begin.sources()) {
       BackupStanding backup = standings.get(source);
-      if (backup != null && backup.mayLag()) {
-        standings.merge(
-            begin.target(), backup, (own, _) -> Boolean.TRUE.equals(own.lagging()) ? own : backup);
+      if (backup != null
+          && backup.mayLag()
+          && (!inService || (!begin.forced() && !backup.rivals().isEmpty()))) {
+        standings.merge(begin.target(), backup, BackupStanding::mixedWith);
       }
     }
   }
@@ -117,8 +140,16 @@ public final class RestoredCopies {
         && backup.mayLag()
         && !backup.names().contains(exposure.name)
         && exposure.homes.stream().noneMatch(home -> copies.areKin(home, exposure.id))
+        && (backup.rivals().isEmpty() || meetsRival(exposure, backup))
         && (backup.lagging() != null
             || exposure.homes.stream().anyMatch(home -> mayHaveReplaced(home, backup)));
+  }
+
+  /** Whether the name is a rival, or shows the documents of one. */
+  private boolean meetsRival(Exposure exposure, BackupStanding backup) {
+    return backup.rivals().contains(exposure.name)
+        || backup.rivals().stream()
+            .anyMatch(rival -> !Collections.disjoint(homes.of(rival), exposure.homes));
   }
 
   /** Whether the home is, or was restored from, another index of the backup's cluster. */
@@ -134,12 +165,20 @@ public final class RestoredCopies {
     return !indices.isEmpty() && !indices.contains(backup.index());
   }
 
-  private boolean mayLackWrites(Copy edge) {
+  private boolean lagsForAnyName(CollectionEntry entry) {
+    int id = entry.id();
+    BackupStanding backup = catalog.standings().get(id);
+    return copies.relative(id).isRetired()
+        || copies.into(id).stream().anyMatch(this::awaitsSwap)
+        || (backup != null && Boolean.TRUE.equals(backup.lagging()) && backup.rivals().isEmpty())
+        || mayBeRetiredOffRecord(entry);
+  }
+
+  private boolean awaitsSwap(Copy edge) {
     CopyRecord.Relative target = copies.relative(edge.target());
-    boolean unswapped = target.filled() > target.promoted();
-    return catalog.isListed(edge.source())
-        ? unswapped || homes.isInService(edge.source())
-        : unswapped && edge.stage() != Copy.Stage.CHECKED && edge.stage() != Copy.Stage.FOLLOWED;
+    return target.filled() > target.promoted()
+        && (catalog.isListed(edge.source())
+            || (edge.stage() != Copy.Stage.CHECKED && edge.stage() != Copy.Stage.FOLLOWED));
   }
 
   /** 5c2822c0 did not record every copy, so any index may have taken this one's alias. */

@@ -97,6 +97,7 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
       var copies = new RestoredCopies(LineageIdentities.in(state));
       origin.put("lagging", copies.lags(now));
       copies.namesOf(now).forEach(origin.putArray("names")::add);
+      copies.rivalsOf(now).forEach(origin.putArray("rivals")::add);
       // As this node last heard them, if the controllers have no majority.
       origin.set("settings", JSON.valueToTree(state.settings()));
       origin.set("mapping", IndexJson.mappingOf(now));

@@ -193,6 +193,7 @@ public final class RestoreApi {
     String index = body.text("index_uuid", "");
     Boolean lagging = body.node("lagging") != null ? (Boolean) body.flag("lagging", false) : null;
     List<String> names = body.texts("names").stream().map(Names::requireId).toList();
+    List<String> rivals = body.texts("rivals").stream().map(Names::requireId).toList();
     if (names.size() > Alias.MAX_ALIASES + 1) {
       throw new IllegalArgumentException("[names] has more than an index can have");
     }
@@ -204,8 +205,12 @@ public final class RestoreApi {
     }
     int id = IndexJson.idIn(index);
     var _ = LineageIdentity.ofIndex(cluster, id); // Refuses what is no cluster's id.
+    if (!Boolean.TRUE.equals(lagging)) {
+      return new BackupStanding(cluster, id, lagging, List.of(), List.of());
+    }
+    // With too many rivals to keep, it lags for every name.
     return new BackupStanding(
-        cluster, id, lagging, Boolean.TRUE.equals(lagging) ? names : List.of());
+        cluster, id, true, names, rivals.size() > Alias.MAX_ALIASES ? List.of() : rivals);
   }
 
   private CompletableFuture<Response> begin(Request request, Index index) {

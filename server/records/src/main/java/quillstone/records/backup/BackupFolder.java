@@ -55,8 +55,9 @@ public final class BackupFolder {
    * Says that a shard is written, until the manifest does.
    *
    * @param subject the cluster, the index and the base, which all shards must share
+   * @param origin as it was before the shard was read. Null in the notes of earlier releases
    */
-  public record Note(String subject, String began, Part part) {}
+  public record Note(String subject, String began, Part part, @Nullable Origin origin) {}
 
   private final Path folder;
 
@@ -89,7 +90,12 @@ public final class BackupFolder {
   }
 
   /** Durably writes a whole shard, but for the versions that a verified base has, and its note. */
-  public Note write(int shard, @Nullable BackupFolder base, String subject, Source source)
+  public Note write(
+      int shard,
+      @Nullable BackupFolder base,
+      String subject,
+      @Nullable Origin origin,
+      Source source)
       throws IOException, InterruptedException {
     Instant began = Instant.now();
     try (var guard =
@@ -100,7 +106,7 @@ public final class BackupFolder {
         throw new IOException("another command is writing shard " + shard + " of " + folder);
       }
       Files.deleteIfExists(fileOf(shard, NOTE));
-      var note = new Note(subject, began.toString(), copy(shard, earlier, source));
+      var note = new Note(subject, began.toString(), copy(shard, earlier, source), origin);
       IOUtils.fsync(fileOf(shard, BUNDLES), false);
       IOUtils.fsync(fileOf(shard, VERSIONS), false);
       DurableFiles.replace(fileOf(shard, NOTE), JSON.writeValueAsBytes(note));
@@ -142,7 +148,9 @@ public final class BackupFolder {
   /** The note of a shard that an earlier command wrote, if that and the shard's files are sound. */
   public @Nullable Note soundNote(int shard) {
     try {
-      Note note = JSON.readValue(Files.readAllBytes(fileOf(shard, NOTE)), Note.class);
+      ObjectNode json = JSON.readValue(Files.readAllBytes(fileOf(shard, NOTE)), ObjectNode.class);
+      json.putIfAbsent("origin", json.nullNode());
+      Note note = JSON.treeToValue(json, Note.class);
       verifyBundles(shard, note.part);
       verifyVersions(shard, note.part);
       return note;

@@ -26,6 +26,7 @@ import quillstone.model.schema.LineageIdentity;
  * @param lagging see {@link quillstone.control.state.RestoredCopies#lags}. Null in those files, and
  *     in all but a backup
  * @param names those whose writes the index had. Empty if that is null
+ * @param rivals unless empty, the only names whose writes it may have lacked
  */
 public record Origin(
     String cluster,
@@ -33,17 +34,30 @@ public record Origin(
     @Nullable String publicKey,
     LineageIdentity lineage,
     @Nullable Boolean lagging,
-    List<String> names) {
+    List<String> names,
+    List<String> rivals) {
   public Origin(
       String cluster,
       List<String> restoredFrom,
       @Nullable String publicKey,
       LineageIdentity lineage) {
-    this(cluster, restoredFrom, publicKey, lineage, null, List.of());
+    this(cluster, restoredFrom, publicKey, lineage, null, List.of(), List.of());
   }
 
-  public Origin withStandingOf(Origin other) {
-    return new Origin(cluster, restoredFrom, publicKey, lineage, other.lagging, other.names);
+  /** That of a backup with pages that were read when the index stood as the other says. */
+  public Origin noBetterThan(Origin other) {
+    if (!Boolean.TRUE.equals(other.lagging)) {
+      return this;
+    }
+    boolean both = Boolean.TRUE.equals(lagging);
+    return new Origin(
+        cluster,
+        restoredFrom,
+        publicKey,
+        lineage,
+        true,
+        both ? other.names.stream().filter(names::contains).toList() : other.names,
+        both && !rivals.equals(other.rivals) ? List.of() : other.rivals);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -54,7 +68,8 @@ public record Origin(
         json.path("public_key").textValue(),
         new LineageIdentity(json.path("lineage").valueStream().map(JsonNode::asText).toList()),
         json.has("lagging") ? (Boolean) json.get("lagging").asBoolean() : null,
-        json.path("names").valueStream().map(JsonNode::asText).toList());
+        json.path("names").valueStream().map(JsonNode::asText).toList(),
+        json.path("rivals").valueStream().map(JsonNode::asText).toList());
   }
 
   @JsonValue
@@ -67,6 +82,9 @@ public record Origin(
     if (lagging != null) {
       json.put("lagging", lagging);
       names.forEach(json.putArray("names")::add);
+    }
+    if (!rivals.isEmpty()) {
+      rivals.forEach(json.putArray("rivals")::add);
     }
     return publicKey == null ? json : json.put("public_key", publicKey);
   }
