@@ -33,9 +33,6 @@ final class HitFields {
   /** Every key of a source is tried against every path, so beyond this it is sent whole. */
   private static final int MAX_FETCHED_PATHS = 64;
 
-  /** Its format, and its place in the parser's tree of paths. */
-  private static final long HEAP_BYTES_PER_FIELD = 300;
-
   private final Map<Field, DateFormat> formats;
 
   /** Where their values stand in a source, with those that are copied to them. */
@@ -79,10 +76,6 @@ final class HitFields {
       }
     }
     return formats.isEmpty() ? null : new HitFields(mapping, formats, shown);
-  }
-
-  static long heapBytesOf(@Nullable HitFields fields) {
-    return fields == null ? 0 : HEAP_BYTES_PER_FIELD * fields.formats.size();
   }
 
   /** The same with one more field, which is no date. */

@@ -80,7 +80,7 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
                 if (chosen.size() > ParsingTurns.MAX_INDICES_ON_SOCKET) {
                   turns.requireTime(parsed.policy().timeout());
                 }
-                held.keep(parsed);
+                held.expect(parsed);
                 return parsed;
               };
           // After one complete answer, this node knows each field that is older than the request.

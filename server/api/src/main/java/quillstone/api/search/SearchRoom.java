@@ -12,15 +12,14 @@ import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 
 /**
- * What one run of a search holds of its request's {@link AnswerRoom}: the fields that its patterns
- * stand for, findings that wait for others, its buckets, and at last its result. Thread-safe.
+ * What one run of a search holds of its request's {@link AnswerRoom}: findings that wait for inner
+ * hits, its buckets, and at last its result. Thread-safe.
  */
 final class SearchRoom {
   private final AnswerRoom.Part part;
-  private long planBytes;
   private boolean ended;
 
-  /** A search of one index with no inner hits has one finding, which waits for nothing. */
+  /** Without inner hits, a charge would refuse plain pages for the hits that they do not show. */
   private volatile boolean gathers;
 
   SearchRoom(AnswerRoom room) {
@@ -46,7 +45,6 @@ final class SearchRoom {
 
   /** The same indices, whose findings take room as they arrive. */
   List<Index> charging(List<Index> chosen) {
-    gathers = chosen.size() > 1;
     return chosen.stream()
         .map(
             it ->
@@ -55,20 +53,13 @@ final class SearchRoom {
         .toList();
   }
 
-  /** Takes room for the request as one index reads it. */
-  synchronized void keep(SearchRequest parsed) {
-    long bytes = HitFields.heapBytesOf(parsed.fields());
-    if (parsed.grouping() instanceof Grouping(_, List<InnerHits> inner) && !inner.isEmpty()) {
-      gathers = true;
-      bytes += inner.stream().mapToLong(each -> HitFields.heapBytesOf(each.fields())).sum();
-    }
-    add(bytes);
-    planBytes += bytes;
+  void expect(SearchRequest parsed) {
+    gathers = parsed.grouping() instanceof Grouping(_, List<InnerHits> inner) && !inner.isEmpty();
   }
 
   /** Holds the result in place of what it was made of. */
   synchronized Result keep(Result result) {
-    endAt(planBytes + result.expectedBytes());
+    endAt(result.expectedBytes());
     return result;
   }
 

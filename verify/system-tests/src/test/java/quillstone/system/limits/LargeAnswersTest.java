@@ -71,6 +71,17 @@ class LargeAnswersTest {
     assertThat(http.get("/cases/_count?timeout=60s").json().path("count").asInt()).isEqualTo(10);
   }
 
+  @Test
+  void aPageOfManyIndicesIsNotChargedForTheHitsThatItDoesNotShow() {
+    String source = "{'text':'" + "transcript ".repeat(280_000) + "'}";
+    for (int i = 0; i < 12; i++) {
+      create("year-" + i, "'text':{'type':'text'}");
+      assertThat(send("PUT", "/year-" + i + "/_doc/1?timeout=60s", source).status()).isEqualTo(201);
+    }
+
+    assertThat(http.get("/year-*/_search?size=1&timeout=60s").status()).isEqualTo(200);
+  }
+
   private static void assertTooLarge(Http.Reply reply) {
     assertThat(reply.status()).isEqualTo(400);
     assertThat(reply.text()).contains("would pass this node's limit");
