@@ -10,4 +10,4 @@
 
 **Test.** `StoredAgainTest.anOldTextDoesNotGetTheNumberOfAVersionThatTheSourceHasLost`, and the one after it.
 
-**Open, caused by this fix.** A tester, a model, saw a swap refused after a reindex with `version_type=external`, a plain delete and the same reindex again. `hasLostNumber` also holds where the source never had a number.
+**Open, caused by this fix.** [A needless refusal](a-swap-after-two-external-reindexes-and-a-delete-is-refused.md).

@@ -21,4 +21,4 @@
 
 **Test.** `StoredAgainTest`.
 
-**Open, caused by this fix.** A tester, a model, moved a read alias first while clients wrote through a second alias. That one's move then got 400 "written in both". The likely cause is that `mayBeLaterNoop` takes a write that was carried in the swap's view for a noop.
+**Open, caused by this fix.** Needless refusals of [a second alias under load](the-write-alias-cannot-follow-the-read-alias-under-live-writes.md) and of [a trimmed copy](a-trimmed-copy-that-was-reindexed-again-cannot-be-swapped-in.md). The fix stays, since the losses were worse.

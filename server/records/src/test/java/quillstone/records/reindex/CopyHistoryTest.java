@@ -605,6 +605,25 @@ class CopyHistoryTest {
   }
 
   @Test
+  void soDoesOneWhoseCopiesWereEachSwappedInBeforeTheNextWasMade() {
+    int newest = cluster.create("newest");
+    cluster.change(new Alias.Add(a, "live", "", false), new Alias.Add(b, "live", "", true));
+    cluster.write(b, "edited", "redacted");
+    cluster.change(new Alias.Add(b, "live", "", false), new Alias.Add(newest, "live", "", true));
+    int b2 = cluster.create("b2");
+    cluster.reindex(b, b2);
+    swap(b, b2);
+    int a2 = cluster.create("a2");
+    cluster.reindex(a, a2);
+    swap(a, a2);
+    cluster.give(new CollectionCommand.Join(List.of(a2, b2, newest)));
+
+    cluster.finish(cluster.begin(List.of(a2, b2, newest), c, 0), Mode.INTERNAL, false);
+
+    assertThat(cluster.texts(c)).containsEntry("edited", "redacted");
+  }
+
+  @Test
   void soDoesOneThatOnlyCreates() {
     rollOver(a, b);
     cluster.write(b, "edited", "redacted");

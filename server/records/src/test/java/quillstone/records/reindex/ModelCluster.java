@@ -121,6 +121,11 @@ final class ModelCluster {
     documents(index).put(id, new Change(new Key(index, id), version, text.getBytes(UTF_8)));
   }
 
+  /** Loses what has been written to the id since. */
+  void revert(int index, Change earlier) {
+    documents(index).put(earlier.key().id(), earlier);
+  }
+
   void feed(int index, String id, String text, long external) {
     store(index, new Write(Action.PUT, id, external, text.getBytes(UTF_8)));
   }

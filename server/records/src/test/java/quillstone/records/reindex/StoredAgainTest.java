@@ -1,6 +1,7 @@
 package quillstone.records.reindex;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
@@ -34,6 +35,17 @@ class StoredAgainTest {
   }
 
   @Test
+  @KnownBug("a-trimmed-copy-that-was-reindexed-again-cannot-be-swapped-in")
+  void aTrimmedCopyIsSwappedInOnceItIsReindexedAgain() {
+    cluster.finish(cluster.begin(List.of(a), b, ModelCluster.TRIMMING), Mode.INTERNAL, false);
+    cluster.write(a, "x", "kept and left out");
+    cluster.finish(cluster.begin(List.of(a), b, ModelCluster.TRIMMING), Mode.INTERNAL, false);
+    cluster.plant(b, "x", "kept", cluster.read(b, "x").version());
+    assertThatCode(() -> cluster.catchUp(cluster.edge(a, b), Step.CHECK))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void aRollForwardUndoesNoNoop() {
     swapIn();
     cluster.write(b, "x", "public");
@@ -61,6 +73,22 @@ class StoredAgainTest {
   }
 
   @Test
+  @KnownBug("the-write-alias-cannot-follow-the-read-alias-under-live-writes")
+  void aSecondAliasFollowsThoughAWriteWasCarriedAsTheFirstMoved() {
+    cluster.change(new Alias.Add(a, "write", "", null));
+    cluster.reindex(a, b);
+    var caughtUp = cluster.prepare(List.of(move(a, b)), true);
+    cluster.write(a, "x", "under way");
+    cluster.rename(List.of(move(a, b)), false, caughtUp);
+    cluster.vouch(caughtUp.getFirst(), "x");
+    cluster.write(a, "x", "last");
+
+    assertThatCode(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW))
+        .doesNotThrowAnyException();
+    assertThat(cluster.texts(b)).containsEntry("x", "last");
+  }
+
+  @Test
   void aSwapBackStoresANoopAboveAFailedWriteThatItCannotSee() {
     swapIn();
     long swapped = cluster.viewOf(a);
@@ -79,6 +107,31 @@ class StoredAgainTest {
   @Test
   void norDoesOneThatHadNoNumber() {
     loseSecondVersion(0);
+    assertRefused(a, b, Step.FOLLOW);
+  }
+
+  @Test
+  @KnownBug("a-swap-after-two-external-reindexes-and-a-delete-is-refused")
+  void aDeleteBetweenTwoReindexesThatMakeUpNumbersIsCarried() {
+    reindexWithNumbers();
+    cluster.write(a, "x", null);
+    reindexWithNumbers();
+    assertThatCode(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW))
+        .doesNotThrowAnyException();
+    assertThat(cluster.texts(b)).isEmpty();
+  }
+
+  @Test
+  void aDeleteDoesNotGetALostNumberThatALaterReindexCopied() {
+    cluster.reindex(a, b);
+    loseVersionAfterDelete(() -> cluster.reindex(a, b));
+    assertRefused(a, b, Step.FOLLOW);
+  }
+
+  @Test
+  void norOneThatLooksMadeUp() {
+    var running = cluster.begin(List.of(a), b, 0);
+    loseVersionAfterDelete(() -> cluster.finish(running, Mode.INTERNAL, false));
     assertRefused(a, b, Step.FOLLOW);
   }
 
@@ -136,6 +189,19 @@ class StoredAgainTest {
     cluster.write(b, "x", null);
     cluster.change(move(a, b));
     assertThat(cluster.texts(b)).containsOnlyKeys("own");
+  }
+
+  private void reindexWithNumbers() {
+    cluster.finish(cluster.begin(List.of(a), b, 0), Mode.EXTERNAL, true);
+  }
+
+  private void loseVersionAfterDelete(Runnable copy) {
+    cluster.write(a, "x", null);
+    var deleted = cluster.read(a, "x");
+    cluster.feed(a, "x", "published", 1);
+    copy.run();
+    cluster.revert(a, deleted);
+    cluster.reindex(a, b);
   }
 
   private void loseSecondVersion(long first) {

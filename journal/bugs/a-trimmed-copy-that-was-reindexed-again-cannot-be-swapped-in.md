@@ -1,0 +1,13 @@
+# A trimmed copy that was reindexed again cannot be swapped in
+
+**Open.** Found by a tester, a model. Its case has the same name.
+
+**How it showed.** After a reindex with `_source`, a put and the same reindex again, the swap got 400. Nothing is lost. The way on is a reindex into a new index, with the writes stopped.
+
+**Cause.** `Comparison` used to take a version from the last reindex's view for that reindex's work. [A noop looks the same](a-swap-undoes-a-noop.md), so the exemption was removed.
+
+**Rejected, by reading.** Bringing it back for puts alone: a noop would hide a redaction that the second reindex did not select. Accepting a copy that is a part of the original: a put that only adds a field would be lost.
+
+**Not tried.** Recording the filter on the edge, and comparing the trimmed original. That changes the catalog's format.
+
+**Test.** `StoredAgainTest.aTrimmedCopyIsSwappedInOnceItIsReindexedAgain`, a `@KnownBug`.
