@@ -20,8 +20,10 @@ import quillstone.system.harness.Http;
 import quillstone.system.harness.Http.Reply;
 import quillstone.system.harness.RunningCluster;
 import quillstone.system.sequences.SwapStep.Aliases;
+import quillstone.system.sequences.SwapStep.Change;
 import quillstone.system.sequences.SwapStep.Create;
 import quillstone.system.sequences.SwapStep.Reindex;
+import quillstone.testkit.KnownBug;
 
 /** Runs {@link OperatorRace}. A seed draws the requests, and threads decide their order. */
 class RacingOperatorsTest {
@@ -49,6 +51,17 @@ class RacingOperatorsTest {
 
   @Test
   void theLaterOfTwoSwapsFromOneIndexLeavesTheNameWritable() {
+    requireWritableAfter(Aliases.swap("a", "c"));
+  }
+
+  @Test
+  @KnownBug("racing-operators-leave-an-alias-stuck-on-two-indices")
+  void soDoesOneThatDeletesTheIndex() {
+    requireWritableAfter(
+        new Aliases(List.of(Change.REMOVE_INDEX.of("a"), Change.ADD.of("c")), false));
+  }
+
+  private static void requireWritableAfter(Aliases late) {
     Http node = cluster.http("n1");
     try (var namespace =
         new Namespace(
@@ -60,7 +73,6 @@ class RacingOperatorsTest {
       }
       steps.add(Aliases.swap("a", "b"));
       steps.forEach(step -> namespace.ok(step.call(), step.body()));
-      Aliases late = Aliases.swap("a", "c");
 
       var _ = namespace.send(late.call(), late.body());
 
