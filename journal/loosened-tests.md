@@ -76,3 +76,5 @@ A model that had written none of them read the changes to these tests since 62b7
 | `AliasMoveTakedownsTest`, `RestoredRelativesTest` | Stricter. The cases that were expected to fail assert the same, and must pass. |
 | `ErasureAmongIndicesTest` | As strict. The wait that it dropped was for the very suspicion that was the bug. |
 | `ErasureTest` | As strict: the same precondition and checks, on twice the documents. |
+
+`DamagedSegmentsTest` once waited in vain for all six shards to need an override. A flush had fallen between its first puts, so one node's damaged segment had only two shards, and the others needed none. Those puts are now part of its bulk, and what it demands after the damage is unchanged.

@@ -13,3 +13,5 @@ A tester, a model, found three cases: `one-msearch-of-histograms-kills-the-coord
 **Left out.** A plain search's one finding is not charged, since buckets that are not shown must count towards no limit of an `_msearch`. Nor are the union of several indices' mappings, the documents that a read through a filtered alias holds during its search, or the trees of `_stats` and `_nodes`. None of those was tried at its limit. Charges for several indices' findings and for `fields` [were undone](a-plain-search-of-a-dozen-indices-now-gets-400-or-429.md).
 
 **Test.** `LargeAnswersTest`.
+
+`SearchRoom` at first copied each `Index` without its mark of secrecy, so a limited key got the whole index's scores again. `SecurityTest.aLimitedKeysAnswersAreTheSameWhateverIsHidden` caught that.

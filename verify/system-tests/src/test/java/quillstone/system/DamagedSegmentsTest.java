@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,10 +75,13 @@ class DamagedSegmentsTest {
   void threeReplicasDamagedInDifferentPlacesLoseNothing() throws IOException {
     try (var cluster = new RunningCluster(folder.resolve("c"), 3, 6, "--erase-within-seconds", 8)) {
       Http api = cluster.http("n1");
+      // In one bulk, so that the segments which get damaged have documents of every shard.
+      var bodies = new LinkedHashMap<String, String>();
       for (String id : List.of("n1", "n2", "n3", "sealed")) {
-        assertThat(api.put(id, "draft xq" + id + " filler".repeat(70)).status()).isEqualTo(201);
+        bodies.put(id, "draft xq" + id + " filler".repeat(70));
       }
-      putAll(api, REVISED, "draft");
+      ids(0, REVISED).forEach(id -> bodies.put(id, "draft"));
+      putAll(api, List.copyOf(bodies.keySet()), bodies::get);
       for (String node : cluster.names()) {
         Path index = cluster.data(node).resolve("index");
         await()
@@ -165,9 +170,16 @@ class DamagedSegmentsTest {
   }
 
   private static void putAll(Http api, int count, String word) {
+    putAll(api, ids(0, count), _ -> word);
+  }
+
+  private static void putAll(Http api, List<String> ids, UnaryOperator<String> body) {
     String bulk =
-        ids(0, count).stream()
-            .map(id -> "{\"index\":{\"_id\":\"%s\"}}\n{\"body\":\"%s\"}\n".formatted(id, word))
+        ids.stream()
+            .map(
+                id ->
+                    "{\"index\":{\"_id\":\"%s\"}}\n{\"body\":\"%s\"}\n"
+                        .formatted(id, body.apply(id)))
             .collect(joining());
     Http.Reply reply = api.post("/archive/_bulk?timeout=60s", bulk);
     assertThat(reply.json().required("errors").asBoolean()).isFalse();

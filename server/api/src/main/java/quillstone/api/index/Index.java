@@ -58,6 +58,10 @@ public record Index(
                         : made));
   }
 
+  public Index searchedBy(Searches other) {
+    return new Index(entry, filter, documents, other, puts, secret);
+  }
+
   Index keptSecret() {
     return new Index(entry, filter, documents, searches, puts, true);
   }

@@ -45,12 +45,7 @@ final class SearchRoom {
 
   /** The same indices, whose findings take room as they arrive. */
   List<Index> charging(List<Index> chosen) {
-    return chosen.stream()
-        .map(
-            it ->
-                new Index(
-                    it.entry(), it.filter(), it.documents(), new Charged(it.searches()), it.puts()))
-        .toList();
+    return chosen.stream().map(it -> it.searchedBy(new Charged(it.searches()))).toList();
   }
 
   void expect(SearchRequest parsed) {
