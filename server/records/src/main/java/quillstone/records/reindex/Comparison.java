@@ -82,7 +82,9 @@ record Comparison(Copy edge, Change original, Change held) {
       return Need.NOTHING;
     }
     if (original.version().takenDown()) {
-      return Need.COPY;
+      // Only a join may bring an earlier takedown to what the target had, which may be unrelated.
+      boolean earlier = !late && viewOf(original) < edge.since();
+      return earlier && edge.preloaded() && !isSources() ? Need.NOTHING : Need.COPY;
     }
     boolean mayBeStale = held.version().equals(Version.NONE) || mayBeFromElsewhere();
     boolean prevails = leader == Leader.TARGET;
