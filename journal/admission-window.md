@@ -24,7 +24,7 @@ With every role on one or two cores, the window refused almost nothing. The thre
 | rule for a search that has waited there | what happened |
 | --- | --- |
 | Refuse if the wait has grown after 60 ms, and from 25 ms in overload | Needless refusals at 1,500 a second. In overload the mode flickered, and searches read after 190 ms went on to be partial: 0.8% of those offered. |
-| Lower the search threads' priority, so that the queue forms behind the window | Tried once by hand. Writes took up to 1.1 s, and more queries were partial. |
+| Lower the search threads' priority, so that the queue forms behind the window | Tried once. Writes took up to 1.1 s, and more queries were partial. |
 | One allowance that falls while the queue stands and rises when it does not. Kept. | 1 or 2 partial in 30 s. |
 
 ## The client

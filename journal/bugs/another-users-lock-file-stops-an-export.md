@@ -1,6 +1,6 @@
 # Another user's lock file stopped an export
 
-Found by hand by the tester of the commands' fixes, a model. It has no case but its test.
+Found by the tester of the commands' fixes, a model. It has no case but its test.
 
 **How it showed.** After root or a colleague had exported a list once, its owner's `receipts --out` got "permission denied" for `.NAME.lock`. `f9b1651` took no lock.
 

@@ -9,7 +9,7 @@ A process that may not raise a priority could not undo the lowering. It finds th
 
 | trial, one run each | outcome |
 | --- | --- |
-| Upkeep raised to -5 by hand, after over two minutes of yellow | Green 45 s later, and the run passed. |
+| Upkeep raised to -5 from outside, after over two minutes of yellow | Green 45 s later, and the run passed. |
 | Each thread of upkeep raised until it has a tenth of a core | The run passed, but its healing took 230 of the 240 s allowed. It also takes that share when nothing is due. |
 | Raised by the pass's own deadline | Chosen. Both runs passed, and took 135 and 177 s. Most searches are still late or partial there: the load is far above what two cores serve. |
 
