@@ -19,6 +19,8 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
 import quillstone.records.lineage.CollectionService;
 import quillstone.simulation.cluster.Shape;
+import quillstone.testkit.world.Drive;
+import quillstone.testkit.world.Fabric;
 
 /**
  * An override has left out the only copy of an erased takedown, and the lineage has grown since.
@@ -32,6 +34,39 @@ class ReturningTakedownTest {
 
   @Test
   void itReachesTheNewMemberOnceThatCopyReturns() {
+    overrideWithoutC();
+    Documents copy = joinACopy();
+    s.world.runFor(10 * SECONDS);
+    assertThat(actionIn(copy)).isEqualTo(Action.PUT);
+
+    s.restart(Script.C);
+    s.world.runFor(30 * SECONDS);
+
+    assertThat(actionIn(copy)).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void itDoesSoIfItsDiskIsPutBackWhileNoCoordinatorHearsTheControllers() {
+    overrideWithoutC();
+    Drive.Snapshot real = s.drive(Script.C).snapshot();
+    s.restartEmpty(Script.C);
+    s.await(() -> s.group().leftOut().isEmpty());
+    s.healAndRecover();
+    Documents copy = joinACopy();
+    s.world.runFor(10 * SECONDS);
+    assertThat(actionIn(copy)).isEqualTo(Action.PUT);
+
+    Fabric.Rule noNews = s.fabric.drop(Script.sentBy(Script.K).and(Script.to(X, Script.Y)));
+    s.restart(Script.C, () -> s.drive(Script.C).restore(real));
+    assertThat(s.group().leftOut()).contains(Script.C);
+    s.await(() -> s.cluster.groups().stream().allMatch(group -> group.leftOut().isEmpty()));
+    noNews.lift();
+    s.world.runFor(30 * SECONDS);
+
+    assertThat(actionIn(copy)).isEqualTo(Action.TAKEDOWN);
+  }
+
+  private void overrideWithoutC() {
     s.acknowledge(s.put());
     s.crash(Script.A);
     s.acknowledge(new Receipt(Instant.EPOCH, "Sealed", "", Instant.EPOCH).takedown(ID));
@@ -42,14 +77,6 @@ class ReturningTakedownTest {
     var trust = new ShardCommand.Trust(Script.SHARD, Script.A, 0, true);
     s.world.await(s.cluster.node(X).control().submit(trust, SECONDS));
     s.await(() -> s.serves(Script.A) && s.serves(Script.B));
-    Documents copy = joinACopy();
-    s.world.runFor(10 * SECONDS);
-    assertThat(actionIn(copy)).isEqualTo(Action.PUT);
-
-    s.restart(Script.C);
-    s.world.runFor(30 * SECONDS);
-
-    assertThat(actionIn(copy)).isEqualTo(Action.TAKEDOWN);
   }
 
   private Documents joinACopy() {

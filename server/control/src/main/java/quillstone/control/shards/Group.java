@@ -24,6 +24,8 @@ import quillstone.model.wire.Added;
  * @param epoch of writes that name no version: the view of the latest override, or 0
  * @param versionedEpoch of writes that name one. It stays an override behind while copies are left
  *     out, so that an old version which is replayed still yields to a higher one among those
+ * @param lastMerge rises above any other group's whenever a node ceases to be left out. So a
+ *     coordinator can tell that copies came back, even if it never saw them left out
  */
 public record Group(
     ShardSet shards,
@@ -34,7 +36,8 @@ public record Group(
     boolean overridden,
     @Added(1) List<NodeId> leftOut,
     @Added(2) long epoch,
-    @Added(3) long versionedEpoch) {
+    @Added(3) long versionedEpoch,
+    @Added(4) long lastMerge) {
   public static final int REPLICAS = 3;
   public static final int MAJORITY = 2;
 
@@ -61,7 +64,7 @@ public record Group(
       @Nullable Handover leaving,
       boolean overridden,
       List<NodeId> leftOut) {
-    this(shards, view, seats, move, leaving, overridden, leftOut, 0, 0);
+    this(shards, view, seats, move, leaving, overridden, leftOut, 0, 0, 0);
   }
 
   public List<NodeId> members() {
@@ -133,30 +136,52 @@ public record Group(
         overridden,
         leftOut,
         epoch,
-        versionedEpoch);
+        versionedEpoch,
+        lastMerge);
   }
 
   public Group inView(long newView) {
     return new Group(
-        shards, newView, seats, move, leaving, overridden, leftOut, epoch, versionedEpoch);
+        shards,
+        newView,
+        seats,
+        move,
+        leaving,
+        overridden,
+        leftOut,
+        epoch,
+        versionedEpoch,
+        lastMerge);
   }
 
   Group with(@Nullable Move newMove, @Nullable Handover newLeaving) {
     return new Group(
-        shards, view, seats, newMove, newLeaving, overridden, leftOut, epoch, versionedEpoch);
+        shards,
+        view,
+        seats,
+        newMove,
+        newLeaving,
+        overridden,
+        leftOut,
+        epoch,
+        versionedEpoch,
+        lastMerge);
   }
 
   Group withOverride(boolean on) {
-    return new Group(shards, view, seats, move, leaving, on, leftOut, epoch, versionedEpoch);
+    return new Group(
+        shards, view, seats, move, leaving, on, leftOut, epoch, versionedEpoch, lastMerge);
   }
 
   Group withLeftOut(List<NodeId> nodes) {
-    return new Group(shards, view, seats, move, leaving, overridden, nodes, epoch, versionedEpoch);
+    return new Group(
+        shards, view, seats, move, leaving, overridden, nodes, epoch, versionedEpoch, lastMerge);
   }
 
   /** Epochs change only with the view, so that all coordinators of one view agree on them. */
   Group inEpochs(long newView, long plain, long versioned) {
-    return new Group(shards, newView, seats, move, leaving, overridden, leftOut, plain, versioned);
+    return new Group(
+        shards, newView, seats, move, leaving, overridden, leftOut, plain, versioned, lastMerge);
   }
 
   /**
@@ -169,8 +194,11 @@ public record Group(
   }
 
   /** This group once the node has nothing left to hand over. It takes the view only if it must. */
-  Group withoutLeftOut(NodeId node, long newView) {
-    Group after = withLeftOut(leftOut.stream().filter(each -> !each.equals(node)).toList());
+  Group withoutLeftOut(NodeId node, long newView, long merge) {
+    List<NodeId> rest = leftOut.stream().filter(each -> !each.equals(node)).toList();
+    var after =
+        new Group(
+            shards, view, seats, move, leaving, overridden, rest, epoch, versionedEpoch, merge);
     return after.leftOut.isEmpty() && versionedEpoch != epoch
         ? after.inEpochs(newView, epoch, epoch)
         : after;
@@ -187,7 +215,8 @@ public record Group(
         false,
         leftOut,
         Math.max(epoch, other.epoch),
-        Math.max(versionedEpoch, other.versionedEpoch));
+        Math.max(versionedEpoch, other.versionedEpoch),
+        Math.max(lastMerge, other.lastMerge));
   }
 
   Group withSeats(UnaryOperator<Seat> edit) {
@@ -200,7 +229,8 @@ public record Group(
         overridden,
         leftOut,
         epoch,
-        versionedEpoch);
+        versionedEpoch,
+        lastMerge);
   }
 
   Group withSeat(NodeId node, UnaryOperator<Seat> edit) {

@@ -330,11 +330,16 @@ final class Transition {
   }
 
   private Changed endLeavingOut(NodeId node, ShardSet shards, Predicate<Group> qualifies) {
+    // The view, since the group with the highest may have been dropped.
+    long merge =
+        ledger.groups().list().stream()
+            .mapToLong(g -> g.lastMerge() + 1)
+            .reduce(nextView, Math::max);
     Changed changed =
         edit(
             shards,
             qualifies.and(group -> group.leftOut().contains(node)),
-            g -> g.withoutLeftOut(node, nextView));
+            g -> g.withoutLeftOut(node, nextView, merge));
     if (!changed.shards().isEmpty()) {
       mergeGroupsAtRest();
     }

@@ -12,8 +12,10 @@ import quillstone.control.state.CollectionCommand.BeginCopy;
 import quillstone.control.state.CollectionCommand.BeginJoin;
 import quillstone.control.state.CollectionCommand.Create;
 import quillstone.control.state.CollectionCommand.EndJoin;
+import quillstone.control.state.CollectionCommand.HoldIds;
 import quillstone.control.state.CollectionCommand.Join;
 import quillstone.control.state.CollectionCommand.JoinAsSeen;
+import quillstone.control.state.CollectionCommand.ReleaseIds;
 import quillstone.control.state.CollectionCommand.Remap;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.CollectionCommand.Settle;
@@ -58,6 +60,8 @@ final class CatalogCheck {
       case BeginCopy _, AdvanceCopy _, Rename _, JoinAsSeen _ when !recordsCopies -> NOT_UPGRADED;
       case BeginJoin _, EndJoin _ ->
           before.featureVersion() < FeatureVersion.SUCCESSION ? NOT_UPGRADED : null;
+      case HoldIds _, ReleaseIds _ ->
+          before.featureVersion() < FeatureVersion.HOLDS ? NOT_UPGRADED : null;
       case BeginCopy begin -> objectionTo(begin);
       case AdvanceCopy advance -> new CopyRules(before).objectionTo(advance);
       case JoinAsSeen join -> isAsSeen(join.ids(), join.seen()) ? null : OVERTAKEN;

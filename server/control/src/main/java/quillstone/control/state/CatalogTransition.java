@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import quillstone.control.log.Position;
 import quillstone.control.shards.Group;
@@ -20,8 +21,10 @@ import quillstone.control.state.CollectionCommand.BeginCopy;
 import quillstone.control.state.CollectionCommand.BeginJoin;
 import quillstone.control.state.CollectionCommand.Create;
 import quillstone.control.state.CollectionCommand.EndJoin;
+import quillstone.control.state.CollectionCommand.HoldIds;
 import quillstone.control.state.CollectionCommand.Join;
 import quillstone.control.state.CollectionCommand.JoinAsSeen;
+import quillstone.control.state.CollectionCommand.ReleaseIds;
 import quillstone.control.state.CollectionCommand.Remap;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.CollectionCommand.Settle;
@@ -77,6 +80,7 @@ final class CatalogTransition {
   private ShardSet dropped;
   private int nextShard;
   private long era;
+  private long releases;
 
   CatalogTransition(Ledger before, long presentEra) {
     this.presentEra = presentEra;
@@ -96,6 +100,7 @@ final class CatalogTransition {
     dropped = catalog.dropped();
     nextShard = catalog.nextShard();
     era = catalog.era();
+    releases = catalog.releases();
   }
 
   Ledger.Applied apply(CollectionCommand command) {
@@ -112,6 +117,9 @@ final class CatalogTransition {
           case AdvanceCopy advance -> advance(advance);
           case BeginJoin begin -> begin(begin);
           case EndJoin(long token) -> giveUpJoin(token);
+          case HoldIds(long token, List<Integer> members, List<Integer> digests) ->
+              record(new PendingJoin(token, List.of(members), nextView(), digests));
+          case ReleaseIds(long token) -> release(hold -> hold.token() == token);
           case JoinAsSeen join -> join(join.ids());
           case Join(List<Integer> ids) -> join(ids);
           case Settle settle -> settle(settle);
@@ -207,12 +215,14 @@ final class CatalogTransition {
     return joined.union(renew(begin.ids().stream().map(this::entry).toList()));
   }
 
-  /** A put that settles in the new view has a coordinator which knows of the join. */
   private ShardSet begin(BeginJoin begin) {
-    var join = new PendingJoin(begin.token(), begin.sides(), nextView());
-    if (isMade(join)) {
-      return ShardSet.EMPTY;
-    }
+    var join = new PendingJoin(begin.token(), begin.sides(), nextView(), List.of());
+    return isMade(join) ? ShardSet.EMPTY : record(join);
+  }
+
+  /** A put that settles in the new view has a coordinator which knows of the join. */
+  private ShardSet record(PendingJoin join) {
+    // With no party left there are no shards, and so the command changes nothing.
     joins.removeIf(each -> each.token() == join.token() && each.sides().equals(join.sides()));
     joins.add(join);
     ShardSet all = ShardSet.unionOf(partiesTo(join), CollectionEntry::shards);
@@ -223,16 +233,41 @@ final class CatalogTransition {
   private ShardSet giveUpJoin(long token) {
     List<PendingJoin> unmade =
         joins.stream().filter(join -> join.token() == token && !isSettling(join)).toList();
+    List<CollectionEntry> parties =
+        unmade.stream().flatMap(join -> partiesTo(join).stream()).toList();
+    if (!parties.isEmpty() && unmade.stream().anyMatch(PendingJoin::isHold)) {
+      return unsettle(parties.getFirst().lineage());
+    }
     joins.removeAll(unmade);
-    return renew(unmade.stream().flatMap(join -> partiesTo(join).stream()).toList());
+    return renew(parties);
+  }
+
+  private ShardSet release(Predicate<PendingJoin> done) {
+    List<PendingJoin> holds = joins.stream().filter(PendingJoin::isHold).filter(done).toList();
+    joins.removeAll(holds);
+    releases += holds.size();
+    return ShardSet.unionOf(
+        holds.stream().flatMap(hold -> partiesTo(hold).stream()).toList(), CollectionEntry::shards);
+  }
+
+  /** Whether a settlement of this lineage shuts out, or finishes, all writes under the hold. */
+  private boolean outlasts(int lineage, PendingJoin hold) {
+    return partiesTo(hold).stream()
+        .allMatch(party -> party.lineage() == lineage && party.revision() > hold.view());
   }
 
   private boolean isMade(PendingJoin join) {
     return partiesTo(join).stream().map(CollectionEntry::lineage).distinct().count() < 2;
   }
 
-  /** Whether two of its sides are one lineage, and may yet lack each other's takedowns. */
+  /**
+   * Whether a settlement that is under way will end it, as when two of its sides are one lineage,
+   * and may yet lack each other's takedowns.
+   */
   private boolean isSettling(PendingJoin join) {
+    if (join.isHold()) {
+      return unsettled.stream().anyMatch(lineage -> outlasts(lineage, join));
+    }
     return partiesTo(join).stream()
         .filter(party -> unsettled.contains(party.lineage()))
         .anyMatch(
@@ -368,7 +403,8 @@ final class CatalogTransition {
       }
     }
     unsettled.remove(lineage);
-    joins.removeIf(join -> isMade(join) && !isSettling(join));
+    joins.removeIf(join -> !join.isHold() && isMade(join) && !isSettling(join));
+    release(hold -> outlasts(lineage, hold));
     return ShardSet.unionOf(members, CollectionEntry::shards);
   }
 
@@ -450,7 +486,7 @@ final class CatalogTransition {
             era,
             Collections.unmodifiableMap(templates),
             before.featureVersion() < FeatureVersion.PROVENANCE ? null : copies.build(entries))
-        .withJoins(List.copyOf(joins))
+        .withJoins(List.copyOf(joins), releases)
         .withStandings(standings);
   }
 }

@@ -236,8 +236,26 @@ public sealed interface CollectionCommand {
 
   /**
    * Gives up a pending join, unless it has been made. Its lineages get new revisions, so that it
-   * can be made no more. It is safe if it is applied late or twice.
+   * can be made no more. A hold ends only once its lineage has been settled again, which finishes
+   * whatever was written under it. It is safe if it is applied late or twice.
    */
   @Tag(21)
   record EndJoin(long token) implements CollectionCommand {}
+
+  /**
+   * As {@link BeginJoin}, for a hold.
+   *
+   * @param members of the lineage
+   * @param digests sorted
+   */
+  @Tag(22)
+  record HoldIds(long token, List<Integer> members, List<Integer> digests)
+      implements CollectionCommand {}
+
+  /**
+   * Ends a hold, each of whose ids is taken down in the whole lineage or was not written at all. It
+   * is safe if it is applied late or twice.
+   */
+  @Tag(23)
+  record ReleaseIds(long token) implements CollectionCommand {}
 }

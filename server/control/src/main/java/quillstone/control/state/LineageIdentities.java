@@ -127,7 +127,8 @@ public record LineageIdentities(
         catalog.ended(),
         catalog.remains(),
         catalog.joins(),
-        catalog.standings());
+        catalog.standings(),
+        catalog.releases());
   }
 
   /** Gives the catalog that one command has made of this one its identities. */

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
  */
 public final class FeatureVersion {
   /** This build's. Members that the first release registered have 0. */
-  public static final int LATEST = 6;
+  public static final int LATEST = 7;
 
   /** From here on collections can be created and deleted. */
   public static final int COLLECTIONS = 4;
@@ -18,6 +18,9 @@ public final class FeatureVersion {
 
   /** From here on the record of copies keeps the order in which collections have served a name. */
   public static final int SUCCESSION = 6;
+
+  /** From here on the ids that a restore is about to take down can be held. */
+  public static final int HOLDS = 7;
 
   private FeatureVersion() {}
 

@@ -31,6 +31,7 @@ import quillstone.model.wire.Added;
  * @param remains whose the dropped shards were, while some disk may have them
  * @param joins those that are being checked, or are made and not yet settled
  * @param standings by id, that of the backup which a collection was restored or copied from
+ * @param releases rises whenever a {@linkplain PendingJoin hold} ends
  */
 public record CollectionCatalog(
     List<CollectionEntry> entries,
@@ -46,7 +47,8 @@ public record CollectionCatalog(
     @Added(7) List<EndedLineage> ended,
     @Added(9) List<Remains> remains,
     @Added(10) List<PendingJoin> joins,
-    @Added(11) Map<Integer, BackupStanding> standings) {
+    @Added(11) Map<Integer, BackupStanding> standings,
+    @Added(12) long releases) {
   /** Every node is sent them all whenever one changes. */
   public static final int MAX_COLLECTIONS = 1000;
 
@@ -93,7 +95,8 @@ public record CollectionCatalog(
         List.of(),
         List.of(),
         List.of(),
-        Map.of());
+        Map.of(),
+        0);
   }
 
   public CollectionCatalog with(
@@ -112,7 +115,8 @@ public record CollectionCatalog(
         newEnded,
         remains,
         joins,
-        standings);
+        standings,
+        releases);
   }
 
   public CollectionCatalog withRemains(List<Remains> newRemains) {
@@ -130,10 +134,11 @@ public record CollectionCatalog(
         ended,
         newRemains,
         joins,
-        standings);
+        standings,
+        releases);
   }
 
-  public CollectionCatalog withJoins(List<PendingJoin> newJoins) {
+  public CollectionCatalog withJoins(List<PendingJoin> newJoins, long newReleases) {
     return new CollectionCatalog(
         entries,
         unsettled,
@@ -148,7 +153,8 @@ public record CollectionCatalog(
         ended,
         remains,
         newJoins,
-        standings);
+        standings,
+        newReleases);
   }
 
   public CollectionCatalog withStandings(Map<Integer, BackupStanding> newStandings) {
@@ -166,7 +172,8 @@ public record CollectionCatalog(
         ended,
         remains,
         joins,
-        Collections.unmodifiableMap(new TreeMap<>(newStandings)));
+        Collections.unmodifiableMap(new TreeMap<>(newStandings)),
+        releases);
   }
 
   /** That of a cluster which has only the collection that it was created with. */

@@ -1,16 +1,30 @@
 package quillstone.model.schema;
 
+import java.util.Collections;
 import java.util.List;
+import quillstone.model.wire.Added;
 
 /**
  * A join that a request implies, from before its check until it is settled or given up. See
  * journal/pending-joins.md.
  *
+ * <p>A <i>hold</i> has one side. It stands for takedowns that a restore brings to that lineage.
+ *
  * @param token tells it from any other
  * @param sides the ids of the members that each lineage had
  * @param view in which its coordinator last said that it goes on
+ * @param held the sorted digests of a hold's ids
  */
-public record PendingJoin(long token, List<List<Integer>> sides, long view) {
+public record PendingJoin(
+    long token, List<List<Integer>> sides, long view, @Added(1) List<Integer> held) {
+  public boolean isHold() {
+    return !held.isEmpty();
+  }
+
+  public boolean holds(int digest) {
+    return Collections.binarySearch(held, digest) >= 0;
+  }
+
   public List<Integer> ids() {
     return sides.stream().flatMap(List::stream).toList();
   }

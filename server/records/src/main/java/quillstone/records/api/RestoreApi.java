@@ -279,22 +279,18 @@ public final class RestoreApi {
             request.body(),
             put -> puts.checkRestored(put, sameMapping),
             url.flag("verified", false));
-    List<String> unvouched =
+    Documents documents =
         url.flag("in_relatives", false)
-            ? List.of()
-            : bundle.writes().stream()
-                .filter(write -> write.action() == Action.TAKEDOWN)
-                .map(Write::id)
-                .toList();
-    return binding
-        .checkTakedowns(index.entry(), unvouched)
-        .thenCompose(_ -> write(request, index, bundle))
+            ? index.documents()
+            : binding.admin().joins().sparingRelatives(index.documents(), index.entry());
+    return CompletableFuture.completedFuture(bundle)
+        .thenCompose(_ -> write(request, index, documents, bundle))
         .exceptionally(ControlFailures::explain);
   }
 
-  private CompletableFuture<Response> write(Request request, Index index, Bundle bundle) {
+  private CompletableFuture<Response> write(
+      Request request, Index index, Documents documents, Bundle bundle) {
     Parameters url = request.parameters();
-    Documents documents = index.documents();
     WriteTerms terms =
         WriteTerms.within(Timeouts.remainingNanos(request, bundle.writes().size()))
             .onBehalfOf(request.sender());

@@ -88,12 +88,6 @@ public record RestoreBinding(ControlClient controllers, CollectionService admin,
         .thenCompose(placement -> requireSpared(placement.onlyImplied(), target, ids));
   }
 
-  /** The same as they are written, to the lineage that the collection has by now. */
-  CompletableFuture<?> checkTakedowns(CollectionEntry target, List<String> ids) {
-    return requireSpared(
-        controllers.state().catalog().membersOf(target.lineage()), target.name(), ids);
-  }
-
   private CompletableFuture<?> requireSpared(
       List<CollectionEntry> members, String target, List<String> ids) {
     return joins.requireHarmlessTakedowns(

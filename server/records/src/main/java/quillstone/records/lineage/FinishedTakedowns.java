@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.lucene.util.StringHelper;
@@ -41,9 +40,9 @@ final class FinishedTakedowns {
    *
    * @param epoch the view of the latest
    * @param unmerged the groups that have copies left out
-   * @param spells see {@link FinishedTakedowns#spells}, or 0 if none concerned this lineage
+   * @param lastMerge see {@link Group#lastMerge}. A disk that is put back begins no epoch
    */
-  private record Overrides(long epoch, List<Group> unmerged, long spells) {
+  private record Overrides(long epoch, List<Group> unmerged, long lastMerge) {
     static final Overrides NONE = new Overrides(0, List.of(), 0);
   }
 
@@ -53,24 +52,9 @@ final class FinishedTakedowns {
   private final Map<Integer, Known> byShard = new ConcurrentHashMap<>();
   private final Supplier<List<Group>> groups;
   private int count;
-  private ShardSet leftOut = ShardSet.EMPTY;
-  private volatile ShardSet everLeftOut = ShardSet.EMPTY;
-
-  /** How often copies have come to be left out. A disk that is put back begins no epoch. */
-  private final AtomicLong spells = new AtomicLong();
 
   FinishedTakedowns(Supplier<List<Group>> groups) {
     this.groups = groups;
-  }
-
-  /** Call it for each new state, since a copy can come and be merged between two walks. */
-  void noteLeftOut() {
-    ShardSet now = ShardSet.unionOf(unmergedAmong(groups.get()), Group::shards);
-    if (!leftOut.containsAll(now)) {
-      spells.incrementAndGet();
-      everLeftOut = now.union(everLeftOut);
-    }
-    leftOut = now;
   }
 
   /** Whether the whole lineage is known to have a member's takedown. Any thread may call it. */
@@ -107,19 +91,15 @@ final class FinishedTakedowns {
     }
     List<Group> own =
         groups.get().stream()
-            .filter(group -> group.epoch() > 0 || !group.leftOut().isEmpty())
+            .filter(
+                group -> group.epoch() > 0 || group.lastMerge() > 0 || !group.leftOut().isEmpty())
             .filter(
                 group -> heirs.stream().anyMatch(heir -> heir.shards().intersects(group.shards())))
             .toList();
-    boolean concerned = heirs.stream().anyMatch(heir -> heir.shards().intersects(everLeftOut));
     return new Overrides(
         own.stream().mapToLong(Group::epoch).max().orElse(0),
-        unmergedAmong(own),
-        concerned ? spells.get() : 0);
-  }
-
-  private static List<Group> unmergedAmong(List<Group> groups) {
-    return groups.stream().filter(group -> !group.leftOut().isEmpty()).toList();
+        own.stream().filter(group -> !group.leftOut().isEmpty()).toList(),
+        own.stream().mapToLong(Group::lastMerge).max().orElse(0));
   }
 
   private static List<Integer> heirsOf(int shard, CollectionCatalog catalog) {
@@ -184,7 +164,24 @@ final class FinishedTakedowns {
       if (overridden && !complete) {
         return;
       }
-      long[] hashes = found.build().sorted().toArray();
+      keep(found.build().sorted().toArray());
+    }
+
+    /** Adds to what is known, so that the next walk gets further in the same time. */
+    void breakOff() {
+      Known known = byShard.getOrDefault(shard, NONE);
+      if (!overridden && known.overrides.equals(overrides)) {
+        long[] others = known.heirs.containsAll(heirs) ? known.hashes : NONE.hashes;
+        keep(
+            LongStream.concat(Arrays.stream(others), found.build())
+                .sorted()
+                .distinct()
+                .limit(Math.max(0, MAX_HASHES - count + known.hashes.length))
+                .toArray());
+      }
+    }
+
+    private void keep(long[] hashes) {
       count += hashes.length - byShard.getOrDefault(shard, NONE).hashes.length;
       byShard.put(shard, new Known(heirs, overrides, hashes));
     }

@@ -15,6 +15,7 @@ import quillstone.control.CollectionOrders;
 import quillstone.control.state.CollectionCommand.BeginJoin;
 import quillstone.control.state.CollectionCommand.EndJoin;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Documents;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Version;
 import quillstone.model.runtime.Loop;
@@ -30,7 +31,7 @@ public final class ImpliedJoins {
   private static final long RENEWAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** Every coordinator gives up a join that has not been renewed for so long. */
-  private static final long LAPSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  static final long LAPSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Loop loop;
   private final JoinCheck check;
@@ -93,6 +94,12 @@ public final class ImpliedJoins {
             pending().stream().anyMatch(each -> each.token() == begin.token())
                 ? end(begin.token()).thenCompose(_ -> made)
                 : made);
+  }
+
+  /** The collection's writes, for a restore that nobody has allowed to remove documents. */
+  public Documents sparingRelatives(Documents documents, CollectionEntry target) {
+    return new RestoredTakedowns(
+        documents, target, check, orders, tokens::incrementAndGet, loop::nanos);
   }
 
   private void renewUntil(CompletableFuture<?> made, BeginJoin begin) {

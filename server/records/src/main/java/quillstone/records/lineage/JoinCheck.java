@@ -3,8 +3,10 @@ package quillstone.records.lineage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -88,7 +90,7 @@ public record JoinCheck(CollectionService.Means means) {
       CollectionCatalog catalog, List<CollectionEntry> exposed, List<String> takenDown) {
     CompletableFuture<@Nullable Void> steps = completedFuture(null);
     for (CollectionEntry holder : exposed) {
-      if (holder.isListed() && holder.isOpen()) {
+      if (holder.isListed()) {
         for (List<String> ids :
             takenDown.stream().gather(Gatherers.windowFixed(IDS_PER_READ)).toList()) {
           steps = steps.thenCompose(_ -> requireNoNewLoss(ids, holder, catalog));
@@ -96,6 +98,26 @@ public record JoinCheck(CollectionService.Means means) {
       }
     }
     return steps;
+  }
+
+  /** Those of the ids that any of these collections has not taken down. */
+  CompletableFuture<Set<String>> notTakenDownInAll(
+      List<CollectionEntry> members, List<String> ids) {
+    var lacking = new HashSet<String>();
+    CompletableFuture<Void> steps = CompletableFuture.allOf();
+    for (CollectionEntry member : members) {
+      for (List<String> some : ids.stream().gather(Gatherers.windowFixed(IDS_PER_READ)).toList()) {
+        steps =
+            steps
+                .thenCompose(_ -> read(some, member))
+                .thenAccept(
+                    found ->
+                        found.stream()
+                            .filter(held -> !held.version().takenDown())
+                            .forEach(held -> lacking.add(held.key().id())));
+      }
+    }
+    return steps.thenApply(_ -> lacking);
   }
 
   /**

@@ -27,6 +27,7 @@ import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.LineageIdentity;
+import quillstone.model.schema.PendingJoin;
 
 /**
  * Vouches for no document that a pending join would take down, by an acknowledgement, a conflict or
@@ -34,7 +35,8 @@ import quillstone.model.schema.LineageIdentity;
  *
  * <p>A join begins a view. A put that settled before that is found by the {@link JoinCheck}, and
  * any other has a coordinator which knows of the join once the put has settled. So the gate looks
- * only then, and also catches a put that was on its way before the join began.
+ * only then, and also catches a put that was on its way before the join began. The same goes for a
+ * hold on the ids that a restore is about to take down.
  *
  * @param members gives each collection's own reads
  */
@@ -47,6 +49,7 @@ record JoinGate(
     implements ForwardingDocuments {
   private static final String DOOMED =
       "the index is being joined to a lineage that has taken this id down: send it again";
+  private static final String HELD = "a restore is about to take this id down: send it again";
   private static final String UNREAD =
       "the index is being joined to a lineage whose takedowns cannot be read: send it again";
 
@@ -119,17 +122,14 @@ record JoinGate(
 
     CompletableFuture<List<Outcome>> proceed() {
       CollectionCatalog catalog = catalogs.get();
+      withdrawHeld(catalog);
       CollectionEntry next =
           sourcesOfTakedowns(catalog)
               .filter(id -> !asked.contains(id))
               .flatMap(id -> Stream.ofNullable(catalog.ownerOf(id)))
               .findFirst()
               .orElse(null);
-      List<Integer> shown =
-          IntStream.range(0, outcomes.size())
-              .filter(place -> showsDocument(outcomes.get(place)))
-              .boxed()
-              .toList();
+      List<Integer> shown = shown();
       if (next == null || shown.isEmpty()) {
         return completedFuture(outcomes);
       }
@@ -151,11 +151,37 @@ record JoinGate(
               });
     }
 
-    /** After a join that has been settled meanwhile, the collection has them itself. */
+    private List<Integer> shown() {
+      return IntStream.range(0, outcomes.size())
+          .filter(place -> showsDocument(outcomes.get(place)))
+          .boxed()
+          .toList();
+    }
+
+    private void withdrawHeld(CollectionCatalog catalog) {
+      List<PendingJoin> holds =
+          catalog.joins().stream()
+              .filter(join -> join.isHold() && join.ids().contains(collection))
+              .toList();
+      if (!holds.isEmpty()) {
+        var unsafe = new HashMap<Integer, String>();
+        for (int place : shown()) {
+          int digest = RestoredTakedowns.digestOf(ids.apply(place));
+          if (holds.stream().anyMatch(hold -> hold.holds(digest))) {
+            unsafe.put(place, HELD);
+          }
+        }
+        withdraw(unsafe);
+      }
+    }
+
+    /** After a join or a hold that has ended meanwhile, the collection has them itself. */
     private Stream<Integer> sourcesOfTakedowns(CollectionCatalog catalog) {
       return Stream.concat(
           catalog.joins().stream().flatMap(join -> join.facing(collection).stream()),
-          identityIn(first).equals(identityIn(catalog)) ? Stream.empty() : Stream.of(collection));
+          first.releases() == catalog.releases() && identityIn(first).equals(identityIn(catalog))
+              ? Stream.empty()
+              : Stream.of(collection));
     }
 
     /** A join changes it, even if the other lineage's members are gone by now. */

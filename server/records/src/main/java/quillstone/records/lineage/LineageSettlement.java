@@ -1,16 +1,22 @@
 package quillstone.records.lineage;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toMap;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import quillstone.api.document.Receipt;
+import quillstone.control.state.ClusterState;
 import quillstone.control.state.CollectionCommand;
 import quillstone.model.document.Change;
+import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
@@ -21,9 +27,8 @@ import quillstone.model.schema.CollectionEntry.Phase;
 import quillstone.records.listing.Selection;
 
 /**
- * Settles one lineage at one revision: it fences the members, gives each the others' takedowns, and
- * tells the controllers. It repeats a step that fails, until the lineage has changed. Owned by the
- * loop.
+ * Settles one lineage: it fences the members, gives each the others' takedowns, and tells the
+ * controllers. It repeats a step that fails, until the members have changed. Owned by the loop.
  */
 final class LineageSettlement {
   private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -54,7 +59,7 @@ final class LineageSettlement {
       steps.add(
           () ->
               persist(
-                  () -> ViewFence.raise(member.spec(), means.documents().apply(member)),
+                  () -> ViewFence.raise(member.spec(), documentsOf(member)),
                   raised -> raised,
                   _ -> proceed()));
     }
@@ -64,22 +69,49 @@ final class LineageSettlement {
         steps.add(() -> list(source, new Key(source.id(), "")));
       }
     }
-    steps.add(
-        () ->
-            persist(
-                () ->
-                    means
-                        .orders()
-                        .giveRepeatable(
-                            new CollectionCommand.Settle(lineage, revision, anyTakedown)),
-                _ -> true,
-                _ -> {}));
+    steps.add(() -> persist(this::report, _ -> !isWanted(), _ -> {}));
     proceed();
   }
 
+  /**
+   * A new field or alias gives a new revision, and does not spoil what has been done: whoever takes
+   * an id down since the fence knows of every member. Only a later hold needs another fence.
+   */
   boolean isWanted() {
+    return isWantedIn(means.catalog());
+  }
+
+  private boolean isWantedIn(CollectionCatalog catalog) {
+    if (!catalog.unsettled().contains(lineage)) {
+      return false;
+    }
+    Map<Integer, Phase> phases = phasesOf(members);
+    return catalog.revisionOf(lineage) == revision
+        || (phasesOf(catalog.membersOf(lineage)).equals(phases)
+            && catalog.joins().stream()
+                .filter(join -> members.stream().anyMatch(each -> each.revision() <= join.view()))
+                .noneMatch(
+                    join -> join.isHold() && join.ids().stream().anyMatch(phases::containsKey)));
+  }
+
+  private static Map<Integer, Phase> phasesOf(List<CollectionEntry> members) {
+    return members.stream().collect(toMap(CollectionEntry::id, CollectionEntry::phase));
+  }
+
+  private CompletableFuture<ClusterState> report() {
+    // Another thread may have brought a later one since this step began.
     CollectionCatalog catalog = means.catalog();
-    return catalog.unsettled().contains(lineage) && catalog.revisionOf(lineage) == revision;
+    long settled = isWantedIn(catalog) ? catalog.revisionOf(lineage) : revision;
+    return means
+        .orders()
+        .giveRepeatable(new CollectionCommand.Settle(lineage, settled, anyTakedown));
+  }
+
+  /** Those of an earlier entry would refuse every call. */
+  private Documents documentsOf(CollectionEntry member) {
+    return means
+        .documents()
+        .apply(requireNonNullElse(means.catalog().ownerOf(member.id()), member));
   }
 
   private void proceed() {
@@ -118,7 +150,7 @@ final class LineageSettlement {
       steps.addFirst(
           () ->
               persist(
-                  () -> means.documents().apply(heir).write(writes, WRITE_NANOS),
+                  () -> documentsOf(heir).write(writes, WRITE_NANOS),
                   outcomes -> outcomes.stream().allMatch(Outcome.Written.class::isInstance),
                   _ -> proceed()));
     }

@@ -43,7 +43,6 @@ final class TakedownFinisher {
 
   /** Hears of each new state. It is idle for as long as no lineage has several members. */
   void review() {
-    finished.noteLeftOut();
     if (!watching && !sharedShards().isEmpty()) {
       watching = true;
       pause(0);

@@ -83,7 +83,9 @@ final class TakedownSweep {
   }
 
   private void list(Key after, FinishedTakedowns.Review review) {
-    if (!cancelled) {
+    if (cancelled) {
+      review.breakOff();
+    } else {
       loop.when(
           review.isOfAll()
               ? means.listings().page(Selection.TAKEDOWNS, after, after.shard() + 1)

@@ -20,17 +20,14 @@ class FinishedTakedownsTest {
       new CollectionCatalog(
           List.of(member(0), member(1)), List.of(), Map.of(), Map.of(), ShardSet.EMPTY, 2, 0);
 
-  private List<NodeId> leftOut = List.of();
+  private long lastMerge;
   private final FinishedTakedowns finished = new FinishedTakedowns(this::groups);
 
   @Test
   void aCopyThatCameAndWasMergedBetweenTwoWalksCostsOneWalkOfAll() {
     assertThat(finished.review(0, LINEAGE).isOfAll()).isFalse();
 
-    leftOut = List.of(new NodeId("d"));
-    finished.noteLeftOut();
-    leftOut = List.of();
-    finished.noteLeftOut();
+    lastMerge = 7;
 
     FinishedTakedowns.Review next = finished.review(0, LINEAGE);
     assertThat(next.isOfAll()).isTrue();
@@ -38,12 +35,26 @@ class FinishedTakedownsTest {
     assertThat(finished.review(0, LINEAGE).isOfAll()).isFalse();
   }
 
+  @Test
+  void walksThatAreBrokenOffAddUp() {
+    for (String id : List.of("first", "second")) {
+      FinishedTakedowns.Review walk = finished.review(0, LINEAGE);
+      walk.add(id);
+      walk.breakOff();
+    }
+
+    FinishedTakedowns.Review next = finished.review(0, LINEAGE);
+    assertThat(Stream.of("first", "second", "third").filter(next::keeps))
+        .containsExactly("first", "second");
+  }
+
   private List<Group> groups() {
     List<Seat> seats =
         Stream.of("a", "b", "c")
             .map(name -> new Seat(new NodeId(name), 1, Seat.Status.SERVING, null))
             .toList();
-    return List.of(new Group(ShardSet.of(0, 1), 1, seats, null, null, false, leftOut));
+    return List.of(
+        new Group(ShardSet.of(0, 1), 1, seats, null, null, false, List.of(), 0, 0, lastMerge));
   }
 
   private static CollectionEntry member(int shard) {

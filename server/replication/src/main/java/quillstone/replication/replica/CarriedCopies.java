@@ -34,7 +34,8 @@ final class CarriedCopies {
         group.overridden(),
         group.leftOut(),
         group.epoch(),
-        group.versionedEpoch());
+        group.versionedEpoch(),
+        0);
   }
 
   void carry(Scope begun, long presentView) {

@@ -1,0 +1,68 @@
+package quillstone.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.simulation.Script.X;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quillstone.control.state.CollectionCommand;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Requester;
+import quillstone.model.document.Write;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
+import quillstone.model.store.CollectionAdmin;
+import quillstone.records.lineage.CollectionService;
+import quillstone.simulation.cluster.Shape;
+import quillstone.simulation.oracle.Filing;
+
+/** A join has more takedowns to copy than fit between two changes, or into one request. */
+class LongJoinTest {
+  private static final CollectionAdmin.Terms TERMS =
+      new CollectionAdmin.Terms(20 * SECONDS, Requester.INSIDE);
+  private static final List<String> IDS = IntStream.range(0, 6000).mapToObj(i -> "t" + i).toList();
+
+  private final Script script = new Script(Shape.withDefaults(3, 1));
+  private final CollectionService service = script.cluster.node(X).front().collections();
+
+  @BeforeEach
+  void takeDownMany() {
+    for (String name : List.of("old", "new")) {
+      var spec = new CollectionSpec(name, 1, Mapping.DEFAULT);
+      script.world.await(service.create(spec, CollectionAdmin.Purpose.PLAIN, TERMS));
+    }
+    List<Write> takedowns = IDS.stream().map(id -> Filing.takedown(id, 1)).toList();
+    assertThat(script.world.await(service.documentsOf(entry("old")).write(takedowns, 9 * SECONDS)))
+        .hasOnlyElementsOfType(Outcome.Written.class);
+    script.fabric.setLatency(_ -> 10 * MILLIS);
+  }
+
+  @Test
+  void itIsSettledThoughItsIndexKeepsChanging() {
+    var _ = service.join(ids(), TERMS);
+    script.await(() -> !service.catalog().unsettled().isEmpty());
+    int changes = 0;
+    for (; changes < 50 && !service.catalog().unsettled().isEmpty(); changes++) {
+      script.world.await(service.give(new CollectionCommand.Shut(ids(), false), Requester.INSIDE));
+      script.world.runFor(300 * MILLIS);
+    }
+
+    assertThat(changes).as("it outlasted some changes, and ended").isBetween(2, 49);
+    var own = script.cluster.node(X).front().own().apply(entry("new"));
+    assertThat(script.world.await(own.getWithoutSources(IDS, 9 * SECONDS)))
+        .allMatch(read -> ((Outcome.Found) read).change().version().takenDown());
+  }
+
+  private List<Integer> ids() {
+    return List.of(entry("old").id(), entry("new").id());
+  }
+
+  private CollectionEntry entry(String name) {
+    return service.catalog().named(name);
+  }
+}
