@@ -1,11 +1,19 @@
-# The filter `synonym` misses a word that has a longer synonym
+# The filter `synonym` missed a word that has a longer synonym
 
-**Open. Found by** a developer, a model, while testing [stop words before synonyms](a-phrase-misses-its-own-text-if-stop-precedes-synonyms.md).
+**Found by** a developer, a model, while testing [stop words before synonyms](a-phrase-misses-its-own-text-if-stop-precedes-synonyms.md).
 
-**How it shows.** With `scotus, supreme court` in a `synonym` of the search analyzer alone, a query for all the words of "SCOTUS" misses that very text. `synonym_graph` finds it.
+**How it showed.** With `scotus, supreme court` in a `synonym` of the search analyzer alone, a query for all the words of "SCOTUS" missed that very text. `synonym_graph` found it.
 
-**Cause.** Lucene's older filter lays the readings over one another, so the query also wants "court". OpenSearch uses the same filter; this case was not run there.
+**Cause.** Lucene's older filter lays the readings over one another, so the query also wanted "court". OpenSearch uses the same filter; this case was not run there.
 
-**No fix has been tried.** Queries could use the graph filter where the field is indexed without these synonyms. Where it is indexed with them, phrases rely on the older positions.
+**Fix.** For queries the older filter still does the matching, but puts in each longer synonym as one joined term, and `SidePaths` then gives its words positions of their own. No indexed term changes, and a text with no such synonym gives the same terms as before. The overlay stays where the index has it: in a field with one analyzer for both, and for words that the indexing analyzer puts in place of fewer (`scotus => supreme court`).
 
-**Test.** `OwnTextTest.theOlderFilterFindsAWordThatHasALongerSynonym`, a `@KnownBug`.
+Swapping in the graph filter was the first idea. It was dropped unbuilt, since that filter renumbers the terms that an earlier one has stacked, such as `keyword_repeat`, which would have spoilt rules of single words.
+
+**The same kind.** A `stop` behind either filter broke a reading whose first or last word it dropped, as in "the nine". `TermGraph` now mends those.
+
+**Cost.** A second table of the rules' outputs, made at the first query. A `match` for any word of "SCOTUS" no longer finds a text that only has "court".
+
+**Not covered.** If the indexing analyzer lengthens one word to "supreme court" and the search analyzer makes another an equal of that, the second is still laid over. `TermGraph` takes a reading that lost its last word and the next that lost its first for one reading.
+
+**Test.** `OwnTextTest`: `theOlderFilterFindsAWordThatHasALongerSynonym`, `eachOfSomeEqualsFindsAllOfThem`, `aTextIsFoundIfItWasIndexedWithSomeOfTheSynonyms` and `aTextIsFoundWhole`.

@@ -1,5 +1,6 @@
 package quillstone.api;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,11 +10,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import quillstone.testkit.KnownBug;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Under a random analyzer, a document is found by its own text in every query that should. */
 class OwnTextTest {
@@ -136,6 +138,8 @@ class OwnTextTest {
             .limit(8)
             .toList();
     checkText(parts, filters, ofQueries, texts, FOR_TEXT);
+    ofQueries.replaceAll(filter -> filter.replace("synonym_graph", "synonym"));
+    checkText(parts, filters, ofQueries, texts, FOR_TEXT);
   }
 
   @ParameterizedTest
@@ -169,7 +173,7 @@ class OwnTextTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"synonym, true", "synonym_graph, false"})
+  @CsvSource({"synonym, true", "synonym, false", "synonym_graph, false"})
   void aSynonymAfterAStopWordKeepsItsText(String type, boolean alsoIndexed) throws IOException {
     List<String> plain = List.of("'lowercase'", "'stop'");
     List<String> all = List.of("'lowercase'", "'stop'", "{'type':'" + type + "'," + SYNONYMS + "}");
@@ -187,13 +191,64 @@ class OwnTextTest {
   }
 
   @Test
-  @KnownBug("the-older-synonym-filter-misses-a-word-with-a-longer-synonym")
   void theOlderFilterFindsAWordThatHasALongerSynonym() throws IOException {
     checkText(
         "'tokenizer':'standard'",
         List.of("'lowercase'"),
         List.of("'lowercase'", "{'type':'synonym'," + SYNONYMS + "}"),
         List.of("SCOTUS"),
+        FOR_TEXT);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          synonym       | 'lowercase'                |
+          synonym       | 'lowercase'                | ,'porter_stem'
+          synonym       | 'lowercase'                | ,'stop'
+          synonym_graph | 'lowercase'                | ,'stop'
+          synonym       | 'lowercase','keyword_repeat','porter_stem','remove_duplicates' |
+          synonym       | 'lowercase',{'type':'synonym','synonyms':['new, fresh']} |
+          synonym       | 'lowercase',{'type':'synonym','synonyms':['new, all fresh']} |
+          synonym       | 'lowercase',{'type':'synonym','synonyms':['new => all fresh']} |
+          """)
+  void eachOfSomeEqualsFindsAllOfThem(String type, String before, @Nullable String after)
+      throws IOException {
+    List<String> equals =
+        List.of("scotus", "top court", "the nine", "court of last resort", "bench it", "us sc");
+    String synonyms = "{'type':'%s','synonyms':['%s']}".formatted(type, String.join(", ", equals));
+    String analysis =
+        ("'analyzer':{'default':{'tokenizer':'standard','filter':[%1$s%3$s]},"
+                + "'default_search':{'tokenizer':'standard','filter':[%1$s,%2$s%3$s]}}")
+            .formatted(before, synonyms, requireNonNullElse(after, ""));
+    for (String around : List.of("@", "old @ ruled", "@ ruled new law")) {
+      String[] texts =
+          Stream.concat(equals.stream(), Stream.of("top resort"))
+              .map(each -> around.replace("@", each))
+              .toArray(String[]::new);
+      try (var index = new MappedIndex(analysis, "'type':'text'", texts)) {
+        for (String text : List.of(texts).subList(0, equals.size())) {
+          for (String form : List.of(FOR_TEXT.getFirst(), "{'match_phrase':{'f':'@'}}")) {
+            String query = form.replace("@", text);
+            assertThat(index.hits(query)).as(query).containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5);
+          }
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"scotus => supreme court", "scotus, supreme court"})
+  void aTextIsFoundIfItWasIndexedWithSomeOfTheSynonyms(String indexed) throws IOException {
+    String filter = "'lowercase',{'type':'synonym','synonyms':['%s']}";
+    checkText(
+        "'tokenizer':'standard'",
+        List.of(filter.formatted(indexed)),
+        List.of(filter.formatted(indexed + "','doj, justice department")),
+        List.of("SCOTUS ruled today", "DOJ", "when DOJ asked SCOTUS again", "supreme court ruled"),
         FOR_TEXT);
   }
 

@@ -1,7 +1,10 @@
 package quillstone.api.query;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.search.IndexSearcher;
 import quillstone.model.schema.Analyzers.Token;
 import quillstone.model.search.Query;
@@ -34,11 +37,54 @@ final class TermGraph {
   /** The same, with the gaps of stop words that synonyms have closed. */
   private final List<Integer> written = new ArrayList<>();
 
+  /** By its first token, where the readings of a choice go on whose first word was dropped. */
+  private final Map<Integer, List<Integer>> lateStarts = new HashMap<>();
+
+  /** By a token whose reading has lost its last word, the first token after its choice. */
+  private final Map<Integer, Integer> earlyEnds = new HashMap<>();
+
   private int termsLeft;
 
   private TermGraph(List<Token> tokens, int maxTerms) {
     this.tokens = tokens;
     termsLeft = maxTerms;
+    int first = 0;
+    for (List<Token> part : parts(tokens)) {
+      if (isLong(part) && part.stream().anyMatch(Token::isSynonym)) {
+        noteBrokenReadings(first, first + part.size());
+      }
+      first += part.size();
+    }
+  }
+
+  /** A filter of stop words that follows the synonyms may drop any word of their readings. */
+  private void noteBrokenReadings(int first, int end) {
+    var reached = new HashSet<Integer>();
+    tokens.subList(first, end).forEach(token -> reached.add(token.end()));
+    var resumed = new HashSet<Integer>();
+    for (int i = first; i < end; i++) {
+      int next = nextAfter(i);
+      int position = next < tokens.size() ? tokens.get(next).position() : Integer.MAX_VALUE;
+      if (position > tokens.get(i).end() && reached.contains(position)) {
+        earlyEnds.put(i, end);
+      } else {
+        resumed.add(position);
+      }
+    }
+    for (int i = first + 1; i < end; i++) {
+      int position = tokens.get(i).position();
+      if (position > tokens.get(i - 1).position() && !resumed.contains(position)) {
+        lateStarts.computeIfAbsent(first, _ -> new ArrayList<>()).add(i);
+      }
+    }
+  }
+
+  private int nextAfter(int index) {
+    int next = index + 1;
+    while (next < tokens.size() && tokens.get(next).position() < tokens.get(index).end()) {
+      next++;
+    }
+    return next;
   }
 
   /** Cuts the tokens wherever all readings meet. */
@@ -75,6 +121,9 @@ final class TermGraph {
 
   /** Goes on with each token that starts where this one does, as the term at this position. */
   private void walk(int first, int position) {
+    for (int late : lateStarts.getOrDefault(first, List.of())) {
+      walk(late, terms.isEmpty() ? 0 : position + 1);
+    }
     int start = tokens.get(first).position();
     written.add(
         written.isEmpty()
@@ -85,13 +134,11 @@ final class TermGraph {
       Token token = tokens.get(i);
       terms.add(token.term());
       positions.add(position);
-      int next = i + 1;
-      while (next < tokens.size() && tokens.get(next).position() < token.end()) {
-        next++;
-      }
+      int next = earlyEnds.getOrDefault(i, nextAfter(i));
       if (next < tokens.size()) {
         // Where no token starts, a stop word was.
-        walk(next, position + 1 + tokens.get(next).position() - token.end());
+        int gap = earlyEnds.containsKey(i) ? 1 : tokens.get(next).position() - token.end();
+        walk(next, position + 1 + gap);
       } else {
         addReading(positions);
         // The index has the gaps closed only if its own analyzer has the synonyms too.

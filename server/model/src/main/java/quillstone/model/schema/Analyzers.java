@@ -81,13 +81,23 @@ public final class Analyzers {
   /** The same for the words of its queries. */
   public static Analyzer ofQueries(Mapping.Field field) {
     AnalyzerSpec own = field.searchAnalyzer();
-    return withEveryReading(own == null ? of(field) : own.analyzer());
+    return own == null ? withEveryReading(of(field)) : searching(field, own);
   }
 
   /** The same for their phrases. */
   public static Analyzer ofPhrases(Mapping.Field field) {
     AnalyzerSpec own = field.quoteAnalyzer();
-    return own == null ? ofQueries(field) : withEveryReading(own.analyzer());
+    return own == null ? ofQueries(field) : searching(field, own);
+  }
+
+  private static Analyzer searching(Mapping.Field field, AnalyzerSpec own) {
+    Analyzer analyzer = own.analyzer();
+    return analyzer instanceof ChainAnalyzer chain
+            && chain.laysSynonymsOver()
+            && !(field.analyzer() instanceof AnalyzerSpec(_, String indexed)
+                && indexed.equals(own.definition()))
+        ? chain.ofQueriesOn(of(field))
+        : withEveryReading(analyzer);
   }
 
   /** The analyzer as queries use it, where a term may begin several readings. */

@@ -5,9 +5,11 @@ import java.io.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharFilter;
 import org.apache.lucene.analysis.TokenFilter;
@@ -34,13 +36,19 @@ public final class ChainAnalyzer extends Analyzer {
   /** Filters' buffers never shrink, so a thread does not keep those that a longer value grew. */
   private static final int MAX_CHARS_FOR_REUSE = 16 << 10;
 
+  private static final Object PLAIN_INDEX = new Object();
+
   private final List<Part<Reader>> charFilters;
   private final Function<WorkBudget, Tokenizer> tokenizer;
   private final List<Part<TokenStream>> filters;
   private final boolean keepsReadings;
   private final @Nullable Analyzer beforeSynonyms;
   private final Map<Kind, Analyzer> ofOneTerm = new ConcurrentHashMap<>();
+  private final List<OlderSynonyms> older;
   private volatile @Nullable Analyzer ofQueries;
+
+  /** By the analyzer of the index, or by {@link #PLAIN_INDEX} for any that lengthens nothing. */
+  private final Map<Object, Analyzer> ofOtherIndices = new WeakHashMap<>();
 
   ChainAnalyzer(
       List<Part<Reader>> charFilters,
@@ -60,6 +68,7 @@ public final class ChainAnalyzer extends Analyzer {
     this.charFilters = List.copyOf(charFilters);
     this.tokenizer = tokenizer;
     this.filters = List.copyOf(filters);
+    older = filters.stream().flatMap(filter -> Stream.ofNullable(filter.older())).toList();
   }
 
   static ChainAnalyzer of(PartSettings definition, PartSettings tokenizerSettings) {
@@ -99,6 +108,34 @@ public final class ChainAnalyzer extends Analyzer {
   public Analyzer ofQueries() {
     Analyzer known = ofQueries;
     return known == null ? firstOfQueries() : known;
+  }
+
+  /** Whether it lays a synonym of several words over the words that follow. */
+  public boolean laysSynonymsOver() {
+    return !older.isEmpty();
+  }
+
+  /** As {@link #ofQueries}, for terms that another analyzer has indexed. */
+  public synchronized Analyzer ofQueriesOn(Analyzer index) {
+    List<OlderSynonyms> indexed =
+        index instanceof ChainAnalyzer chain
+            ? chain.older.stream().filter(rules -> !rules.lengthening().isEmpty()).toList()
+            : List.of();
+    return ofOtherIndices.computeIfAbsent(
+        indexed.isEmpty() ? PLAIN_INDEX : index,
+        _ ->
+            new ChainAnalyzer(
+                charFilters,
+                tokenizer,
+                filters.stream()
+                    .map(
+                        it ->
+                            it.older() instanceof OlderSynonyms rules
+                                ? rules.forIndexOf(indexed)
+                                : it)
+                    .toList(),
+                true,
+                beforeSynonyms));
   }
 
   /** Queries group their fields by the identity of this. */

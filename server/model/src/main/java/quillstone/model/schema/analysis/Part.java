@@ -9,8 +9,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param wrap puts a new instance behind its input
  * @param plain what stands in for it where it may not add terms
+ * @param older its rules, if it lays synonyms of several words over other words
  */
-record Part<T>(Kind kind, BiFunction<T, WorkBudget, T> wrap, @Nullable Part<T> plain) {
+record Part<T>(
+    Kind kind,
+    BiFunction<T, WorkBudget, T> wrap,
+    @Nullable Part<T> plain,
+    @Nullable OlderSynonyms older) {
   enum Kind {
     /** One of the two that are named {@code folded}. Every query goes through it. */
     FOLDED,
@@ -31,7 +36,7 @@ record Part<T>(Kind kind, BiFunction<T, WorkBudget, T> wrap, @Nullable Part<T> p
   }
 
   Part(Kind kind, BiFunction<T, WorkBudget, T> wrap) {
-    this(kind, wrap, null);
+    this(kind, wrap, null, null);
   }
 
   static <T> Part<T> of(Kind kind, UnaryOperator<T> wrap) {
@@ -39,11 +44,15 @@ record Part<T>(Kind kind, BiFunction<T, WorkBudget, T> wrap, @Nullable Part<T> p
   }
 
   Part<T> as(Kind other) {
-    return new Part<>(other, wrap, plain);
+    return new Part<>(other, wrap, plain, older);
   }
 
   Part<T> withPlain(Part<T> other) {
-    return new Part<>(kind, wrap, other);
+    return new Part<>(kind, wrap, other, older);
+  }
+
+  Part<T> laying(OlderSynonyms rules) {
+    return new Part<>(kind, wrap, plain, rules);
   }
 
   Part<T> plainest() {

@@ -29,9 +29,12 @@ final class Synonyms extends SolrSynonymParser {
   private final PartSettings settings;
   private final boolean lenient;
   private final Set<CharsRef> inputs = new HashSet<>();
+  private final Set<String> lengthening = new HashSet<>();
   private long maxPairs = FREE_PAIRS;
   private int pairs;
   private boolean stacks;
+  private boolean putsInPhrases;
+  private boolean hasJoiner;
 
   private Synonyms(PartSettings settings, Analyzer before) {
     super(/* dedup= */ true, settings.flag("expand", true), before);
@@ -45,14 +48,18 @@ final class Synonyms extends SolrSynonymParser {
     var _ = settings.has("updateable");
     var parser = new Synonyms(settings, before);
     SynonymMap map = parser.read();
-    return Part.of(
-        parser.stacks || !graph ? Part.Kind.STACKING : Part.Kind.REWORDING,
-        in ->
-            map.fst == null
-                ? in
-                : graph
-                    ? new SynonymGraphFilter(in, map, false)
-                    : new SynonymFilter(in, map, false));
+    Part<TokenStream> part =
+        Part.of(
+            parser.stacks || !graph ? Part.Kind.STACKING : Part.Kind.REWORDING,
+            in ->
+                map.fst == null
+                    ? in
+                    : graph
+                        ? new SynonymGraphFilter(in, map, false)
+                        : new SynonymFilter(in, map, false));
+    return graph || !parser.putsInPhrases || parser.hasJoiner
+        ? part
+        : part.laying(new OlderSynonyms(map, parser.lengthening));
   }
 
   private SynonymMap read() {
@@ -100,6 +107,16 @@ final class Synonyms extends SolrSynonymParser {
       return;
     }
     stacks |= keepsInput || !inputs.add(CharsRef.deepCopyOf(input));
+    long separators = count(output, SynonymMap.WORD_SEPARATOR);
+    putsInPhrases |= separators > 0;
+    hasJoiner |= count(output, SidePaths.JOINER) > 0;
+    if (!keepsInput && separators > count(input, SynonymMap.WORD_SEPARATOR)) {
+      lengthening.add(output.toString());
+    }
     super.add(input, output, keepsInput);
+  }
+
+  private static long count(CharsRef text, char sign) {
+    return text.chars().filter(each -> each == sign).count();
   }
 }
