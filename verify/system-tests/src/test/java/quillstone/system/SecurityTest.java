@@ -200,7 +200,8 @@ class SecurityTest {
           """
           {'settings': {'number_of_shards': 3}, 'aliases': {
             'view-a': {'filter': {'match': {'state': 'open'}}},
-            'view-b': {'filter': {'bool': {'must_not': {'fuzzy': {'state': 'seeled'}}}}}}}""");
+            'view-b': {'filter': {'bool': {'must_not': {'fuzzy': {'state': 'seeled'}}}}},
+            'view-c': {'filter': {'bool': {'must_not': {'fuzzy': {'state': {'value': 'sealed', 'max_expansions': 1}}}}}}}}""");
       put(admin, "/deals/_doc/1", "{'state': 'open', 'n': 1, 'body': 'acme buys zorba'}");
       put(admin, "/deals/_doc/2", "{'state': 'open', 'n': 1, 'body': 'acme buys a farm'}");
       put(admin, "/deals/_doc/3", "{'state': 'open', 'n': 2, 'body': 'zorbs sells'}");
@@ -208,8 +209,8 @@ class SecurityTest {
           .atMost(PATIENCE)
           .until(() -> visitor.send(Request.read("/view-a/_doc/1")).join().ok());
       List<JsonNode> beforeSecrets = pagesOfDeals(admin, "deals");
-      put(admin, "/deals/_doc/0", "{'state': 'sealed'}");
       List<JsonNode> throughFuzzy = pagesOfDeals(visitor, "view-b");
+      List<JsonNode> throughCutFuzzy = pagesOfDeals(visitor, "view-c");
 
       for (int id = 4; id < 9; id++) {
         put(admin, "/deals/_doc/" + id, "{'state': 'sealed', 'body': 'zorba buys zorba and more'}");
@@ -217,6 +218,7 @@ class SecurityTest {
 
       assertThat(pagesOfDeals(visitor, "view-a")).isEqualTo(beforeSecrets);
       assertThat(pagesOfDeals(visitor, "view-b")).isEqualTo(throughFuzzy);
+      assertThat(pagesOfDeals(visitor, "view-c")).isEqualTo(throughCutFuzzy);
       assertThat(pagesOfDeals(admin, "view-a")).isNotEqualTo(beforeSecrets);
       assertThat(admin.send(Request.write("DELETE", "/deals", new byte[0])).join().ok()).isTrue();
     }
@@ -231,6 +233,7 @@ class SecurityTest {
             "{'match_phrase': {'body': 'acme buys'}}",
             "{'match': {'body': {'query': 'zorbo', 'fuzziness': 1}}}",
             "{'query_string': {'query': 'body:zorbo~1 OR body:zorbs OR state:sealed'}}",
+            "{'bool': {'should': [{'fuzzy': {'state': 'seeled'}}, {'match': {'body': 'acme'}}]}}",
             "{'match_phrase_prefix': {'body': 'buys zo'}}",
             "{'multi_match': {'query': 'zorba open', 'fields': ['body', 'state'], 'type': 'cross_fields'}}",
             "{'span_near': {'clauses': [{'span_term': {'body': 'acme'}}, {'span_term': {'body': 'buys'}}]}}",

@@ -25,15 +25,6 @@ public record Index(
     Searches searches,
     Supplier<PutValidator> puts,
     boolean secret) {
-  public Index(
-      CollectionEntry entry,
-      String filter,
-      Documents documents,
-      Searches searches,
-      Supplier<PutValidator> puts) {
-    this(entry, filter, documents, searches, puts, false);
-  }
-
   public String name() {
     return entry.name();
   }
@@ -55,7 +46,8 @@ public record Index(
                 made ->
                     made == null
                         ? new PutValidator(entry.spec().mapping(), entry.aliases())
-                        : made));
+                        : made),
+        /* secret= */ false);
   }
 
   public Index searchedBy(Searches other) {
@@ -67,7 +59,7 @@ public record Index(
   }
 
   Index limitedTo(String other) {
-    return new Index(entry, other, documents, searches, puts);
+    return new Index(entry, other, documents, searches, puts, secret);
   }
 
   /** What any of some filters shows, and none of some others. */

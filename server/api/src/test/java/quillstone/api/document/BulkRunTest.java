@@ -27,7 +27,7 @@ class BulkRunTest {
     CollectionEntry entry =
         CollectionEntry.opening(new CollectionSpec("archive", 1, Mapping.DEFAULT), 0, 0)
             .with(Map.of("live", new Alias("", null, 0, false)));
-    var index = new Index(entry, "", null, null, null);
+    var index = new Index(entry, "", null, null, null, false);
     var items =
         new ArrayList<Item>(
             List.of(

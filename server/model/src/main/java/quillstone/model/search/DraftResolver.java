@@ -31,6 +31,9 @@ public final class DraftResolver {
   /** The drafts to resolve, or none for all. */
   private List<QueryDraft> only = List.of();
 
+  /** Whether a draft at this place in the query is left, though the filter has its like. */
+  private boolean defers;
+
   /**
    * Prepares to resolve.
    *
@@ -150,10 +153,14 @@ public final class DraftResolver {
     return cuts.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  /** It leaves the drafts that need a further expansion, and another resolver. */
+  /**
+   * It leaves the drafts that need a further expansion, and another resolver. Beside a secret
+   * filter's own, those are all that are scored.
+   */
   public Search resolve(Search search) {
     Query filter = filterIn(draftsOf(search.query()));
     only = filter == null ? List.of() : draftsOf(filter);
+    defers = !only.isEmpty() && keepsSecrets(search);
     return SideQueries.changed(search.matching(resolve(search.query())), this::resolve);
   }
 
@@ -162,26 +169,36 @@ public final class DraftResolver {
       case Query.Draft(QueryDraft.Shown(Query filter, boolean secret)) ->
           only.isEmpty()
               ? new Query.MatchAll()
-              : new Query.Draft(new QueryDraft.Shown(resolve(filter), secret));
-      case Query.Draft(QueryDraft draft) when !only.isEmpty() && !only.contains(draft) -> query;
+              : new Query.Draft(new QueryDraft.Shown(unscored(filter), secret));
+      case Query.Draft(QueryDraft draft)
+          when defers || (!only.isEmpty() && !only.contains(draft)) ->
+          query;
       case Query.Bool bool when only.isEmpty() && onlySaysWhatIsShown(bool) ->
           resolve(bool.must().getFirst());
       case Query.Bool bool ->
           new Query.Bool(
               resolve(bool.must()),
               bool.minimumShouldMatch() > 1 ? resolve(bool.should()) : flattened(bool.should()),
-              resolve(bool.filter()),
-              resolve(bool.mustNot()),
+              bool.filter().stream().map(this::unscored).toList(),
+              bool.mustNot().stream().map(this::unscored).toList(),
               bool.minimumShouldMatch());
       case Query.DisMax best -> new Query.DisMax(resolve(best.clauses()), best.tieBreaker());
       case Query.Boost boost -> new Query.Boost(resolve(boost.query()), boost.boost());
-      case Query.ConstantScore constant -> new Query.ConstantScore(resolve(constant.query()));
+      case Query.ConstantScore constant -> new Query.ConstantScore(unscored(constant.query()));
       case Query.Draft(QueryDraft.Variants(WordPattern pattern)) -> anyVariant(pattern);
       case Query.Draft(QueryDraft.OpenPhrase open) -> anyEnding(open);
       case Query.Draft(QueryDraft.AcrossFields across) -> bestField(across);
       case Query.Draft(QueryDraft.OpenProximity(Query.Proximity open)) -> weighed(open);
       default -> query;
     };
+  }
+
+  private Query unscored(Query clause) {
+    boolean outside = defers;
+    defers = false;
+    Query resolved = resolve(clause);
+    defers = outside;
+    return resolved;
   }
 
   private static boolean onlySaysWhatIsShown(Query.Bool bool) {

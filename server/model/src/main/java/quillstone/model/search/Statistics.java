@@ -45,13 +45,6 @@ public record Statistics(Map<String, Field> fields, Map<Query.Term, Long> docume
     return new Statistics(allFields, allTerms);
   }
 
-  /** Only says which terms there are: each has one holder. */
-  public Statistics uncounted() {
-    var terms = new LinkedHashMap<>(documentFrequencies);
-    terms.replaceAll((_, _) -> 1L);
-    return new Statistics(Map.of(), terms);
-  }
-
   /** Lucene's inverse document frequency. Old statistics may lack a term that now has matches. */
   public float idf(Query.Term term) {
     return idf(term.field(), documentFrequencies.getOrDefault(term, 0L));

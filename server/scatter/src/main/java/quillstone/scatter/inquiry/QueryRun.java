@@ -213,8 +213,10 @@ final class QueryRun {
           }
           Task recount = DraftResolver.recountOf(search, expansion, found);
           if (expansion.among() == null && DraftResolver.keepsSecrets(search)) {
-            // These are the terms of the filter itself, whose counts a cursor would show.
-            resolve(found.uncounted(), expanded);
+            // These are the filter's own terms, of hidden documents too. No cursor may show them.
+            search = new DraftResolver(statistics, found).resolve(search);
+            shards = searchable(expanded);
+            resolveDrafts(expanded);
           } else if (recount == null) {
             resolve(found, expanded);
           } else {
