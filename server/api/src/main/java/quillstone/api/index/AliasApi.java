@@ -1,12 +1,13 @@
 package quillstone.api.index;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toCollection;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -170,20 +171,30 @@ public record AliasApi(Indices indices, Switch aliases) {
     if (actions.isEmpty()) {
       throw missing(List.of());
     }
-    // They change nothing, but show the controllers a swap that another has overtaken.
+    actions.addAll(0, impliedRemovals(actions, vain));
+    return actions;
+  }
+
+  /**
+   * They change nothing, but show the controllers a swap that another has overtaken. An index that
+   * is deleted loses every alias, so that counts as a removal of each that the request adds.
+   */
+  private static List<Alias.Remove> impliedRemovals(
+      List<Alias.Action> actions, List<Alias.Remove> vain) {
     Set<String> added =
         actions.stream()
             .filter(Alias.Add.class::isInstance)
             .map(add -> ((Alias.Add) add).alias())
-            .collect(toSet());
-    actions.addAll(
-        0,
-        vain.stream()
-            .filter(remove -> added.contains(remove.alias()))
-            .distinct()
-            .limit(Alias.MAX_ALIASES)
-            .toList());
-    return actions;
+            .collect(toCollection(TreeSet::new));
+    Stream<Alias.Remove> byDeletion =
+        actions.stream()
+            .filter(Alias.RemoveIndex.class::isInstance)
+            .flatMap(
+                gone -> added.stream().map(alias -> new Alias.Remove(gone.collection(), alias)));
+    return Stream.concat(vain.stream().filter(remove -> added.contains(remove.alias())), byDeletion)
+        .distinct()
+        .limit(Alias.MAX_ALIASES)
+        .toList();
   }
 
   /** The aliases that a single index is to lose, and does not have. */

@@ -106,17 +106,13 @@ final class OperatorRace {
 
   private List<String> followTheRecipe() {
     List<String> named = named();
-    if (named.size() == 1) {
-      String to = create();
-      for (SwapStep step :
-          List.of(copy(named.getFirst(), to), Aliases.swap(named.getFirst(), to))) {
-        var _ = namespace.ok(step.call(), step.body());
-      }
+    String to = create();
+    for (SwapStep step : List.of(copy(named.getFirst(), to), Aliases.swap(named.getFirst(), to))) {
+      var _ = namespace.ok(step.call(), step.body());
     }
     return named;
   }
 
-  /** A name that is on several indices takes no writes, and the last that took them has all. */
   private void requireEveryWrite() {
     List<String> named = patiently(this::named);
     var served = patiently(namespace::documents);
@@ -125,7 +121,8 @@ final class OperatorRace {
       requireEveryWrite();
       return;
     }
-    assertThat(named).anySatisfy(holder -> clients.forEach(client -> client.check(served, holder)));
+    assertThat(named).as("the indices that the name ends on").hasSize(1);
+    clients.forEach(client -> client.check(served, named.getFirst()));
   }
 
   private List<String> named() {

@@ -23,7 +23,6 @@ import quillstone.system.sequences.SwapStep.Aliases;
 import quillstone.system.sequences.SwapStep.Change;
 import quillstone.system.sequences.SwapStep.Create;
 import quillstone.system.sequences.SwapStep.Reindex;
-import quillstone.testkit.KnownBug;
 
 /** Runs {@link OperatorRace}. A seed draws the requests, and threads decide their order. */
 class RacingOperatorsTest {
@@ -55,7 +54,6 @@ class RacingOperatorsTest {
   }
 
   @Test
-  @KnownBug("racing-operators-leave-an-alias-stuck-on-two-indices")
   void soDoesOneThatDeletesTheIndex() {
     requireWritableAfter(
         new Aliases(List.of(Change.REMOVE_INDEX.of("a"), Change.ADD.of("c")), false));
