@@ -65,8 +65,9 @@ final class CopyRules {
               .findFirst()
               .orElse(null);
       if (outdated != null && !begin.forced()) {
-        return "[%s] may lack writes that were made to [%s] in an earlier index, and [%s] has that name now: to serve its documents all the same, add ?catch_up=false"
-            .formatted(entry(source).name(), outdated, target.name());
+        return NameGate.waivable(
+            "[%s] may lack writes that were made to [%s] in an earlier index, and [%s] has that name now: reindex from that earlier index, or from a backup of it"
+                .formatted(entry(source).name(), outdated, target.name()));
       }
       if (homes.isInService(target.id())
           && mayLagBehind(source, target.id())

@@ -94,9 +94,10 @@ public final class NameGate {
     change.names().forEach(this::follow);
   }
 
-  /** Ends a refusal that the operator may overrule. */
+  /** Ends a refusal that has named the safe way on, and that the operator may overrule. */
   public static String waivable(String why) {
-    return why + ", or add ?catch_up=false to leave the name with the index as it is";
+    return why
+        + ". Adding ?catch_up=false skips this check, and loses every write that the index lacks";
   }
 
   public List<Pass> passes() {
