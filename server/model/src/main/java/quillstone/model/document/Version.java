@@ -80,6 +80,11 @@ public record Version(
     return WriteIds.isCopyFrom(collection, writeId());
   }
 
+  /** Whether it is a copy that no client has chosen by a noop. False is no proof of a noop. */
+  public boolean isMereCopy() {
+    return isCopied() && stamp.unique() == WriteIds.inBallots(writeId());
+  }
+
   /** Whether it has an external version that its write is not known to have inherited. */
   public boolean isNumbered() {
     return external != 0 && !WriteIds.isUnnumbered(writeId());
@@ -173,14 +178,20 @@ public record Version(
     return Math.max(1, plainStamp().view());
   }
 
-  /** The same write, under the view and the clock of a ballot. */
+  /**
+   * The same write, under the view and the clock of a ballot. A copy becomes a {@linkplain
+   * #isMereCopy mere} one under its own ballot, and stays so under a reader's. A noop begins anew
+   * from the write id.
+   */
   public Version underBallot(Stamp ballot) {
     Stamp plain = plainStamp();
+    long own = WriteIds.inBallots(writeId());
+    long unique = ballot.unique() == own || isMereCopy() ? own : writeId();
     return new Version(
         takenDown,
         epoch,
         external,
-        Stamp.of(ballot.view(), ballot.clock(), writeId()),
+        Stamp.of(ballot.view(), ballot.clock(), unique),
         new Stamp(plain.view(), plain.clock(), writeId()),
         fields);
   }

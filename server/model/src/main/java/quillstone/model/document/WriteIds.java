@@ -27,6 +27,11 @@ public final class WriteIds {
     return markOf(source) << RANDOM_BITS | random >>> (Long.SIZE - RANDOM_BITS);
   }
 
+  /** The unique number of the write's own ballots. A copy's differs from its write id. */
+  public static long inBallots(long writeId) {
+    return isCopy(writeId) ? writeId ^ 1 : writeId;
+  }
+
   public static boolean isClients(long writeId) {
     return writeId >>> (CLIENT_RANDOM_BITS + REVISION_BITS + 1) == CLIENT_PREFIX;
   }

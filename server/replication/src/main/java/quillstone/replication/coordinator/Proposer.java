@@ -105,7 +105,7 @@ final class Proposer {
       var renewal = new Renewal(version, base.version());
       claim = new Claim(place, version.external(), version.stamp(), renewal, /* urgent= */ false);
     } else if (needsClaim) {
-      var ballot = new Stamp(view, clock + pauseNanos / TICK_NANOS, writeId);
+      var ballot = new Stamp(view, clock + pauseNanos / TICK_NANOS, WriteIds.inBallots(writeId));
       claim = new Claim(place, external, ballot, null, /* urgent= */ plain != null);
     }
     renewsNext = true;
@@ -118,7 +118,7 @@ final class Proposer {
     if (claim != null && claim.ballot().compareRounds(ballot) == 0) {
       claim = null;
     }
-    if (plain == null && ballot.unique() == writeId) {
+    if (plain == null && change.version().writeId() == writeId) {
       sent = change;
     }
   }
