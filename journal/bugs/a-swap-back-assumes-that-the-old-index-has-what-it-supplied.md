@@ -8,6 +8,8 @@
 
 **Cost.** It reads both indices, and so does the first trade. After an override, a swap back from a trimmed copy is refused.
 
-**Open** for a trimmed copy when there was no override. All its documents differ, so a put that got 500, was copied, and was then lost with its one disk is not noticed. Refusing every difference would bar every swap back from such a copy. Checking that the trimmed document is a part of the whole one has not been tried.
+**A trimmed copy** differs in every document, so those were still passed over. That could undo a noop in the copy: a put that had got 500 before the swap spread in the old index afterwards. Now the trimmed document must be a part of the whole one (`TrimmedSources`), or the swap back is refused. If it may be a noop, the whole one is stored again, above any failed write that is still unseen.
 
-**Tests.** `StoredAgainTest.aSwapBackReturnsWhatTheOldIndexSuppliedAndHasLost`, and the `@KnownBug` after it.
+Refusing every possible noop was rejected, since the catch-up's own reads look the same while a replica is away. The filter is not on record, so a field that only the old index has counts as left out. By the code that hides no lost put: a partial reindex reads by a majority, so only an override can lose what it has copied.
+
+**Tests.** `StoredAgainTest.aSwapBackReturnsWhatTheOldIndexSuppliedAndHasLost` and the three after it, `TrimmedSourcesTest`, and `SwapsTest.aSwapBackFromATrimmedCopyKeepsANoopAndTheWholeDocument`.

@@ -15,10 +15,10 @@
 
 **Rejected.** A new write id for a noop, which would give others' `if_seq_no` a 409.
 
-**Cost.** A read, or a write under way at a swap, can store a version again too, and so cause a needless refusal. A trimmed copy is refused if its source was written between two of its reindexes.
+**Cost.** A read can store a version again too, and so cause a needless refusal. A trimmed copy is refused if its source was written between two of its reindexes.
 
-**Limits.** A noop in a copy that awaits its swap, or in the staging index of a trade, yields to any write of the source, as the manual says. In a trimmed copy a noop is not carried back, since it would strip the document.
+**Limits.** A noop in a copy that awaits its swap, or in the staging index of a trade, yields to any write of the source, as the manual says.
 
 **Test.** `StoredAgainTest`.
 
-**Open, caused by this fix.** Needless refusals of [a second alias under load](the-write-alias-cannot-follow-the-read-alias-under-live-writes.md) and of [a trimmed copy](a-trimmed-copy-that-was-reindexed-again-cannot-be-swapped-in.md). The fix stays, since the losses were worse.
+**Caused by this fix.** Needless refusals of [a second alias under load](the-write-alias-cannot-follow-the-read-alias-under-live-writes.md), which is cured, and of [a trimmed copy](a-trimmed-copy-that-was-reindexed-again-cannot-be-swapped-in.md), which is open. The fix stays, since the losses were worse.

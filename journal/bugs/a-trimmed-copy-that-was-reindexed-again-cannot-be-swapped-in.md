@@ -6,7 +6,7 @@
 
 **Cause.** `Comparison` used to take a version from the last reindex's view for that reindex's work. [A noop looks the same](a-swap-undoes-a-noop.md), so the exemption was removed.
 
-**Rejected, by reading.** Bringing it back for puts alone: a noop would hide a redaction that the second reindex did not select. Accepting a copy that is a part of the original: a put that only adds a field would be lost.
+**Rejected, by reading.** Bringing it back for puts alone: a noop would hide a redaction that the second reindex did not select. Accepting a copy that is a part of the original: a put that only adds a field would be lost. Exempting a version that is marked as no noop (`Version.isMereCopy`): a read that stores it again keeps the mark and raises the view, so the first reindex's work could pass for the second's.
 
 **Not tried.** Recording the filter on the edge, and comparing the trimmed original. That changes the catalog's format.
 

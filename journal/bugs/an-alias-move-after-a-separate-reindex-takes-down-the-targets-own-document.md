@@ -10,6 +10,6 @@
 
 **Cost.** If a copied document has been edited since, the move needs `_lineage` first.
 
-**It came back** when swaps began to compare everything in a target that had documents: the catch-up carried the takedown before the check. The test caught that, and `Comparison` now leaves such a takedown to the join. A catch-up that compares everything for another reason has not been tried against this.
+**It came back** when swaps began to compare everything in a target that had documents: [the catch-up carried the takedown](a-catch-up-deletes-a-separate-copys-own-document.md) before the check.
 
 **Test.** `ImpliedJoinsTest`.

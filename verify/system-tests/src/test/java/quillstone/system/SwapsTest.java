@@ -9,6 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -22,6 +25,7 @@ import quillstone.system.harness.RunningCluster;
 /** What copies and swaps owe to single writes, on a real cluster. */
 class SwapsTest {
   private static final List<String> OTHERS = List.of("n2", "n3");
+  private static final int WRITERS = 16;
   private static final String REDACTED = JsonCalls.json("{'text':'redacted'}");
 
   @TempDir static Path folder;
@@ -125,9 +129,7 @@ class SwapsTest {
       OTHERS.forEach(node -> cluster.http(node).send("DELETE", "/_faults", ""));
       swap("h");
       two.ok("POST /_reindex", "{'source':{'index':'h'},'dest':{'index':'h-3'}}");
-      two.ok(
-          "POST /_aliases",
-          "{'actions':[{'remove':{'index':'h-2','alias':'h'}},{'add':{'index':'h-3','alias':'h'}}]}");
+      two.ok("POST /_aliases", moving("h", "h-2", "h-3"));
     } finally {
       cluster.resume("n1");
     }
@@ -136,6 +138,69 @@ class SwapsTest {
 
     assertThat(List.of(status, two.send("GET /h/_doc/a0", "").status()))
         .isNotEqualTo(List.of(200, 200));
+  }
+
+  @Test
+  void aWriteAliasFollowsTheReadAliasUnderLiveWrites() {
+    create("w");
+    two.ok("PUT /w-1/_alias/w-writes", "");
+    reindex("w");
+    var stop = new AtomicBoolean();
+    var rounds = new AtomicInteger();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        for (int id = 0; id < WRITERS; id++) {
+          String put = "PUT /w-writes/_doc/" + id;
+          threads.execute(
+              () -> {
+                while (!stop.get()) {
+                  var _ = three.send(put, "{'round':" + rounds.incrementAndGet() + "}");
+                }
+              });
+        }
+        await().atMost(RunningCluster.PATIENCE).until(() -> rounds.get() > 10 * WRITERS);
+        swap("w");
+      } finally {
+        stop.set(true);
+      }
+    }
+    IntStream.range(0, WRITERS).forEach(id -> two.ok("PUT /w-writes/_doc/" + id, REDACTED));
+
+    two.ok("POST /_aliases", moving("w-writes", "w-1", "w-2"));
+
+    assertThat(two.ids("w", "{'size':99,'query':{'match':{'text':'redacted'}}}")).hasSize(WRITERS);
+  }
+
+  @Test
+  void butDoesNotUndoANoopThroughIt() {
+    create("n");
+    two.ok("PUT /n-1/_alias/n-writes", "");
+    two.ok("PUT /n/_doc/1", REDACTED);
+    reindex("n");
+    swap("n");
+    two.ok("PUT /n-writes/_doc/1", "{'text':'secret'}");
+    assertThat(two.ok("POST /n/_update/1", "{'doc':" + REDACTED + "}").toString()).contains("noop");
+
+    assertThat(two.send("POST /_aliases", moving("n-writes", "n-1", "n-2")).text())
+        .contains("write it alike in both", "loses every write");
+    assertThat(two.ok("GET /n/_doc/1", "").toString()).contains("redacted");
+  }
+
+  @Test
+  void aSwapBackFromATrimmedCopyKeepsANoopAndTheWholeDocument() {
+    create("t");
+    two.ok("PUT /t/_doc/1", "{'text':'redacted','court':'tax'}");
+    cluster.awaitGreen("n2");
+    two.ok("POST /_reindex", "{'source':{'index':'t','_source':['text']},'dest':{'index':'t-2'}}");
+    swap("t");
+    long before = two.ok("GET /t-1/_doc/1", "").get("_seq_no").asLong();
+    assertThat(two.ok("POST /t/_update/1", "{'doc':" + REDACTED + "}").toString()).contains("noop");
+
+    two.ok("POST /_aliases", moving("t", "t-2", "t-1"));
+
+    var document = two.ok("GET /t/_doc/1", "");
+    assertThat(document.toString()).contains("redacted", "tax");
+    assertThat(document.get("_seq_no").asLong()).as("it is stored again").isNotEqualTo(before);
   }
 
   @Test
@@ -195,9 +260,11 @@ class SwapsTest {
   }
 
   private void swap(String alias) {
-    two.ok(
-        "POST /_aliases",
-        "{'actions':[{'remove':{'index':'%1$s-1','alias':'%1$s'}},{'add':{'index':'%1$s-2','alias':'%1$s'}}]}"
-            .formatted(alias));
+    two.ok("POST /_aliases", moving(alias, alias + "-1", alias + "-2"));
+  }
+
+  private static String moving(String alias, String from, String to) {
+    return "{'actions':[{'remove':{'index':'%2$s','alias':'%1$s'}},{'add':{'index':'%3$s','alias':'%1$s'}}]}"
+        .formatted(alias, from, to);
   }
 }

@@ -14,6 +14,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -189,9 +191,8 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   public CompletableFuture<Boolean> rename(CollectionCommand.Rename rename, Terms terms) {
     List<Alias.Action> actions = rename.actions();
     var call = new Call(terms);
-    return completedFuture(actions)
-        .thenRun(() -> requireNoLaggingBackup(rename))
-        .thenCompose(_ -> call.prepare(actions, rename.separate()))
+    return completedFuture(rename)
+        .thenCompose(_ -> call.prepare(rename, call::checkAndJoin))
         .thenCompose(
             _ ->
                 call.requireSettled(
@@ -205,6 +206,34 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
             failure -> {
               throw call.explain(failure);
             });
+  }
+
+  /** Fails if lineages or backups stand in the way of the {@link #rename}. It changes nothing. */
+  public CompletableFuture<?> rehearse(CollectionCommand.Rename rename, Terms terms) {
+    return completedFuture(rename).thenCompose(_ -> new Call(terms).prepare(rename, this::check));
+  }
+
+  private CompletableFuture<?> check(CollectionCatalog catalog, List<Set<Integer>> unions) {
+    return CompletableFuture.allOf(
+        unions.stream()
+            .map(
+                union ->
+                    new JoinCheck(means).requireHarmless(catalog, union, copiesIn(union, catalog)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Tells the very documents that a reindex brought from the other of two lineages. */
+  private static BiPredicate<CollectionEntry, Version> copiesIn(
+      Set<Integer> lineages, CollectionCatalog catalog) {
+    return (holder, version) ->
+        lineages.size() == 2
+            && catalog.copies().into(holder.id()).stream()
+                .filter(edge -> version.isCopiedFrom(edge.source()))
+                .flatMap(edge -> Stream.ofNullable(catalog.ownerOf(edge.source())))
+                .anyMatch(
+                    source ->
+                        source.lineage() != holder.lineage()
+                            && lineages.contains(source.lineage()));
   }
 
   /** The controllers would say so too, but only after a join. */
@@ -285,10 +314,14 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       return orders.give(new CollectionCommand.Join(ids)).thenCompose(_ -> awaitSettled(ids));
     }
 
-    /** Joins nothing unless the whole change can be made. */
-    CompletableFuture<?> prepare(List<Alias.Action> actions, boolean separate) {
+    /** Goes on to the sets of lineages that are to be joined, if nothing else bars the change. */
+    CompletableFuture<?> prepare(
+        CollectionCommand.Rename rename,
+        BiFunction<CollectionCatalog, List<Set<Integer>>, CompletableFuture<?>> joining) {
+      requireNoLaggingBackup(rename);
+      boolean separate = rename.separate();
       CollectionCatalog catalog = catalog();
-      var change = new AliasChange(catalog, actions, Long.MAX_VALUE);
+      var change = new AliasChange(catalog, rename.actions(), Long.MAX_VALUE);
       List<AliasChange.Move> moves = change.moves();
       CompletableFuture<?> steps = completedFuture(moves);
       var unions = new ArrayList<Set<Integer>>();
@@ -308,10 +341,12 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
         return steps;
       }
       requireUpgraded("an alias can join lineages");
+      return steps.thenCompose(_ -> joining.apply(catalog, unions));
+    }
+
+    CompletableFuture<?> checkAndJoin(CollectionCatalog catalog, List<Set<Integer>> unions) {
       List<Integer> all = unions.stream().flatMap(union -> idsOf(catalog, union).stream()).toList();
-      return steps
-          .thenCompose(_ -> checkAndJoin(catalog, unions, 0))
-          .thenCompose(_ -> awaitSettled(all));
+      return checkAndJoin(catalog, unions, 0).thenCompose(_ -> awaitSettled(all));
     }
 
     /** Adds the lineages as one union, which takes in those that it overlaps. */
@@ -332,7 +367,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
         return joins.make(
             catalog,
             union,
-            (entry, version) -> isCopyFromTheOther(entry, version, union, catalog),
+            copiesIn(union, catalog),
             () -> checkAndJoin(catalog, unions, place + 1));
       }
       CompletableFuture<Void> steps = CompletableFuture.allOf();
@@ -495,18 +530,6 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
                     });
       }
       return steps;
-    }
-
-    /** Whether a reindex brought this very document from the other of two lineages. */
-    private static boolean isCopyFromTheOther(
-        CollectionEntry holder, Version version, Set<Integer> lineages, CollectionCatalog catalog) {
-      return lineages.size() == 2
-          && catalog.copies().into(holder.id()).stream()
-              .filter(edge -> version.isCopiedFrom(edge.source()))
-              .flatMap(edge -> Stream.ofNullable(catalog.ownerOf(edge.source())))
-              .anyMatch(
-                  source ->
-                      source.lineage() != holder.lineage() && lineages.contains(source.lineage()));
     }
 
     private static String refusalOf(AliasChange.Move move, CollectionEntry left) {

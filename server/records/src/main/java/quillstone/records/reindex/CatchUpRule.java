@@ -81,15 +81,20 @@ record CatchUpRule(
         both.toCatchUp(
             inService, leader == Leader.TARGET && carries() ? Leader.UNKNOWN : leader, late);
     if (need == Need.COPY && trimmed && both.mayStrip()) {
-      if (original.version().isCopiedFrom(edge.target()) && !edge.unsure()) {
-        return null;
+      if (original.version().isCopiedFrom(edge.target())
+          && !edge.unsure()
+          && TrimmedSources.mayBePartOf(original.body(), held.body())) {
+        // A noop must outrank any failed write that one of the target's replicas still has.
+        return both.isRecent() && carries()
+            ? Comparison.replacing(edge.source(), held, held)
+            : null;
       }
       throw lack(
           "[%s] may be later in [%s], which got only part of it, and would replace the whole document in [%s]: put it again with all its fields"
               .formatted(id, source.name(), target.name()));
     }
     if (need == Need.COPY && original.action() == Action.TAKEDOWN) {
-      return forTakedown(original, held);
+      return forTakedown(both, late);
     }
     return switch (need) {
       case NOTHING -> null;
@@ -146,12 +151,27 @@ record CatchUpRule(
             .formatted(id, source.name(), target.name(), cause.getMessage());
   }
 
-  /** No takedown reaches a separate lineage, but the name must not show the document again. */
-  private @Nullable Write forTakedown(Change original, Change held) {
+  /**
+   * No takedown reaches a separate lineage, but the name must not show the document again. Only
+   * what the source has supplied is surely that document, and nothing else is deleted.
+   */
+  private @Nullable Write forTakedown(Comparison both, boolean late) {
+    Change original = both.original();
     if (source.lineage() == target.lineage()) {
       return Receipt.parse(original.body()).withErased(null).takedown(original.key().id());
     }
-    return held.action() == Action.PUT ? carry(Change.absent(original.key()), held) : null;
+    if (both.held().action() != Action.PUT) {
+      return null;
+    }
+    if (both.isSources()) {
+      return carry(Change.absent(original.key()), both.held());
+    }
+    if (late || both.isRecent()) {
+      throw lack(
+          "[%s] has been taken down in [%s], and [%s] has a document of its own with that id. If an id means the same in both, join them first, with POST /A,B/_lineage. Otherwise delete that document, and put it again after the move"
+              .formatted(original.key().id(), source.name(), target.name()));
+    }
+    return null;
   }
 
   private Write carry(Change original, Change held) {

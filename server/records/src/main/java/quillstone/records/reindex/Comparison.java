@@ -82,9 +82,7 @@ record Comparison(Copy edge, Change original, Change held) {
       return Need.NOTHING;
     }
     if (original.version().takenDown()) {
-      // Only a join may bring an earlier takedown to what the target had, which may be unrelated.
-      boolean earlier = !late && viewOf(original) < edge.since();
-      return earlier && edge.preloaded() && !isSources() ? Need.NOTHING : Need.COPY;
+      return Need.COPY;
     }
     boolean mayBeStale = held.version().equals(Version.NONE) || mayBeFromElsewhere();
     boolean prevails = leader == Leader.TARGET;
@@ -94,10 +92,7 @@ record Comparison(Copy edge, Change original, Change held) {
     } else if (!mayBeStale && original.version().isCopiedFrom(edge.target())) {
       need = prevails ? Need.NOTHING : forReturned();
     } else {
-      need =
-          late || viewOf(original) >= edge.since()
-              ? forRecent(inService, leader)
-              : forEarly(inService);
+      need = late || isRecent() ? forRecent(inService, leader) : forEarly(inService);
     }
     return need == Need.COPY && wouldLendNumber() ? Need.DECISION : need;
   }
@@ -156,7 +151,7 @@ record Comparison(Copy edge, Change original, Change held) {
    * a failed write from before it was retired, which must not undo a noop.
    */
   private Need forReturned() {
-    boolean mayBeNoop = viewOf(original) >= edge.since();
+    boolean mayBeNoop = isRecent();
     if (!isSources() && isUnseen()) {
       return mayBeNoop ? unlessStoredSince(edge.ownSince()) : Need.NOTHING;
     }
@@ -190,7 +185,7 @@ record Comparison(Copy edge, Change original, Change held) {
             && leader != Leader.SOURCE
             && edge.swapped() > edge.begun()
             && viewOf(held) >= edge.swapped()
-            && viewOf(held) < edge.revision();
+            && (isSources() ? !held.version().isMereCopy() : viewOf(held) < edge.revision());
     return mayBeLaterNoop ? Need.DECISION : Need.COPY;
   }
 
@@ -210,6 +205,11 @@ record Comparison(Copy edge, Change original, Change held) {
     }
     boolean leftOut = !edge.whole() && (held.action() != Action.PUT || isSources());
     return leftOut ? Need.NOTHING : unlessSame(Need.COPY);
+  }
+
+  /** Whether the original has been stored since the copy began. */
+  boolean isRecent() {
+    return viewOf(original) >= edge.since();
   }
 
   /** Whether the target's has been written since the copy began, and not reached the source. */
@@ -247,7 +247,7 @@ record Comparison(Copy edge, Change original, Change held) {
         && !held.version().isCopied();
   }
 
-  private boolean isSources() {
+  boolean isSources() {
     return held.version().isCopiedFrom(edge.source());
   }
 

@@ -100,6 +100,10 @@ public record Swaps(CollectionService collections, Indices indices, Listings lis
         throw ApiException.badRequest(obstacle);
       }
       List<Map<Copy, Step>> needed = plan(gate, mayCarry);
+      if (needed.stream().anyMatch(round -> round.containsValue(Step.FOLLOW))) {
+        // What a catch-up replaces is gone, so the lineages have their say first.
+        var _ = collections.rehearse(new Rename(actions, separate), terms).join();
+      }
       try {
         var catchUp =
             new CatchUp(collections, indices, listings, Retries.PATIENCE_NANOS, () -> true);

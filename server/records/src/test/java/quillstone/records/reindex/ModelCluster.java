@@ -153,6 +153,16 @@ final class ModelCluster {
   /** As a noop does. */
   void storeAgain(int index, String id) {
     Change kept = read(index, id);
+    Version read = kept.version();
+    Version again =
+        new Version(false, read.external(), read.plainStamp())
+            .underBallot(new Stamp(viewOf(index), 2, 0));
+    documents(index).put(id, new Change(kept.key(), again, kept.body()));
+  }
+
+  /** As a read does that meets a rival. */
+  void rewrite(int index, String id) {
+    Change kept = read(index, id);
     Version again = kept.version().underBallot(new Stamp(viewOf(index), 2, 0));
     documents(index).put(id, new Change(kept.key(), again, kept.body()));
   }
@@ -372,6 +382,9 @@ final class ModelCluster {
               ? WriteIds.ofCopy(copies.source(), random.nextLong())
               : WriteIds.ofClient(viewOf(index), write.isUnversioned(), random.nextLong());
       var version = new Version(false, external, new Stamp(viewOf(index), 1, writeId));
+      if (version.isCopied()) {
+        version = version.underBallot(new Stamp(viewOf(index), 1, WriteIds.inBallots(writeId)));
+      }
       documents(index)
           .put(write.id(), new Change(new Key(index, write.id()), version, write.body()));
     }

@@ -16,6 +16,8 @@ import quillstone.testkit.KnownBug;
 
 /** Swaps over versions whose stamp or number misleads: a noop's, and that of a lost write. */
 class StoredAgainTest {
+  private static final String WHOLE = "{\"kept\":1,\"left out\":2}";
+
   private final ModelCluster cluster = new ModelCluster();
   private final int a = cluster.create("a", "live");
   private final int b = cluster.create("b");
@@ -73,7 +75,16 @@ class StoredAgainTest {
   }
 
   @Test
-  @KnownBug("the-write-alias-cannot-follow-the-read-alias-under-live-writes")
+  void norOneThatTheCatchUpsOwnReadStoresAgain() {
+    swapIn();
+    cluster.write(a, "x", "public");
+    cluster.storeAgain(b, "x");
+    cluster.give(AdvanceCopy.of(cluster.edge(a, b), Step.FOLLOW));
+    cluster.rewrite(b, "x");
+    assertRefused(a, b, Step.FOLLOW);
+  }
+
+  @Test
   void aSecondAliasFollowsThoughAWriteWasCarriedAsTheFirstMoved() {
     cluster.change(new Alias.Add(a, "write", "", null));
     cluster.reindex(a, b);
@@ -81,6 +92,7 @@ class StoredAgainTest {
     cluster.write(a, "x", "under way");
     cluster.rename(List.of(move(a, b)), false, caughtUp);
     cluster.vouch(caughtUp.getFirst(), "x");
+    cluster.rewrite(b, "x");
     cluster.write(a, "x", "last");
 
     assertThatCode(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW))
@@ -169,13 +181,28 @@ class StoredAgainTest {
   }
 
   @Test
-  @KnownBug("a-swap-back-assumes-that-the-old-index-has-what-it-supplied")
   void oneFromATrimmedCopyIsRefusedThen() {
-    long before = cluster.viewOf(a);
-    cluster.finish(cluster.begin(List.of(a), b, ModelCluster.TRIMMING), Mode.INTERNAL, false);
-    cluster.change(move(a, b));
-    cluster.spread(a, "x", "earlier", 0, before);
+    long before = swapInTrimmed();
+    cluster.spread(a, "x", "{\"kept\":0,\"left out\":2}", 0, before);
     assertRefused(b, a, Step.FOLLOW);
+  }
+
+  @Test
+  void andIfAFailedWriteWouldUndoANoop() {
+    long before = swapInTrimmed();
+    cluster.storeAgain(b, "x");
+    cluster.spread(a, "x", "{\"kept\":3,\"left out\":2}", 0, before);
+    assertRefused(b, a, Step.FOLLOW);
+  }
+
+  @Test
+  void otherwiseANoopInATrimmedCopyStoresTheWholeDocumentAgain() {
+    swapInTrimmed();
+    long swapped = cluster.viewOf(a);
+    cluster.storeAgain(b, "x");
+    cluster.change(move(b, a));
+    assertThat(cluster.texts(a)).containsEntry("x", WHOLE);
+    assertThat(Comparison.viewOf(cluster.read(a, "x"))).isGreaterThan(swapped);
   }
 
   @Test
@@ -189,6 +216,16 @@ class StoredAgainTest {
     cluster.write(b, "x", null);
     cluster.change(move(a, b));
     assertThat(cluster.texts(b)).containsOnlyKeys("own");
+  }
+
+  /** Gives the view in which the document was written. */
+  private long swapInTrimmed() {
+    long before = cluster.viewOf(a);
+    cluster.write(a, "x", WHOLE);
+    cluster.finish(cluster.begin(List.of(a), b, ModelCluster.TRIMMING), Mode.INTERNAL, false);
+    cluster.plant(b, "x", "{\"kept\":1}", cluster.read(b, "x").version());
+    cluster.change(move(a, b));
+    return before;
   }
 
   private void reindexWithNumbers() {
