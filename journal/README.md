@@ -3,6 +3,7 @@
 One file for each decision: the problem, every option with its numbers, and the wrong guesses.
 [bugs](bugs) has one for each kind of bug, and [runs](#runs) the records of measurements. An entry names classes and paths as they were when it was written,
 and [the layout](layout.md) lists those that have changed since.
+A bug's file that names no cost records none for that fix alone. [The fixes since `5c2822c0`](runs/cost-of-the-fixes.md) were timed together.
 
 ## Writes and replication
 
