@@ -50,6 +50,7 @@ import quillstone.records.lineage.JoinCheck;
 import quillstone.records.listing.Lister;
 import quillstone.records.reindex.ReindexApi;
 import quillstone.records.reindex.Swaps;
+import quillstone.records.reindex.WatchedCopies;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.coordinator.Coordinator;
 import quillstone.replication.coordinator.MarkReader;
@@ -166,7 +167,8 @@ final class CoordinatorRole {
             new TemplateApi(indices, collections).routes(),
             new AliasApi(indices, swaps).routes(),
             new ReindexApi(collections, indices, listings, jobs).routes(),
-            new ByQueryApi(indices, jobs).routes(),
+            new ByQueryApi(indices, jobs, new WatchedCopies(collections, indices, listings))
+                .routes(),
             new TasksApi(
                     JobInquiries.start(writes, network, jobs),
                     () -> coordinatorsIn(controllers.state()))

@@ -94,6 +94,34 @@ class SwapsTest {
   }
 
   @Test
+  void aJobDuringASwapRemovesAMatchThatAFailedWriteHidesInTheOldIndex() {
+    create("j");
+    two.ok("PUT /j/_doc/a", "{'text':'sealed'}");
+    reindex("j");
+    load("j", "z", 30_000);
+    var swapped = CompletableFuture.runAsync(() -> swap("j"), Thread::startVirtualThread);
+    await()
+        .atMost(RunningCluster.PATIENCE)
+        .until(() -> !two.ids("j-2", "{'query':{'match':{'text':'secret'}}}").isEmpty());
+    lagAllButOne();
+    try {
+      one.http().send("DELETE", "/j/_doc/a?timeout=1s", "");
+    } finally {
+      OTHERS.forEach(node -> cluster.http(node).send("DELETE", "/_faults", ""));
+    }
+    String sealed = "{'query':{'match':{'text':'sealed'}}}";
+
+    int status = one.send("POST /j/_delete_by_query", sealed).status();
+    swapped.join();
+
+    assertThat(status).isIn(200, 409);
+    if (status == 409) {
+      one.ok("POST /j/_delete_by_query", sealed);
+    }
+    assertThat(two.ids("j", sealed)).isEmpty();
+  }
+
+  @Test
   void aWriteThatSatOnAPausedReplicaDuringTheReindexIsCarriedOver() {
     create("p");
     load("p", "a", 1);

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import quillstone.api.document.Receipt;
@@ -32,7 +33,13 @@ import quillstone.model.schema.InvalidValueException;
 import quillstone.model.search.Query;
 
 /** Deletes, takes down or indexes again all that a query matches. */
-public record ByQueryApi(Indices indices, LocalJobs jobs) {
+public record ByQueryApi(Indices indices, LocalJobs jobs, Copies copies) {
+  /** The copies that an index's names are about to pass to. */
+  public interface Copies {
+    /** Returns once none can take a name without what the index has now, unless it is unwanted. */
+    void catchUp(int source, BooleanSupplier wanted);
+  }
+
   private static final int USUALLY_PREVIEWED = 100;
   private static final int MAX_PREVIEWED = 10_000;
 
@@ -103,7 +110,18 @@ public record ByQueryApi(Indices indices, LocalJobs jobs) {
                   .join();
             }
           }
+          if (action != Action.PUT) {
+            all.forEach(matches -> vouchForAbsence(matches.binding(), job));
+          }
         });
+  }
+
+  /** That no match is left must also hold for a copy that is being swapped in. */
+  private void vouchForAbsence(IndexBinding index, JobProgress job) {
+    if (!job.isOver()) {
+      copies.catchUp(index.first().entry().id(), () -> !job.isOver());
+      var _ = index.current();
+    }
   }
 
   private static Function<QueryParser, Query> queryOf(Parameters url, Options body, Action action) {

@@ -1,0 +1,19 @@
+# A delete by query during a swap misses what a failed write hides
+
+**Found by** the tester of the record, a model. Case: `a-delete-by-query-sent-again-during-a-swap-says-done-and-the-swap-revives-the-documents`.
+
+**How it showed.** A job's coordinator was killed during a swap. Sent again, the job got 200 and the alias showed no match. After the swap's 200, the alias served 656 of the 1,000 deleted documents. A `_takedown_by_query` did the same with no kill, after a put that got 500.
+
+**Cause.** The first try's deletes were stored in the old index alone, behind the swap's walk. Reads by id carry over what they show, but a job goes by a search. That found no match, so the second try read and wrote none of those ids.
+
+**Fix.** A job that removes documents ends with `WatchedCopies`: each copy that a swap is watching catches up once more. If it cannot, the watch ends and the swap begins again. If the swap ends first, the job gets the 409 of any job that a swap overtakes.
+
+| rejected | why |
+| --- | --- |
+| Always end the watch. | A job every few seconds would keep a long swap from ever ending. |
+| Search the copy for the query too. | Its mapping may differ, so it can miss what the old index matched. |
+| Carry only what was written since the watch began. | A replica that was away then can bring back an earlier write. |
+
+**Cost.** Such a job repeats the swap's walk, and so usually ends with 409 and must be sent again. Its deletes and takedowns take effect as early as before. Outside a swap it costs nothing.
+
+**Test.** `SwapsTest.aJobDuringASwapRemovesAMatchThatAFailedWriteHidesInTheOldIndex`, which failed before the fix. The case demanded a 200 of the job, so it now sends the job again after a 409, as the manual says.
