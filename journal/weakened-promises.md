@@ -38,3 +38,21 @@ Four sentences had narrowed between `f9b1651` and `6880e6d3`:
 | Answers can be late across a garbage collection. | **Open.** [Another collector did not cure it](runs/short-pauses.md). |
 | Hidden hang-ups | No fix is possible (Y1, Y2). |
 | Deletes and takedowns get 429 when their own room is full. | Right: a queue with no bound would end the node. |
+
+## What the fixes since `5c2822c0` have narrowed
+
+A model found these by comparing the manuals. The verdicts come from reading the bugs' files. The changelog has a step for each but the last.
+
+| what changed | for which fix | verdict |
+| --- | --- | --- |
+| Without the controllers, a search of a pattern is partial even if nothing has changed. | [Outdated names](bugs/a-coordinator-goes-by-outdated-names.md) | Right: the coordinator cannot tell, and it had called short answers complete. A named index is served as before. |
+| A signed list needs a majority of each shard that has an unerased takedown. | [Receipts that one replica had](bugs/an-exported-list-signs-a-receipt-for-a-takedown-that-is-then-lost.md) | Right: a signature must not vouch for a takedown that can still be lost. `--incomplete` exports without it. |
+| `was_live` can be null. | A bulk's second try | Right: it was wrongly false. |
+| A `GET` through a filter can get 429. | [A wrong 404](bugs/a-get-through-a-filtered-alias-says-404-and-then-serves-the-document.md) | Right: a `GET` must be linearizable, and can be sent again. |
+| Writes get 503 after an alias moves, and a put can get 500 during a join. | [The record of copies](record-of-copies.md), [pending joins](pending-joins.md) | Right: both were acknowledged and then lost or unseen. |
+| A job needs the controllers, and outlives its client only from its first write. | [What a job relies on](what-a-job-relies-on.md) | Right: it had emptied indices that its client no longer meant. |
+| Mappings must fit the smallest heap. Names, values, `analysis` and the depth of `_field_caps` have new limits. | [A node counts what it builds](a-data-node-counts-what-it-builds.md), [deep names](bugs/one-word-put-into-an-index-of-deeply-dotted-fields-kills-each-coordinator.md) | Right: what passed them could end a node, or make a backup that could not be restored. |
+| A rolling restart can wait 5 minutes for a node. | Health stays yellow while it is cold. | Right: two nodes were cold at once. |
+| Reindexes and swaps are refused during an upgrade, and `restore` creates no index. | [The record of copies](record-of-copies.md), [lineages' identities](lineage-identity.md) | Right: older nodes cannot keep those records, and it ends with the upgrade. |
+| A node that may not raise priorities searches more slowly during a load. | [Erasure on full cores](bugs/erasure-starves-on-full-cores.md) | Right: erasure has a deadline. `LimitNICE` restores the speed. |
+| "As in OpenSearch" has more exceptions, mostly in [analyzers](../docs/guides/analyzers.md#patterns). | None: comparisons found them. | **Listed, not fixed.** Patterns keep RE2's meanings. In several others, Quillstone honours what OpenSearch ignores. |
