@@ -22,8 +22,10 @@ import quillstone.control.client.Reads;
 import quillstone.control.client.Submissions;
 import quillstone.control.log.Position;
 import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
+import quillstone.control.state.CommandVersions;
 import quillstone.control.state.Delta;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.Fitness;
@@ -277,7 +279,16 @@ public final class ControlClient implements Controllers {
   private CompletableFuture<Receipt> order(
       Command command, @Nullable Position basis, long timeoutNanos) {
     return timed(
-        submitTimes, onLoop(result -> submissions.begin(command, basis, result, timeoutNanos)));
+        submitTimes,
+        onLoop(
+            result -> {
+              String objection = CommandVersions.objectionTo(command, copy.featureVersion());
+              if (objection == null) {
+                submissions.begin(command, basis, result, timeoutNanos);
+              } else {
+                result.complete(new Receipt(new ShardOutcome.Rejected(objection), copy.state()));
+              }
+            }));
   }
 
   private <T> CompletableFuture<T> onLoop(Consumer<CompletableFuture<T>> begin) {

@@ -4,7 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.control.Fleet.dataNodes;
 import static quillstone.control.Fleet.node;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quillstone.control.Controllers.Receipt;
+import quillstone.control.log.Position;
+import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.Command;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.HealthProblem;
 
@@ -35,6 +42,30 @@ class UnfinishedUpgradeTest extends SoloCluster {
 
     assertThat(status(1).nodes()).hasSize(4);
     assertThat(status(1).problems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("commandsSinceCollections")
+  void aCommandThatAnOlderControllerCannotReadNeverEntersTheLog(CollectionCommand command) {
+    startController(3, 12);
+    start(speaking(FRONT, FeatureVersion.COLLECTIONS));
+    dataNodes(3, 3).forEach(this::start);
+    clients.values().forEach(client -> world.await(client.joined()));
+    world.runFor(SECOND);
+    Position before = world.await(client(1).read(SECOND)).position();
+
+    Receipt receipt = world.await(client(1).order(new Command.OnCollections(command), SECOND));
+
+    assertThat(receipt.outcome().toString()).contains("older release");
+    assertThat(world.await(client(1).read(SECOND)).position()).isEqualTo(before);
+  }
+
+  static List<CollectionCommand> commandsSinceCollections() {
+    return List.of(
+        new CollectionCommand.AdvanceCopy(0, 12, CollectionCommand.AdvanceCopy.Step.CHECK, 0),
+        CollectionCommand.Rename.deleting(List.of(0)),
+        new CollectionCommand.BeginJoin(1, List.of()),
+        new CollectionCommand.ReleaseIds(1));
   }
 
   @Test
