@@ -35,7 +35,7 @@ and all said erased once it had been started.
 
 We first took a purge to be for good. One erasure seed in 40,000 showed otherwise: a node purged its
 disk, and started again on an old one just before a takedown. The controllers now remember what each node has
-purged, and suspect it of that again at each start. They cannot know of an old disk whose node has not started.
+purged, and suspect it of that again at each start. Receipts [wait while it starts](bugs/a-receipt-says-erased-while-an-old-disk-is-starting.md). Nobody can know of an old disk whose node is silent.
 
 ## Late puts
 

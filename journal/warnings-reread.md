@@ -7,20 +7,20 @@ A model that wrote none of the code listed 26 contradictions (X), and 26 warning
 
 | | the matter | verdict |
 | --- | --- | --- |
-| X1 | The brief's 25,000 queries a second on 2 billion documents | **Open.** It needs speed work. The README says that it is missed. |
+| X1 | The goal of 25,000 queries a second on 2 billion documents | **Open.** It needs speed work. The README says that it is missed. |
 | X2 | Not every response is a top 20 within 250 ms. | No system can rank more than it has capacity for, so a 429 stays. A longer page or a scroll is asked for. Late answers are **open**: [a flood](bugs/a-flood-makes-a-coordinators-refusals-late.md), and [collections](runs/short-pauses.md). |
 | X3 | Incomplete answers that were not marked | Fixed, for [outdated names](bugs/a-coordinator-goes-by-outdated-names.md) and [restores](bugs/takedown-by-query-during-a-restore-succeeds-and-leaves-most-matches.md). |
 | X4 | A late put undoes a delete. | See Y1 to Y3. |
 | X5 | A takedown holds only in its lineage. | Right: across the cluster it would destroy unrelated documents that share an id. Lineages now [survive restores](lineage-identity.md). |
 | X6 | Without the controllers, two replicas acknowledge nothing. | No fix that keeps the rest. One replica may answer alone, so it must be [marked](marks-against-peer-proof.md) before a write passes it by, and [leases](leases.md) would rest on clocks. |
-| X7 | Read errors can need an override. | [Fixed](bugs/a-minute-of-read-errors-leaves-every-shard-waiting-for-an-override.md) in every case that was shown. One more, an unreadable early file of a new log, was read in the code and not tried. |
+| X7 | Read errors can need an override. | [Fixed](bugs/a-minute-of-read-errors-leaves-every-shard-waiting-for-an-override.md) in every case that was shown, last for an unreadable early file of a new log. |
 | X8 | Things that depend on a clock | The promises do not. Timers only add refusals. An override is outside them, and two losses from one copy [have no other order](epochs.md#which-number-is-an-epoch). Whether a list is later than a backup does rest on clocks, but no check could show that a list is the *latest*. |
 | X9 | What a `GET` showed could be hidden by a swap. | [Fixed](bugs/a-get-across-a-swap-shows-a-write-that-the-copy-never-gets.md), but see Y7. |
 | X10 | Which 404 acknowledges a delete | Wording: the promises now say `not_found`. |
 | X11 | Writes after an override can still be undone. | No fix is possible. For the clock, see X8. Writes of `6880e6d3` were stored with no epoch, so nothing tells them from earlier ones. |
 | X12 | `partial` was not exact. | Fixed with X3. |
 | X13 | Erasure past its deadline | See Y23. |
-| X14 | `erased` can be null again, and unrelated nodes delayed it. | The delay is [fixed](bugs/deleting-an-index-while-a-node-is-away-holds-up-every-receipt.md). So is the null [after a restart](bugs/a-restart-reopens-receipts-after-an-index-was-deleted.md). After a join it is right: that brings in another index's text, and the old time would vouch for that. **After a deletion it is only caution**: a receipt that every member had erased shows null until the deleted index is purged. We have not tried to remember those. |
+| X14 | `erased` can be null again, and unrelated nodes delayed it. | The delay is [fixed](bugs/deleting-an-index-while-a-node-is-away-holds-up-every-receipt.md). So is the null [after a restart](bugs/a-restart-reopens-receipts-after-an-index-was-deleted.md), unless its log is damaged. After a join it is right: that brings in another index's text, and the old time would vouch for that. After a deletion it is only caution, and [**open**](bugs/a-deletion-reopens-receipts-that-the-index-had-erased.md). |
 | X15 | Receipts that only a backup has are unsigned. | Right: anyone can edit a backup, so to sign its receipts would sign forgeries. The signed list, which `restore` demands by default, gives signed ones. |
 | X16 | Two writers of one version could get 500. | [Fixed](bugs/a-versioned-write-gets-500-when-views-interrupt-it.md). |
 | X17 | With a replica down, a `GET` can fail or mark it. | Fixed for one fault, and **open** after a second: [the 429](bugs/a-get-that-must-store-again-fails-on-full-disks.md), [the mark](bugs/a-get-marks-an-absent-replica-that-missed-no-write.md). |
@@ -49,10 +49,10 @@ A model that wrote none of the code listed 26 contradictions (X), and 26 warning
 | Y9 | An alias move destroys unrelated documents. | [Fixed](lineage-identity.md): it is refused. |
 | Y10 | An override loses writes. | Asked for: it gives up disks that are gone. [No order](epochs.md#no-fixed-order-does-everything) serves every case afterwards. |
 | Y11 | A cut-off coordinator leaves out an index. | Fixed with X3. |
-| Y12 | A partial search and a failed item get 200. | The brief asks for marked partial answers, and stock clients read a bulk's items. The restoring index is fixed with X3. |
+| Y12 | A partial search and a failed item get 200. | Marked partial answers are the design, and stock clients read a bulk's items. The restoring index is fixed with X3. |
 | Y13 | Scrolls are not snapshots. | A snapshot would show what was taken down. For a client that stops at the total, [no fix is possible without one](bugs/a-dump-that-stops-at-the-first-total-misses-documents.md). |
 | Y14 | Paging without the whole `sort` | Asked for: the request does not say where it stopped. A scroll or a point in time fixes `now`. |
-| Y15 | A search shows an unacknowledged write, or a lower total. | The total says `gte`, and partial answers are marked. The brief asks only that acknowledged writes show. To hide others, each search would need two replicas. |
+| Y15 | A search shows an unacknowledged write, or a lower total. | The total says `gte`, and partial answers are marked. Promise 2 asks only that acknowledged writes show. To hide others, each search would need two replicas. |
 | Y16 | Sums after an upgrade | [Fixed](bugs/a-repeated-number-is-summed-once.md): they are refused until the segment has been rewritten. |
 | Y17 | Unknown fields, and patterns that fit nothing | Asked for. In a dynamic index a misspelled field cannot be told from one that no document has yet, and stock programs send those. [Strict indices](bugs/a-dynamic-index-in-the-list-lets-a-misspelled-field-delete-from-a-strict-one.md) and [the legal mapping](bugs/the-legal-mapping-makes-a-dynamic-index-where-a-typo-deletes-everything.md) are fixed. |
 | Y18 | A copy that a client makes gets no takedowns. | No fix is possible: its puts are those of an unrelated index. That is why no put creates an index by default. |

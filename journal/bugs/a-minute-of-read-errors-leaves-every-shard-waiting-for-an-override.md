@@ -29,7 +29,9 @@ So the next start knows just what the last would have, had it only been paused. 
 `PassingDamageTest.evenIfEachFoundTheLossAtAStartAndCrashedInIt` was marked `@KnownBug`.
 
 **A second start that cannot read the new log.** That log was all that knew of the first one. Once it has been read whole, the node now goes back to waiting for the first (`Pieces.earlierLog`), and judges that by its own files alone.
-`KeptLogTest.norIfTheNextStartCannotReadTheNewLogEither` failed first. If only an early file of a new log of several is unreadable, its latest knowledge is not read again, and the shard may still wait. That was read, and not tried.
+`KeptLogTest.norIfTheNextStartCannotReadTheNewLogEither` failed first.
+If only an early file of the new log was unreadable, the shard still waited for good. The start dropped the later files, which had the latest word on the first log. It now stores that word with its pieces (`Pieces.Found.earlierLog`).
+Taking it from the early file instead was rejected, since a seat may have changed hands in between. `norIfALaterStartCannotReadOnlyTheFirstFileOfTheNewLog` failed first. It was not run on real nodes.
 
 **A test's fake was wrong.** The store in `PassingDamageTest` called a shard undiminished though it had been created empty, which the real one never does. `aCopyThatWasNeverCompleteGainsNothingByComingBackWhole` passed only because a restart forgot everything.
 The fake now follows the real store, and `norDoesOneThatItsStoreCannotKnowToBeOld` asks the same of a store that does vouch for its shards.

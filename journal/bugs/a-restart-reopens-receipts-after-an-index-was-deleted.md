@@ -23,10 +23,16 @@ On three real nodes, with 10 receipts in a lineage that had lost an index, one r
 
 So the tester's own scene did not repeat: these small nodes had purged again before a receipt could be read.
 
-**Limit.** A node that cannot tell is suspected as before. That takes a torn or damaged frame in its log, as a power cut during a write can leave, or the folder of an unknown index. A damaged segment makes it suspect for that index.
+**After a power cut.** Any bytes outside a sound frame at first made a node suspect of everything. Now a start cuts a torn frame off, which no reader could use, and zeros count as no text. That costs one fsync in such a start.
+`aTornFrameWhichMayBeAnyShardsIsCutOffAndHoldsUpNothing` and `norDoTheZerosThatAPowerCutLeaves` failed first.
+They replace a test that appended three zeros and expected the wait. `orIfOnlyItsDamagedFramesHaveIt` now demands that wait, of a disk that really is old.
+
+**Still open.** A node with a damaged frame that is not all zeros, or the folder of an unknown index, cannot tell and is suspected as before. A damaged segment makes it suspect for that index.
+Damage cannot be cut off too: a start that then crashed would leave a log that looks whole beside an index that has more. To date a damaged file against the purge, both `Purged` and `Boot` would have to carry the log's beginning. That was not built.
+`norDoesADamagedFrameThatWasWrittenAfterThePurge` is expected to fail.
 
 **Cost.** A component of `Boot`, from feature version 6, and one more listing of each index's folder at a start.
 
-**Tests.** `ErasureAmongIndicesTest` restarts a node on its own disk, an empty one, an old one, an old log and a torn one. Also `IndexRouterTest.aStartFindsTracesOfADroppedShardUntilItHasBeenErased` and `FormerHoldersTest`.
+**Tests.** `ErasureAmongIndicesTest` restarts a node on its own disk, an empty one, an old one, an old log, a torn one and a damaged one. Also `IndexRouterTest.aStartFindsTracesOfADroppedShardUntilItHasBeenErased` and `FormerHoldersTest`.
 
 `norDoesOneThatHadPurgedItAndDiesAsItRestarts` was marked `@KnownBug`, and no fix could have passed it. It waited for the node to be suspected, and after the deletion a replica of the lineage moved to that very node, so the receipt was right to wait. It now chooses its node after the moves, and waits for its boot.

@@ -42,6 +42,9 @@ class KeptLogTest {
   /** Of each file, at the start. */
   private int readableBytes;
 
+  /** How many of the files that are not kept yet a start cannot read, from the first on. */
+  private int filesPerStart = Integer.MAX_VALUE;
+
   private boolean noteStays;
 
   @BeforeEach
@@ -101,13 +104,31 @@ class KeptLogTest {
   }
 
   @Test
+  void norIfALaterStartCannotReadOnlyTheFirstFileOfTheNewLog() {
+    loseTheFirstFileOfTheNewLogToo(() -> {});
+
+    isBadBlock = _ -> false;
+
+    trio.awaitServing(A, B, C);
+    assertThat(trio.documentsOn(C)).isEqualTo(DOCUMENTS + 1);
+    assertThat(trio.get("filing").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void whichHidesNoGapInTheOldOne() {
+    loseTheFirstFileOfTheNewLogToo(this::damageWhatIsKept);
+
+    isBadBlock = _ -> false;
+
+    assertNoneServes();
+    assertNoneServes();
+  }
+
+  @Test
   void butTheNewLogHidesNoGapInTheOldOne() {
     restartWithUnreadableLogs(A, B, C);
     assertNoneServes();
-    for (NodeId node : NODES) {
-      Disk.FileInfo kept = keptOn(node).getLast();
-      trio.drive(node).flipBit(kept.name(), kept.bytes() / 2 * Byte.SIZE);
-    }
+    damageWhatIsKept();
     restartWithUnreadableLogs(A, B, C);
 
     isBadBlock = _ -> false;
@@ -338,6 +359,25 @@ class KeptLogTest {
     assertThat(trio.heldBy(A, "d2").action()).isEqualTo(Action.TAKEDOWN);
   }
 
+  private void damageWhatIsKept() {
+    for (NodeId node : NODES) {
+      Disk.FileInfo kept = keptOn(node).getLast();
+      trio.drive(node).flipBit(kept.name(), kept.bytes() / 2 * Byte.SIZE);
+    }
+  }
+
+  private void loseTheFirstFileOfTheNewLogToo(Runnable meanwhile) {
+    restartWithUnreadableLogs(A, B, C);
+    assertNoneServes();
+    meanwhile.run();
+    NODES.forEach(node -> trio.machine(node).crash());
+    start(A, B, C);
+    assertNoneServes();
+    filesPerStart = 1;
+    restartWithUnreadableLogs(A, B, C);
+    assertNoneServes();
+  }
+
   private void overrideDuringTheErrors() {
     restartWithUnreadableLogs(A, B, C);
     trio.world.runFor(30 * SECONDS);
@@ -349,9 +389,12 @@ class KeptLogTest {
     List.of(nodes).forEach(node -> trio.machine(node).crash());
     for (NodeId node : nodes) {
       Disk disk = trio.machine(node).start().disk();
+      int left = filesPerStart;
       for (Disk.FileInfo file : trio.world.await(disk.list())) {
-        if (file.name().endsWith(".log")
+        if (left > 0
+            && file.name().endsWith(".log")
             && keptOn(node).stream().noneMatch(kept -> kept.name().startsWith(file.name()))) {
+          left--;
           byte[] bytes = trio.world.await(disk.read(file.name(), 0, (int) file.bytes()));
           trio.world.await(disk.replace(file.name() + Disk.UNREADABLE, bytes));
           trio.world.await(

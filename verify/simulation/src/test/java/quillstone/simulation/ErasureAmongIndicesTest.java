@@ -1,5 +1,6 @@
 package quillstone.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.ID;
 import static quillstone.simulation.Script.X;
@@ -14,20 +15,27 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quillstone.api.document.Receipt;
+import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
+import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
+import quillstone.model.runtime.Disk;
+import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
+import quillstone.records.api.LineageReceipts;
 import quillstone.simulation.cluster.Shape;
+import quillstone.simulation.cluster.SimNode;
 import quillstone.simulation.records.ErasureWatch;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Drive;
 
 /** What becomes of other indices holds up a receipt only if they may have its text. */
@@ -61,7 +69,7 @@ class ErasureAmongIndicesTest {
     // The deletion has set other replicas moving.
     purgers.removeAll(holdersOf("filings"));
     purgers.removeAll(holdersOf("copy"));
-    dieAsItRestarts(purgers.first(), () -> {});
+    dieAsItRestarts(purgers.first());
 
     takeDown();
 
@@ -90,6 +98,29 @@ class ErasureAmongIndicesTest {
   }
 
   @Test
+  void soItDoesWhileItIsStartingOnThatDisk() {
+    NodeId node = purgeDocketsAndStop(Drive::restore);
+    startUpToItsBoot(node);
+
+    takeDown();
+
+    assertItWaitsForTheNode();
+  }
+
+  @Test
+  void oneThatIsStartingHoldsUpNoOtherLineage() {
+    NodeId node = holderOfDocketsButNot("filings");
+    var _ = s.world.await(collections.delete(List.of(dockets), /* separate= */ true, TERMS));
+    s.world.runFor(MANY_PASSES);
+    s.crash(node);
+    startUpToItsBoot(node);
+
+    takeDown();
+
+    assertThat(s.world.runUntil(this::saysErased, MANY_PASSES)).as("erased").isTrue();
+  }
+
+  @Test
   void soItDoesIfOnlyTheLogHasTheText() {
     ShardSet shards = entry("dockets").shards();
     purgeDocketsAndDieOn(
@@ -102,14 +133,70 @@ class ErasureAmongIndicesTest {
   }
 
   @Test
-  void orIfTheLogEndsInATornFrameWhichMayBeAnyShards() {
+  void orIfOnlyItsDamagedFramesHaveIt() {
+    ShardSet shards = entry("dockets").shards();
     purgeDocketsAndDieOn(
-        (drive, _) ->
-            drive.files().stream()
-                .filter(file -> file.name().endsWith(".log"))
-                .forEach(file -> drive.appendZeros(file.name(), 3)));
+        (drive, old) -> {
+          drive.restore(old);
+          drive.removeShardFiles(shards);
+          for (FileInfo file : logOn(drive)) {
+            for (long at = 0; at < file.bytes(); at += 32) {
+              drive.flipBit(file.name(), at * Byte.SIZE);
+            }
+          }
+        });
 
     assertItWaitsForTheNode();
+  }
+
+  @Test
+  void aTornFrameWhichMayBeAnyShardsIsCutOffAndHoldsUpNothing() {
+    NodeId node = purgeDocketsAndStop((_, _) -> {});
+    byte[] torn = "a minor".getBytes(UTF_8);
+    Disk disk = s.world.machine(node).start().disk();
+    String last = logOn(s.drive(node)).getLast().name().substring("log/".length());
+    s.world.await(disk.append(last, torn).thenCompose(_ -> disk.sync(last)));
+    dieAsItRestarts(node);
+
+    takeDown();
+
+    assertThat(s.world.runUntil(this::saysErased, MANY_PASSES)).as("erased").isTrue();
+    assertThat(s.drive(node).anyFileHas(torn)).isFalse();
+  }
+
+  @Test
+  void norDoTheZerosThatAPowerCutLeaves() {
+    purgeDocketsAndDieOn((drive, _) -> drive.appendZeros(logOn(drive).getLast().name(), 4096));
+
+    assertThat(s.world.runUntil(this::saysErased, MANY_PASSES)).as("erased").isTrue();
+  }
+
+  @Test
+  @KnownBug("a-restart-reopens-receipts-after-an-index-was-deleted")
+  void norDoesADamagedFrameThatWasWrittenAfterThePurge() {
+    purgeDocketsAndDieOn(
+        (drive, _) -> {
+          FileInfo last = logOn(drive).getLast();
+          drive.flipBit(last.name(), (last.bytes() - 1) * Byte.SIZE);
+        });
+
+    assertThat(s.world.runUntil(this::saysErased, MANY_PASSES)).as("erased").isTrue();
+  }
+
+  @Test
+  @KnownBug("a-deletion-reopens-receipts-that-the-index-had-erased")
+  void aReceiptThatEveryMemberHadErasedStaysSoWhenOneIsDeleted() {
+    var _ = s.world.await(collections.join(List.of(filings, dockets), TERMS));
+    takeDown();
+    s.world.runFor(MANY_PASSES);
+    if (!showsErased()) {
+      throw new IllegalStateException("the receipt was never closed");
+    }
+
+    deleteDocketsWithoutAHolder();
+    s.world.runFor(MANY_PASSES);
+
+    assertThat(showsErased()).as("erased").isTrue();
   }
 
   @Test
@@ -156,12 +243,14 @@ class ErasureAmongIndicesTest {
     var _ = s.world.await(collections.delete(List.of(dockets), /* separate= */ true, TERMS));
   }
 
-  /**
-   * Ends with a takedown.
-   *
-   * @param change is given the stopped node's drive, and a copy from before the purge
-   */
+  /** Ends with a takedown. */
   private void purgeDocketsAndDieOn(BiConsumer<Drive, Drive.Snapshot> change) {
+    dieAsItRestarts(purgeDocketsAndStop(change));
+    takeDown();
+  }
+
+  /** The change is given the stopped node's drive, and a copy from before the purge. */
+  private NodeId purgeDocketsAndStop(BiConsumer<Drive, Drive.Snapshot> change) {
     var _ = s.world.await(collections.join(List.of(filings, dockets), TERMS));
     NodeId node = holderOfDocketsButNot("filings");
     List<Write> puts =
@@ -175,12 +264,19 @@ class ErasureAmongIndicesTest {
     Drive.Snapshot old = s.drive(node).snapshot();
     var _ = s.world.await(collections.delete(List.of(dockets), /* separate= */ true, TERMS));
     s.world.runFor(MANY_PASSES);
-    dieAsItRestarts(node, () -> change.accept(s.drive(node), old));
-    takeDown();
+    s.crash(node);
+    change.accept(s.drive(node), old);
+    return node;
   }
 
-  private void dieAsItRestarts(NodeId node, Runnable whileDown) {
-    s.restart(node, whileDown);
+  private void startUpToItsBoot(NodeId node) {
+    var _ = s.fabric.drop(Script.any(ShardCommand.Boot.class));
+    s.cluster.start(node);
+    s.world.runFor(SECONDS);
+  }
+
+  private void dieAsItRestarts(NodeId node) {
+    s.restart(node);
     s.crash(node);
   }
 
@@ -208,6 +304,20 @@ class ErasureAmongIndicesTest {
     return holdersOf("filings").stream()
         .map(node -> s.cluster.node(node).boot().store().peek(new Key(filings, ID)))
         .anyMatch(held -> held.version().external() == Receipt.ERASED_VERSION);
+  }
+
+  /** What a client is shown. */
+  private boolean showsErased() {
+    SimNode node = s.cluster.node(X);
+    var own = node.front().own();
+    var read = s.world.await(own.apply(entry("filings")).get(List.of(ID), 2 * SECONDS));
+    List<Change> stored = List.of(((Outcome.Found) read.getFirst()).change());
+    var shown = new LineageReceipts(node.control()::state, own).qualify(entry("filings"), stored);
+    return !Receipt.isOpen(s.world.await(shown).getFirst().version());
+  }
+
+  private static List<FileInfo> logOn(Drive drive) {
+    return drive.files().stream().filter(file -> file.name().endsWith(".log")).toList();
   }
 
   private Set<NodeId> holdersOf(String name) {

@@ -186,6 +186,25 @@ class ErasureRulesTest {
   }
 
   @Test
+  void itIsWaitedForWhileItIsStillReadingThatDisk() {
+    s.acknowledge(s.put());
+    s.world.runFor(SECONDS);
+    Drive.Snapshot old = s.drive(C).snapshot();
+    var _ = s.world.await(operator().drain(C, true));
+    s.await(() -> !s.group().concerns(C) && !isFormerHolder(C));
+    s.crash(C);
+    s.drive(C).restore(old);
+    s.cluster.start(C);
+    s.await(() -> s.cluster.node(C).data() != null);
+    s.drive(C).setStalled(true);
+
+    s.acknowledge(s.takedown());
+
+    assertItWaits();
+    s.drive(C).setStalled(false);
+  }
+
+  @Test
   void aFormerHolderReportsOnlyOnceItHasDroppedTheShard() {
     s.acknowledge(s.put());
     s.acknowledge(s.takedown());

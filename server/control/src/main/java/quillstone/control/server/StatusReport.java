@@ -26,6 +26,7 @@ import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionEntry;
 
@@ -60,14 +61,19 @@ public final class StatusReport {
     if (ledger == null) {
       List<NodeStatus> heard =
           attendance.alive().stream()
-              .map(member -> describe(new Enrolment(member, false), ReplicaReport.NONE))
+              .map(member -> describe(new Enrolment(member, false), ReplicaReport.NONE, null))
               .toList();
       return PackedStatus.of(new ClusterStatus(leader, heard, waits, problems), List.of());
     }
     Map<NodeId, ReplicaReport> replicas = replicas(ledger);
     List<NodeStatus> nodes =
         ledger.roster().values().stream()
-            .map(e -> describe(e, replicas.getOrDefault(e.member().id(), ReplicaReport.NONE)))
+            .map(
+                e ->
+                    describe(
+                        e,
+                        replicas.getOrDefault(e.member().id(), ReplicaReport.NONE),
+                        unexaminedAt(e.member().id(), ledger)))
             .toList();
     var all = new ArrayList<>(waits);
     var advice = new ArrayList<Advice>();
@@ -253,14 +259,23 @@ public final class StatusReport {
     return sentences;
   }
 
-  private NodeStatus describe(Enrolment enrolment, ReplicaReport replicas) {
+  /** A process has a boot number only once the ledger knows what its disk may have. */
+  private @Nullable ShardSet unexaminedAt(NodeId node, Ledger ledger) {
+    Attendee attendee = attendance.of(node);
+    boolean starting = attendee != null && attendee.boot == 0 && attendee.member.has(Role.DATA);
+    return starting && attendance.isAlive(node) ? ledger.shards().purgedBy(node) : null;
+  }
+
+  private NodeStatus describe(
+      Enrolment enrolment, ReplicaReport replicas, @Nullable ShardSet unexamined) {
     NodeId node = enrolment.member().id();
     return new NodeStatus(
         enrolment.member(),
         attendance.isAlive(node),
         NANOSECONDS.toMillis(attendance.silentNanos(node)),
         enrolment.draining(),
-        replicas);
+        replicas,
+        unexamined);
   }
 
   private Map<NodeId, ReplicaReport> replicas(Ledger ledger) {

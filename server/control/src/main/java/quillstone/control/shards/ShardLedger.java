@@ -88,6 +88,11 @@ public record ShardLedger(
     return !logOf(node).declared() || !groups.leftOutAt(node).isEmpty();
   }
 
+  /** The shards that the node has ever cleared off a disk. */
+  public ShardSet purgedBy(NodeId node) {
+    return logOf(node).purgedAnd(ShardSet.EMPTY);
+  }
+
   NodeLog logOf(NodeId node) {
     return logs.getOrDefault(node, NodeLog.UNSEEN);
   }

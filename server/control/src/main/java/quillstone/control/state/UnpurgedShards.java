@@ -23,8 +23,14 @@ public final class UnpurgedShards {
 
   /** Those that may have text of the lineage's documents. */
   public static ShardSet of(int lineage, ClusterState state) {
+    return of(lineage, state, ShardSet.EMPTY);
+  }
+
+  /** The same, if some disk may have these shards too. */
+  public static ShardSet of(int lineage, ClusterState state, ShardSet unexamined) {
     CollectionCatalog catalog = state.catalog();
-    ShardSet unpurged = state.formerHolders().shards().intersect(catalog.dropped());
+    ShardSet unpurged =
+        state.formerHolders().shards().union(unexamined).intersect(catalog.dropped());
     if (unpurged.isEmpty()) {
       return unpurged;
     }

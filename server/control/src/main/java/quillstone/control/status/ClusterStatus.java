@@ -1,5 +1,7 @@
 package quillstone.control.status;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +12,7 @@ import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.wire.Added;
 
 /**
  * The cluster as the controllers see it.
@@ -29,9 +32,21 @@ public record ClusterStatus(
    *
    * @param silentMillis since its last heartbeat, or since the controller started
    * @param replicas say nothing of the present unless it is alive
+   * @param unexamined null unless it is a data node that is up and has yet to say what its disk
+   *     has. Then the shards that it once purged, since that disk may be an old one
    */
   public record NodeStatus(
-      Member member, boolean alive, long silentMillis, boolean draining, ReplicaReport replicas) {}
+      Member member,
+      boolean alive,
+      long silentMillis,
+      boolean draining,
+      ReplicaReport replicas,
+      @Added(1) @Nullable ShardSet unexamined) {}
+
+  /** The shards whose text a starting node may have, though it is no former holder of them yet. */
+  public ShardSet unexamined() {
+    return ShardSet.unionOf(nodes, node -> requireNonNullElse(node.unexamined, ShardSet.EMPTY));
+  }
 
   public Set<NodeId> alive() {
     return nodes.stream()

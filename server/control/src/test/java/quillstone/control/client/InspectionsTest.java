@@ -118,7 +118,8 @@ class InspectionsTest {
   private void sees(int controller, long silentMillis) {
     boolean alive = silentMillis < 2_000;
     var seen =
-        new NodeStatus(member(7, 1, Role.DATA), alive, silentMillis, false, ReplicaReport.NONE);
+        new NodeStatus(
+            member(7, 1, Role.DATA), alive, silentMillis, false, ReplicaReport.NONE, null);
     var advice = new Advice("n7 is away", ": override", List.of(node(7)));
     answer(
         controller,

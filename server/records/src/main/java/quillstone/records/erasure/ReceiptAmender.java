@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import quillstone.api.document.Receipt;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.UnpurgedShards;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
@@ -61,7 +62,8 @@ final class ReceiptAmender {
   }
 
   /** Takes keys whose text is gone from their own shards, by a state that was read since. */
-  CompletableFuture<Void> take(List<Key> keys, ClusterState state, Instant erased) {
+  CompletableFuture<Void> take(
+      List<Key> keys, ClusterState state, ShardSet unexamined, Instant erased) {
     CompletableFuture<Void> steps = completedFuture(null);
     for (CollectionEntry collection : state.catalog().entries()) {
       List<String> ids =
@@ -69,7 +71,7 @@ final class ReceiptAmender {
               .filter(key -> collection.shards().contains(key.shard()))
               .map(Key::id)
               .toList();
-      if (ids.isEmpty() || !isReady(collection.lineage(), state)) {
+      if (ids.isEmpty() || !isReady(collection.lineage(), state, unexamined)) {
         continue;
       }
       if (state.catalog().membersOf(collection.lineage()).size() == 1) {
@@ -86,10 +88,10 @@ final class ReceiptAmender {
   }
 
   /** Amends what the lineages of several members have gathered, by a state that was read since. */
-  CompletableFuture<Void> finishShared(ClusterState state, Instant erased) {
+  CompletableFuture<Void> finishShared(ClusterState state, ShardSet unexamined, Instant erased) {
     CompletableFuture<Void> steps = completedFuture(null);
     for (var lineage : shared.entrySet()) {
-      if (isReady(lineage.getKey(), state)) {
+      if (isReady(lineage.getKey(), state, unexamined)) {
         Map<String, Set<Integer>> clean = lineage.getValue();
         steps =
             steps.thenCompose(
@@ -105,9 +107,9 @@ final class ReceiptAmender {
   }
 
   /** An unsettled lineage may have a deleted member that is still on the disks. */
-  private static boolean isReady(int lineage, ClusterState state) {
+  private static boolean isReady(int lineage, ClusterState state, ShardSet unexamined) {
     return !state.catalog().unsettled().contains(lineage)
-        && UnpurgedShards.of(lineage, state).isEmpty();
+        && UnpurgedShards.of(lineage, state, unexamined).isEmpty();
   }
 
   /**

@@ -35,11 +35,12 @@ import quillstone.model.schema.CollectionEntry;
 
 /**
  * Writes into receipts when their text was erased. Each <em>round</em> takes the groups in turn,
- * and amends a receipt once both of these hold, in this order. Owned by the loop.
+ * and amends a receipt once all of these hold, in this order. Owned by the loop.
  *
  * <ol>
  *   <li>Each of the three replicas of a view has reported a pass over its present copy that covered
  *       the takedown.
+ *   <li>No node that once purged the shard is starting, on a disk that may be an old one.
  *   <li>The controllers show that the shard still has that view, is not moving, and has no former
  *       holder. So those three copies are the only ones, and any later copy is of them.
  * </ol>
@@ -50,6 +51,9 @@ import quillstone.model.schema.CollectionEntry;
 public final class Registrar {
   private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
   private static final long READ_NANOS = SECONDS.toNanos(5);
+
+  /** The status of a large cluster is too dear to fetch for every group. */
+  private static final long STATUS_REUSE_NANOS = SECONDS.toNanos(1);
 
   private static final long LONGEST_PAUSE_NANOS = SECONDS.toNanos(60);
   private static final int ROUNDS_PER_PERIOD = 8;
@@ -148,6 +152,8 @@ public final class Registrar {
   private final class Round {
     private final ClusterStatus status;
     private Set<NodeId> alive;
+    private ShardSet unexamined;
+    private long seenNanos = loop.nanos();
     private final Set<NodeId> silent = new TreeSet<>();
     private final ReceiptAmender amender = new ReceiptAmender(loop, means.documents);
     private ShardSet heldUp = ShardSet.EMPTY;
@@ -156,6 +162,7 @@ public final class Registrar {
     Round(ClusterStatus status) {
       this.status = status;
       this.alive = status.alive();
+      this.unexamined = status.unexamined();
     }
 
     CompletableFuture<Void> run() {
@@ -204,29 +211,43 @@ public final class Registrar {
 
     /** Otherwise a node that dies in a round would hold up each of its groups in turn. */
     private CompletableFuture<Void> seeWhoIsAlive() {
+      return renewStatus().exceptionally(_ -> null);
+    }
+
+    private CompletableFuture<Void> renewStatus() {
       return means
           .status
           .get()
-          .exceptionally(_ -> status)
-          .thenAcceptAsync(latest -> alive = latest.alive(), loop);
+          .thenAcceptAsync(
+              latest -> {
+                alive = latest.alive();
+                unexamined = latest.unexamined();
+                seenNanos = loop.nanos();
+              },
+              loop);
+    }
+
+    /** The status comes first: a start that it shows as over has made its node a former holder. */
+    private CompletableFuture<ClusterState> readHolders() {
+      return (loop.nanos() - seenNanos > STATUS_REUSE_NANOS ? renewStatus() : done())
+          .thenCompose(_ -> means.controllers.read(READ_NANOS));
     }
 
     private CompletableFuture<Void> confirm(List<Key> keys, long view, int pollsLeft) {
       if (keys.isEmpty()) {
         return done();
       }
-      return means
-          .controllers
-          .read(READ_NANOS)
+      return readHolders()
           .thenComposeAsync(
               after -> {
                 ShardSet reported = ShardSet.of(keys, Key::shard);
-                ShardSet clean = confinedTo(view, after);
+                ShardSet clean = confinedTo(view, after).minus(unexamined);
                 heldUp = heldUp.union(reported.minus(clean)).union(unpurgedKinOf(reported, after));
                 return amender
                     .take(
                         keys.stream().filter(key -> clean.contains(key.shard())).toList(),
                         after,
+                        unexamined,
                         means.clock.instant())
                     .thenComposeAsync(_ -> pollAgain(reported, view, after, pollsLeft), loop);
               },
@@ -255,10 +276,9 @@ public final class Registrar {
 
     private CompletableFuture<Void> finishShared() {
       return amender.hasShared()
-          ? means
-              .controllers
-              .read(READ_NANOS)
-              .thenComposeAsync(state -> amender.finishShared(state, means.clock.instant()), loop)
+          ? readHolders()
+              .thenComposeAsync(
+                  state -> amender.finishShared(state, unexamined, means.clock.instant()), loop)
           : done();
     }
 

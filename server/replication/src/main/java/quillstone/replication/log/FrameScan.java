@@ -21,8 +21,11 @@ public abstract class FrameScan {
 
   protected abstract void damagedAt(long offset);
 
-  /** The file ends within a frame. */
-  protected void torn() {}
+  /** The file ends within a frame that begins here. */
+  protected void tornAt(long offset) {}
+
+  /** It has passed bytes that are neither zeros nor in a sound frame, and so may be any text. */
+  protected void scrap() {}
 
   /** Comes after each few frames, and before the end. */
   protected abstract void pause(Runnable resume);
@@ -43,21 +46,33 @@ public abstract class FrameScan {
       switch (seeking ? LogFormat.seek(bytes) : LogFormat.parse(bytes)) {
         case Whole(Frame frame, boolean sealed) -> found(frame, sealed);
         case Partial(int neededBytes) -> {
-          if (lastChunk && at < offset + chunk.length) {
-            torn();
+          if (lastChunk && seeking) {
+            skip(bytes, bytes.remaining());
+          } else if (lastChunk && bytes.hasRemaining()) {
+            tornAt(at);
           }
           return lastChunk ? onEnd : () -> scan(at, Math.max(neededBytes, CHUNK_BYTES), onEnd);
         }
         case Damaged(int skipped) -> {
           damagedAt(at);
-          bytes.position(bytes.position() + skipped);
+          skip(bytes, skipped);
         }
         case NoHeader _ -> {
           damagedAt(at);
           seeking = true;
-          bytes.position(bytes.position() + 1);
+          skip(bytes, 1);
         }
       }
+    }
+  }
+
+  private void skip(ByteBuffer bytes, int count) {
+    int bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits |= bytes.get();
+    }
+    if (bits != 0) {
+      scrap();
     }
   }
 }

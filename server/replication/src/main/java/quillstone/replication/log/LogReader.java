@@ -21,7 +21,7 @@ import quillstone.replication.Retry;
  *
  * <p>Sound frames beyond the end are <em>strays</em>. They vouch for nothing, but may have the last
  * copy of a write, so the index commits their changes before their files go. A read that fails is
- * no damage, and is tried again.
+ * no damage, and is tried again. A torn frame is cut off, so that it keeps no text of any shard.
  */
 public final class LogReader {
   private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
@@ -44,7 +44,8 @@ public final class LogReader {
    * @param ofEarlierRelease whether a release that could lose a file unnoticed wrote any of it
    * @param unreadable the files that are kept since they could not all be read
    * @param pieces null unless the log ends in or before such a file, which may have more of it
-   * @param hasScraps whether any file has bytes outside a sound frame, which may be of any shard
+   * @param hasScraps whether any file may have text outside a sound frame, which may be of any
+   *     shard
    */
   public record Opened(
       LogWriter writer,
@@ -129,7 +130,8 @@ public final class LogReader {
     segmentIsDamaged = false;
     segmentHasFrame = false;
     if (!unread.isEmpty()) {
-      new SegmentScan().start(this::segmentEnded);
+      var scan = new SegmentScan();
+      scan.start(() -> scan.cutTornFrame(this::segmentEnded));
     } else if (anyStray) {
       Retry.untilDone(loop, "saving what is left of the log", replay::commit, this::dropTheRest);
     } else {
@@ -141,6 +143,7 @@ public final class LogReader {
     private final String name = unread.getFirst().name();
     private List<Frame> frames = new ArrayList<>();
     private List<Frame> strays = new ArrayList<>();
+    private long tornOffset = -1;
 
     @Override
     protected void read(long offset, int length, Consumer<byte[]> then) {
@@ -167,13 +170,32 @@ public final class LogReader {
 
     @Override
     protected void damagedAt(long offset) {
-      anyScrap = true;
       noteDamage(offset);
     }
 
     @Override
-    protected void torn() {
+    protected void tornAt(long offset) {
+      tornOffset = offset;
+    }
+
+    @Override
+    protected void scrap() {
       anyScrap = true;
+    }
+
+    /** Damage must stay, or a later start would not know that the log has lost something. */
+    void cutTornFrame(Runnable then) {
+      if (tornOffset < 0) {
+        then.run();
+        return;
+      }
+      loop.when(
+          disk.truncate(name, tornOffset),
+          _ -> then.run(),
+          _ -> {
+            scrap();
+            then.run();
+          });
     }
 
     @Override

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
+import quillstone.model.wire.Added;
 
 /**
  * The sound frames of a log that could not all be read. If later readings fill every gap, it is
@@ -24,8 +25,13 @@ public final class Pieces {
   public record Latest(
       long segment, LogPosition position, Cursors cursors, ShardSet recovered, ShardSet lost) {}
 
-  /** What has been found so far, to be stored. */
-  public record Found(List<Run> runs, Latest latest) {}
+  /**
+   * What has been found so far, to be stored.
+   *
+   * @param earlierLog as the latest knowledge has it, whose file need not be among those kept
+   */
+  public record Found(
+      List<Run> runs, Latest latest, @Added(1) CopyClaims.@Nullable Unread earlierLog) {}
 
   private final List<Run> runs = new ArrayList<>();
   private Latest latest =
@@ -38,6 +44,7 @@ public final class Pieces {
   public Pieces(Found found) {
     runs.addAll(found.runs);
     latest = found.latest;
+    earlierLog = found.earlierLog;
   }
 
   /** A frame of an earlier release counts as a gap, since its log could lose a file unnoticed. */
@@ -66,7 +73,7 @@ public final class Pieces {
   }
 
   public Found found() {
-    return new Found(List.copyOf(runs), latest);
+    return new Found(List.copyOf(runs), latest, earlierLog);
   }
 
   public boolean isWhole() {
@@ -85,7 +92,7 @@ public final class Pieces {
     return latest.lost;
   }
 
-  /** The log before this one that it was still waiting to read, if this reading has shown one. */
+  /** The log before this one that it was still waiting to read, if any. */
   public CopyClaims.@Nullable Unread earlierLog() {
     return earlierLog;
   }
