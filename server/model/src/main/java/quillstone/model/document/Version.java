@@ -11,7 +11,9 @@ import quillstone.model.wire.Added;
  * @param epoch 0, or a view at which its shard went on without some copies, so that it is above
  *     whatever those hold. It has meaning in that shard alone, and a copy into another must drop it
  * @param external the caller's own version number, or 0 if none was ever given
- * @param stamp that of a plain write, or the ballot under which any write was stored
+ * @param stamp that of a plain write, or the ballot under which any write was stored. A ballot's
+ *     unique number is the write id, with the lowest bit flipped for a {@linkplain #isMereCopy mere
+ *     copy}, and those above it by the number of views that readers have added
  * @param origin null unless the stamp is a ballot. It then has the view and the clock of the last
  *     plain write that this one is or builds on, and this write's own unique number. f12fc68a
  *     stored the two views and clocks the other way round
@@ -82,7 +84,7 @@ public record Version(
 
   /** Whether it is a copy that no client has chosen by a noop. False is no proof of a noop. */
   public boolean isMereCopy() {
-    return isCopied() && stamp.unique() == WriteIds.inBallots(writeId());
+    return isCopied() && (flippedBits() & 1) != 0;
   }
 
   /** Whether it has an external version that its write is not known to have inherited. */
@@ -92,10 +94,11 @@ public record Version(
 
   /**
    * Its write began under this revision of the collection, or an earlier one. Its stamp may be
-   * later, since a write that a new view interrupts, a read and a noop can each store it again.
+   * later, since a write that a new view interrupts, a read and a noop can each store it again. A
+   * read makes no difference here, however late it is.
    */
   public long begunBy() {
-    return WriteIds.begunBy(writeId(), latestStamp().view());
+    return WriteIds.begunBy(writeId(), viewBeforeReaders());
   }
 
   /** Whether it is an {@linkplain Write#isExclusive exclusive} write, or one stored again. */
@@ -179,14 +182,22 @@ public record Version(
   }
 
   /**
-   * The same write, under the view and the clock of a ballot. A copy becomes a {@linkplain
-   * #isMereCopy mere} one under its own ballot, and stays so under a reader's. A noop begins anew
-   * from the write id.
+   * The same write, under the view and the clock of a ballot. A copy is a {@linkplain #isMereCopy
+   * mere} one if the ballot is its own, and not a noop's.
    */
   public Version underBallot(Stamp ballot) {
-    Stamp plain = plainStamp();
     long own = WriteIds.inBallots(writeId());
-    long unique = ballot.unique() == own || isMereCopy() ? own : writeId();
+    return under(ballot, ballot.unique() == own ? own : writeId());
+  }
+
+  /** The same for a reader, who chooses nothing, and so leaves it known who did, and when. */
+  public Version rewrittenUnder(Stamp ballot) {
+    long addedViews = ballot.view() - viewBeforeReaders();
+    return under(ballot, writeId() ^ (addedViews << 1 | (flippedBits() & 1)));
+  }
+
+  private Version under(Stamp ballot, long unique) {
+    Stamp plain = plainStamp();
     return new Version(
         takenDown,
         epoch,
@@ -194,5 +205,14 @@ public record Version(
         Stamp.of(ballot.view(), ballot.clock(), unique),
         new Stamp(plain.view(), plain.clock(), writeId()),
         fields);
+  }
+
+  private long viewBeforeReaders() {
+    return latestStamp().view() - (flippedBits() >> 1);
+  }
+
+  /** {@link Stamp#of} flips them all for a provisional write id, which says nothing. */
+  private long flippedBits() {
+    return Math.max(0, stamp.unique() ^ writeId());
   }
 }

@@ -153,17 +153,14 @@ final class ModelCluster {
   /** As a noop does. */
   void storeAgain(int index, String id) {
     Change kept = read(index, id);
-    Version read = kept.version();
-    Version again =
-        new Version(false, read.external(), read.plainStamp())
-            .underBallot(new Stamp(viewOf(index), 2, 0));
+    Version again = kept.version().underBallot(new Stamp(viewOf(index), 2, 0));
     documents(index).put(id, new Change(kept.key(), again, kept.body()));
   }
 
   /** As a read does that meets a rival. */
   void rewrite(int index, String id) {
     Change kept = read(index, id);
-    Version again = kept.version().underBallot(new Stamp(viewOf(index), 2, 0));
+    Version again = kept.version().rewrittenUnder(new Stamp(viewOf(index), 2, 0));
     documents(index).put(id, new Change(kept.key(), again, kept.body()));
   }
 

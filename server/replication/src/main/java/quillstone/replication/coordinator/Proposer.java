@@ -313,7 +313,7 @@ final class Proposer {
 
   /** Stores a version again, unchanged, above every rival that it may have. */
   private void rewrite(Change held, Stamp ballot, Reading reading, Consumer<Change> then) {
-    Version raised = reading.version().underBallot(ballot);
+    Version raised = reading.version().rewrittenUnder(ballot);
     if (held.version().equals(reading.version()) && raised.isAbove(held.version())) {
       store(new Change(held.key(), raised, held.body()), reading, /* own= */ false, then);
     } else {
