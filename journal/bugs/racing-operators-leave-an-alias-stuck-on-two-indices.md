@@ -1,6 +1,6 @@
 # Racing operators leave an alias stuck on two indices
 
-**Found by** `RacingSwapsTest`.
+**Found by** a test of racing operators, now `RacingOperatorsTest`.
 
 An alias was added to a former home beside the present one. Removing it from either got a 400, so no `GET` worked.
 

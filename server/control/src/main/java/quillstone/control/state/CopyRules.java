@@ -291,6 +291,7 @@ final class CopyRules {
         edge -> {
           edge.whole = isWhole(begin) && (!inService || begin.targetEmpty());
           if (kin
+              || mayHaveForgottenDeletes(begin, source)
               || begin.sources().stream()
                   .anyMatch(id -> id != source && copies.areKin(id, source))) {
             edge.scope = Scope.MIXED;
@@ -309,6 +310,34 @@ final class CopyRules {
         });
   }
 
+  /**
+   * Whether the target may have a backup's documents, and the source no trace of their deletes. A
+   * reindex leaves those behind, and a backup is in no family that would tell.
+   */
+  private boolean mayHaveForgottenDeletes(BeginCopy begin, int source) {
+    return ledger.featureVersion() >= FeatureVersion.HOLDS
+        && !begin.targetEmpty()
+        && (copies.relative(source).filled() > 0
+            || source < copies.firstRecorded()
+            || isRestored(source))
+        && catalog.entries().stream()
+            .map(CollectionEntry::id)
+            .filter(id -> copies.areKin(id, begin.target()))
+            .anyMatch(id -> isRestored(id) || hasOutlivedASource(id));
+  }
+
+  private boolean isRestored(int id) {
+    return ledger.restorationOf(id).restore() != null;
+  }
+
+  /** Nothing says any more whether that was restored. */
+  private boolean hasOutlivedASource(int id) {
+    List<Copy> edges = copies.into(id);
+    return edges.isEmpty()
+        ? copies.relative(id).filled() > 0
+        : edges.stream().anyMatch(edge -> !catalog.isListed(edge.source()));
+  }
+
   /** Whether the source may have deleted, long ago, what the target gets in another way. */
   private boolean mayHaveDeleted(BeginCopy begin, int source, NameHomes homes) {
     int target = begin.target();
@@ -319,7 +348,7 @@ final class CopyRules {
         || (begin.content() != BeginCopy.Content.NOTHING
             && (homes.succeeds(source, target)
                 || copies.mayBeUnrecordedKin(source, target)
-                || ledger.restorationOf(target).restore() != null));
+                || isRestored(target)));
   }
 
   /**

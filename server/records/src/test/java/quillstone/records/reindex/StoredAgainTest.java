@@ -158,6 +158,23 @@ class StoredAgainTest {
   }
 
   @Test
+  void norWhenTheRevisionInTheWriteIdHasComeRoundAgain() {
+    int other = cluster.create("other");
+    cluster.reindex(a, b);
+    long deleted = cluster.viewOf(b);
+    cluster.write(b, "x", null);
+    while (cluster.viewOf(b) < deleted + 1023) {
+      cluster.give(new CollectionCommand.Shut(List.of(other), cluster.viewOf(b) % 2 == 0));
+    }
+    var again = cluster.begin(List.of(a), b, 0);
+    assertThat(cluster.viewOf(b)).isEqualTo(deleted + 1024);
+    cluster.rewrite(b, "x");
+    cluster.rewrite(b, "x");
+    cluster.finish(again, Mode.INTERNAL, false);
+    assertThat(cluster.texts(b)).containsEntry("x", "sealed");
+  }
+
+  @Test
   void norForTheWorkOfAnotherOfItsSources() {
     int c = cluster.create("c");
     cluster.change(new Alias.Add(b, "live", "", true));
@@ -216,6 +233,20 @@ class StoredAgainTest {
     cluster.write(b, "x", null);
     cluster.change(move(a, b));
     assertThat(cluster.texts(b)).containsOnlyKeys("own");
+  }
+
+  @Test
+  void norDoesOneFromADeletedIndexThatMayHaveBeenABackup() {
+    swapIn();
+    int unknown = cluster.create("unknown");
+    int c = cluster.create("c");
+    cluster.write(unknown, "gone", "withdrawn");
+    cluster.reindex(unknown, c);
+    cluster.delete(unknown);
+    cluster.give(new CollectionCommand.Join(List.of(b, c)));
+    cluster.reindex(b, c);
+    assertThatThrownBy(() -> cluster.catchUp(cluster.edge(b, c), Step.FOLLOW))
+        .hasMessageContaining("still has [gone]");
   }
 
   /** Gives the view in which the document was written. */
