@@ -22,7 +22,6 @@ import quillstone.records.backup.Bundle;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
-import quillstone.testkit.KnownBug;
 
 /** What a restore into a running cluster does to the indices and clients that are there. */
 class RestoredRelativesTest {
@@ -271,7 +270,6 @@ class RestoredRelativesTest {
   }
 
   @Test
-  @KnownBug("an-earlier-releases-backup-takes-a-name-that-has-no-home")
   void aBackupThatDoesNotSayWhetherItLaggedGetsNoNameInANewCluster() throws IOException {
     fill("deeds-1");
     calls.ok("PUT /deeds-1/_alias/deeds", "");
@@ -282,9 +280,33 @@ class RestoredRelativesTest {
 
     try (var next = new RunningCluster(folder.resolve("next"), 3, 1)) {
       run("restore", next, "deeds-3", backup, NO_LIST).expectSuccess();
-      assertThat(new JsonCalls(next.http("n1")).send("PUT /deeds-3/_alias/deeds", "").text())
-          .contains("catch_up=false");
+      var there = new JsonCalls(next.http("n1"));
+      assertThat(there.send("PUT /deeds-3/_alias/deeds", "").text()).contains("catch_up=false");
+      there.ok("PUT /deeds-3/_alias/previous?catch_up=false", "");
+      there.ok("PUT /deeds-3/_alias/former", "");
     }
+  }
+
+  @Test
+  void anIndexThatARestoredCopyHasReplacedGetsItsAliasBackByNoWay() {
+    fill("suits-1");
+    calls.ok("PUT /suits-1/_alias/suits", "");
+    run("restore", cluster, "suits-2", backUp(cluster, "suits-1", "suits-a"), NO_LIST)
+        .expectSuccess();
+    calls.ok("POST /_aliases", move("suits", "suits-1", "suits-2"));
+    calls.ok("PUT /suits/_doc/3", "{}");
+    Path replaced = backUp(cluster, "suits-1", "suits-b");
+    run("restore", cluster, "suits-3", replaced, NO_LIST).expectSuccess();
+
+    expectLagging("POST /_aliases", move("suits", "suits-2", "suits-3"));
+    assertThat(calls.send("POST /_aliases", move("suits", "suits-2", "suits-1")).text())
+        .contains("would go back", "catch_up=false");
+    assertThat(calls.ids("suits", "")).contains("3");
+
+    calls.ok("PUT /suits-4?restoring=true", "");
+    calls.ok("POST /_aliases", move("suits", "suits-2", "suits-4"));
+    assertThat(run("restore", cluster, "suits-4", replaced, NO_LIST).output())
+        .contains("may lack writes that [suits] had");
   }
 
   private static Path backUpWithoutStanding(String index) throws IOException {

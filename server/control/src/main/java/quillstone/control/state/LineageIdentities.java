@@ -21,12 +21,14 @@ import quillstone.model.schema.LineageIdentity;
  * has identities too.
  *
  * @param founding the id of the collection that the cluster was created with
+ * @param featureVersion the cluster's, since a logged command must take effect as it first did
  */
 public record LineageIdentities(
     String cluster,
     int founding,
     CollectionCatalog catalog,
-    IntFunction<Restoration> restorations) {
+    IntFunction<Restoration> restorations,
+    int featureVersion) {
   /** Names and marks of ended lineages, some 50 KB. The earliest are then forgotten. */
   static final int MAX_ENDED_WEIGHT = 2000;
 
@@ -35,7 +37,8 @@ public record LineageIdentities(
         ClusterIds.textOf(state.cluster()),
         state.founding().firstShard(),
         state.catalog(),
-        state::restorationOf);
+        state::restorationOf,
+        state.featureVersion());
   }
 
   static LineageIdentities in(Ledger ledger) {
@@ -43,7 +46,8 @@ public record LineageIdentities(
         ClusterIds.textOf(ledger.cluster()),
         ledger.founding().firstShard(),
         ledger.catalog(),
-        ledger::restorationOf);
+        ledger::restorationOf,
+        ledger.featureVersion());
   }
 
   /** It is empty if no member has done more than await its backup. */
@@ -179,7 +183,7 @@ public record LineageIdentities(
         Integer heir = returned.remove(name);
         if (heir != null) {
           revived =
-              new LineageIdentities(cluster, founding, revived, restorations)
+              new LineageIdentities(cluster, founding, revived, restorations, featureVersion)
                   .adding(heir, ended.identity());
         }
       }

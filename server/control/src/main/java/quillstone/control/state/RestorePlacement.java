@@ -73,6 +73,10 @@ public final class RestorePlacement {
     if (!resumed) {
       requireClear(
           target, own, relatives.isEmpty() ? lineagesWhere(this::mayBeRelative) : relatives);
+      String objection = new RestoredCopies(identities).objectionTo(target, backup.standing());
+      if (objection != null) {
+        throw new IllegalArgumentException(objection);
+      }
     }
     if (own != null) {
       lineages.add(own);

@@ -7,14 +7,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.CollectionCommand.BeginCopy;
 import quillstone.control.state.CollectionCommand.Rename;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.schema.BackupStanding;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
-import quillstone.model.schema.Copy;
 import quillstone.model.schema.CopyRecord;
 
 /**
@@ -22,63 +21,66 @@ import quillstone.model.schema.CopyRecord;
  *
  * <p>Whoever goes back to a backup gives up what was written since. Invariant: unless it is forced,
  * no name comes to show a backup that may have lacked its writes even when it was taken, be that by
- * an alias or by any chain of reindexes.
+ * an alias or by any chain of reindexes. Nor does a name go back across a restore, since nothing
+ * could carry its writes along.
  */
 public final class RestoredCopies {
   /** A name that is about to show a collection's documents, in the place of its homes'. */
-  private record Exposure(String name, int id, List<Integer> homes) {}
+  private record Exposure(String name, boolean isAlias, int id, List<Integer> homes) {}
 
   private final String cluster;
   private final CollectionCatalog catalog;
   private final CopyRecord copies;
   private final NameHomes homes;
+  private final BackupLag lag;
+  private final Originals originals;
+
+  /** Whether it has the rules that came with feature version 7. */
+  private final boolean strict;
 
   public RestoredCopies(LineageIdentities known) {
     cluster = known.cluster();
     catalog = known.catalog();
     copies = catalog.copies();
     homes = new NameHomes(catalog);
-  }
-
-  /** Whether another collection may have writes that this one lacks. */
-  public boolean lags(CollectionEntry entry) {
-    return lagsForAnyName(entry) || !rivalsOf(entry).isEmpty();
-  }
-
-  /**
-   * The only names whose writes it may lack: those of its relatives, if it is swapped in but its
-   * source is still in service. Empty if it may lack those of any name, or of none.
-   */
-  public List<String> rivalsOf(CollectionEntry entry) {
-    if (lagsForAnyName(entry)) {
-      return List.of();
-    }
-    int id = entry.id();
-    BackupStanding backup = catalog.standings().get(id);
-    var rivals = new TreeSet<String>(backup == null ? List.of() : backup.rivals());
-    if (copies.into(id).stream()
-        .map(Copy::source)
-        .anyMatch(source -> catalog.isListed(source) && homes.isInService(source))) {
-      for (CollectionEntry other : catalog.entries()) {
-        if (other.id() != id && copies.areKin(other.id(), id)) {
-          rivals.add(other.name());
-          homes.servedBy(other.id()).forEach(rivals::add);
-        }
-      }
-    }
-    return List.copyOf(rivals);
-  }
-
-  /** The names whose writes it has. */
-  public List<String> namesOf(CollectionEntry entry) {
-    return Stream.concat(Stream.of(entry.name()), entry.aliases().keySet().stream())
-        .filter(name -> homes.shows(name, entry.id()))
-        .toList();
+    lag = new BackupLag(known);
+    originals = new Originals(cluster, catalog, copies);
+    strict = known.featureVersion() >= FeatureVersion.HOLDS;
   }
 
   /** Why the change must be refused, or null if it may be made. */
   public @Nullable String objectionTo(Rename rename) {
-    return rename.forced() ? null : objectionTo(exposuresBy(rename));
+    if (rename.forced()) {
+      return null;
+    }
+    String objection = objectionTo(exposuresBy(rename));
+    return objection == null && strict ? objectionToReturn(rename) : objection;
+  }
+
+  /** Why the backup may not fill the collection of this name, which need not exist, or null. */
+  @Nullable String objectionTo(String target, @Nullable BackupStanding backup) {
+    if (!strict || backup == null) {
+      return null;
+    }
+    CollectionEntry entry = catalog.named(target);
+    int id = entry == null ? catalog.nextShard() : entry.id();
+    var names = new TreeSet<>(List.of(target));
+    if (entry != null) {
+      names.addAll(entry.aliases().keySet());
+      copies.left().keySet().stream()
+          .filter(name -> homes.of(name).contains(id))
+          .forEach(names::add);
+    }
+    for (String name : names) {
+      List<Integer> others = homes.of(name).stream().filter(home -> home != id).toList();
+      var exposure = new Exposure(name, !name.equals(target), id, others);
+      if ((exposure.isAlias || !others.isEmpty())
+          && (mayUndoWrites(exposure, backup) || isUnvouched(exposure, backup))) {
+        return "the backup is of an index that may have been retired or not yet swapped in, so it may lack writes that [%s] had even then: restore a backup of the index that had that name. Or restore this one into a new index of another name, and then give it [%s] with ?catch_up=false"
+            .formatted(name, name);
+      }
+    }
+    return null;
   }
 
   @Nullable String objectionTo(BeginCopy begin) {
@@ -109,7 +111,10 @@ public final class RestoredCopies {
     var change = new AliasChange(catalog, rename.actions(), Long.MAX_VALUE);
     var all = new ArrayList<Exposure>();
     for (String name : change.names()) {
-      change.holders(name).forEach(to -> all.add(new Exposure(name, to.id(), homes.of(name))));
+      change
+          .holders(name)
+          .forEach(
+              to -> all.add(new Exposure(name, !name.equals(to.name()), to.id(), homes.of(name))));
     }
     return all;
   }
@@ -117,27 +122,90 @@ public final class RestoredCopies {
   private List<Exposure> exposuresBy(BeginCopy begin) {
     CollectionEntry target = requireNonNull(catalog.ownerOf(begin.target()));
     var all = new ArrayList<Exposure>();
-    for (String name : namesOf(target)) {
+    for (String name : lag.namesOf(target)) {
       if (!name.equals(target.name()) || begin.content() != BeginCopy.Content.NOTHING) {
-        begin.sources().forEach(source -> all.add(new Exposure(name, source, homes.of(name))));
+        begin
+            .sources()
+            .forEach(
+                source ->
+                    all.add(
+                        new Exposure(name, !name.equals(target.name()), source, homes.of(name))));
       }
     }
     return all;
   }
 
   private @Nullable String objectionTo(List<Exposure> exposures) {
-    return exposures.stream()
-        .filter(this::mayUndoWrites)
-        .findFirst()
-        .map(this::refusalOf)
-        .orElse(null);
+    for (Exposure exposure : exposures) {
+      if (mayUndoWrites(exposure)) {
+        return refusalOf(exposure);
+      }
+      BackupStanding backup = catalog.standings().get(exposure.id);
+      if (strict
+          && backup != null
+          && isUnvouched(exposure, backup)
+          && !isFamilyInService(exposure.id)) {
+        return "[%s] is from a backup of an earlier release, which does not say whether its index had been retired or not yet swapped in. If that is the index which had [%s] last, add ?catch_up=false. If not, restore that one"
+            .formatted(nameOf(exposure.id), exposure.name);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Of a name that would go back to a collection which a restored one has replaced, or the reverse.
+   */
+  private @Nullable String objectionToReturn(Rename rename) {
+    var change = new AliasChange(catalog, rename.actions(), Long.MAX_VALUE);
+    for (String name : change.names()) {
+      List<Integer> had = NameHomes.idsOf(homes.holders(name));
+      List<Integer> have = NameHomes.idsOf(change.holders(name));
+      for (int to : have) {
+        boolean promoted =
+            NameHomes.takesWrites(to, name, change.holders(name))
+                && !NameHomes.takesWrites(to, name, homes.holders(name));
+        for (int from : homes.of(name)) {
+          if ((promoted || (had.contains(from) && !have.contains(from)))
+              && !copies.areKin(from, to)
+              && copies.trails(to, from)
+              && (had.isEmpty() || had.contains(from))
+              && originals.areShared(from, to)) {
+            return NameGate.waivable(
+                "[%s] would go back from [%s] to [%s], which lacks what was written since, and only a restore links the two: reindex [%s] into a new index"
+                    .formatted(name, nameOf(from), nameOf(to), nameOf(from)));
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Whether neither an earlier release's backup nor the alias's homes say that it had the alias.
+   */
+  private boolean isUnvouched(Exposure exposure, BackupStanding backup) {
+    return exposure.isAlias
+        && backup.lagging() == null
+        && exposure.homes.stream()
+            .noneMatch(
+                home ->
+                    copies.areKin(home, exposure.id)
+                        || indicesOf(home, backup).contains(backup.index()));
+  }
+
+  private boolean isFamilyInService(int id) {
+    return catalog.entries().stream()
+        .anyMatch(each -> copies.areKin(each.id(), id) && homes.isInService(each.id()));
+  }
+
+  private boolean mayUndoWrites(Exposure exposure) {
+    BackupStanding backup = catalog.standings().get(exposure.id);
+    return backup != null && mayUndoWrites(exposure, backup);
   }
 
   /** Within a family, the record of copies knows better. */
-  private boolean mayUndoWrites(Exposure exposure) {
-    BackupStanding backup = catalog.standings().get(exposure.id);
-    return backup != null
-        && backup.mayLag()
+  private boolean mayUndoWrites(Exposure exposure, BackupStanding backup) {
+    return backup.mayLag()
         && !backup.names().contains(exposure.name)
         && exposure.homes.stream().noneMatch(home -> copies.areKin(home, exposure.id))
         && (backup.rivals().isEmpty() || meetsRival(exposure, backup))
@@ -154,6 +222,12 @@ public final class RestoredCopies {
 
   /** Whether the home is, or was restored from, another index of the backup's cluster. */
   private boolean mayHaveReplaced(int home, BackupStanding backup) {
+    List<Integer> indices = indicesOf(home, backup);
+    return !indices.isEmpty() && !indices.contains(backup.index());
+  }
+
+  /** Those of the backup's cluster that the home is, or was restored from. */
+  private List<Integer> indicesOf(int home, BackupStanding backup) {
     var indices = new ArrayList<Integer>();
     if (cluster.equals(backup.cluster())) {
       indices.add(home);
@@ -162,39 +236,18 @@ public final class RestoredCopies {
     if (ofHome != null && ofHome.cluster().equals(backup.cluster())) {
       indices.add(ofHome.index());
     }
-    return !indices.isEmpty() && !indices.contains(backup.index());
-  }
-
-  private boolean lagsForAnyName(CollectionEntry entry) {
-    int id = entry.id();
-    BackupStanding backup = catalog.standings().get(id);
-    return copies.relative(id).isRetired()
-        || copies.into(id).stream().anyMatch(this::awaitsSwap)
-        || (backup != null && Boolean.TRUE.equals(backup.lagging()) && backup.rivals().isEmpty())
-        || mayBeRetiredOffRecord(entry);
-  }
-
-  private boolean awaitsSwap(Copy edge) {
-    CopyRecord.Relative target = copies.relative(edge.target());
-    return target.filled() > target.promoted()
-        && (catalog.isListed(edge.source())
-            || (edge.stage() != Copy.Stage.CHECKED && edge.stage() != Copy.Stage.FOLLOWED));
-  }
-
-  /** 5c2822c0 did not record every copy, so any index may have taken this one's alias. */
-  private boolean mayBeRetiredOffRecord(CollectionEntry entry) {
-    return entry.id() < copies.firstRecorded()
-        && !homes.isInService(entry.id())
-        && catalog.entries().stream()
-            .anyMatch(
-                other ->
-                    !other.aliases().isEmpty()
-                        && copies.mayBeUnrecordedKin(entry.id(), other.id()));
+    return indices;
   }
 
   private String refusalOf(Exposure exposure) {
     return NameGate.waivable(
         "[%s] is from a backup of an index that may have been retired or not yet swapped in, so it may lack writes that [%s] had even then: restore a backup of the index that had that name"
-            .formatted(requireNonNull(catalog.ownerOf(exposure.id)).name(), exposure.name));
+            .formatted(nameOf(exposure.id), exposure.name));
+  }
+
+  /** A home may have been dropped. */
+  private String nameOf(int id) {
+    CollectionEntry entry = catalog.ownerOf(id);
+    return entry == null ? "a deleted index" : entry.name();
   }
 }

@@ -10,10 +10,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import quillstone.api.index.IndexJson;
 import quillstone.control.Controllers;
+import quillstone.control.state.BackupLag;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.LineageIdentities;
 import quillstone.control.state.Restoration;
-import quillstone.control.state.RestoredCopies;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.http.Request;
@@ -94,10 +94,10 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
     }
     if (export.equals(Export.BACKUP)) {
       CollectionEntry now = Objects.requireNonNull(state.catalog().ownerOf(collection.id()));
-      var copies = new RestoredCopies(LineageIdentities.in(state));
-      origin.put("lagging", copies.lags(now));
-      copies.namesOf(now).forEach(origin.putArray("names")::add);
-      copies.rivalsOf(now).forEach(origin.putArray("rivals")::add);
+      var lag = new BackupLag(LineageIdentities.in(state));
+      origin.put("lagging", lag.lags(now));
+      lag.namesOf(now).forEach(origin.putArray("names")::add);
+      lag.rivalsOf(now).forEach(origin.putArray("rivals")::add);
       // As this node last heard them, if the controllers have no majority.
       origin.set("settings", JSON.valueToTree(state.settings()));
       origin.set("mapping", IndexJson.mappingOf(now));

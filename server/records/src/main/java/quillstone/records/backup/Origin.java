@@ -23,8 +23,8 @@ import quillstone.model.schema.LineageIdentity;
  * @param restoredFrom the cluster whose backup filled it, then the one that filled that, and so on
  * @param publicKey what it signs with. Null in the files of earlier releases
  * @param lineage that of the index. Empty in those files, and in a single receipt
- * @param lagging see {@link quillstone.control.state.RestoredCopies#lags}. Null in those files, and
- *     in all but a backup
+ * @param lagging see {@link quillstone.control.state.BackupLag#lags}. Null in those files, and in
+ *     all but a backup
  * @param names those whose writes the index had. Empty if that is null
  * @param rivals unless empty, the only names whose writes it may have lacked
  */
