@@ -154,6 +154,13 @@ public record Ledger(
         change.heapBytes() == 0
             ? null
             : CatalogHeap.objectionTo(catalog(), applied.ledger().catalog(), change.heapBytes());
+    if (objection == null
+        && change.heapBytes() != 0
+        && change.command() instanceof CollectionCommand.Create
+        && applied.outcome instanceof ShardOutcome.Changed
+        && featureVersion() >= FeatureVersion.HOLDS) {
+      objection = KeeperHeap.objectionTo(applied.ledger.catalog(), change.heapBytes());
+    }
     return objection == null ? applied : rejected(objection);
   }
 
