@@ -136,7 +136,7 @@ class RestoredTakedownsTest {
     CollectionEntry copy = entry("copy");
     return service(Y)
         .joins()
-        .sparingRelatives(service(Y).documentsOf(copy), copy)
+        .sparingRelatives(service(Y).documentsOf(copy), copy, _ -> true)
         .write(List.of(script.takedown()), WriteTerms.within(20 * SECONDS));
   }
 

@@ -81,14 +81,17 @@ class RestoredRelativesTest {
     fill("briefs");
     calls.ok("PUT /briefs-copy?restoring=true&succeeds=briefs", "");
     var takedown = new Receipt(Instant.EPOCH, "A drill", "", null).takedown("1");
-    var request =
-        HttpRequest.newBuilder(URI.create(calls.http().url() + "/briefs-copy/_restore"))
-            .POST(
-                HttpRequest.BodyPublishers.ofByteArray(
-                    new Bundle(List.of(takedown), true).encode()));
+    var bundle = HttpRequest.BodyPublishers.ofByteArray(new Bundle(List.of(takedown), true).encode());
+    String implied =
+        calls.send("PUT /briefs-copy/_restore?dry_run=true&backup=b1", "{'lineage':%s}".formatted(calls.http().get("/briefs/_backup/origin").json().required("lineage")))
+            .json().required("implied").required(0).asText();
     try (var client = HttpClient.newHttpClient()) {
-      assertThat(client.send(request.build(), HttpResponse.BodyHandlers.ofString()).body())
-          .contains("--copy-of briefs");
+      for (String word : List.of("", "?in_relatives=true&sparing=" + implied)) {
+        var request =
+            HttpRequest.newBuilder(URI.create(calls.http().url() + "/briefs-copy/_restore" + word));
+        assertThat(client.send(request.POST(bundle).build(), HttpResponse.BodyHandlers.ofString()).body())
+            .contains("--copy-of briefs");
+      }
     }
     assertThat(calls.ids("briefs", "")).containsExactlyInAnyOrder("1", "2");
     calls.ok("DELETE /briefs-copy", "");
@@ -307,6 +310,7 @@ class RestoredRelativesTest {
     calls.ok("POST /_aliases", move("suits", "suits-2", "suits-4"));
     assertThat(run("restore", cluster, "suits-4", replaced, NO_LIST).output())
         .contains("may lack writes that [suits] had");
+    calls.ok("DELETE /suits-4?catch_up=false", "");
   }
 
   private static Path backUpWithoutStanding(String index) throws IOException {

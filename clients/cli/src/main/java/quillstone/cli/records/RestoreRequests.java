@@ -27,8 +27,9 @@ import quillstone.records.listing.Page;
  * What a restore asks of the cluster. Each request is safe to repeat. Thread-safe.
  *
  * @param sameIndex see {@link Export#sameIndex}
+ * @param word see {@link RestoreSource#wordIn}
  */
-record RestoreRequests(Session session, RestoreSource source, String sameIndex) {
+record RestoreRequests(Session session, RestoreSource source, String sameIndex, String word) {
   /** The operator's word that a bundle's takedowns may remove documents of the whole lineage. */
   static final String IN_RELATIVES = "&in_relatives=true";
 
@@ -46,7 +47,7 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
   static RestoreRequests to(Session session, RestoreSource source)
       throws IOException, InterruptedException {
     return new RestoreRequests(
-        session, source, Export.begin(session, "/_takedowns", true).sameIndex());
+        session, source, Export.begin(session, "/_takedowns", true).sameIndex(), source.wordIn(session));
   }
 
   /**
@@ -155,7 +156,6 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
   private int restore(String place, Bundle bundle, boolean more)
       throws IOException, InterruptedException {
     String parameters = more && !place.isEmpty() ? place + "&more=true" : place;
-    String word = source.copyOf().isEmpty() ? "" : IN_RELATIVES;
     Response response =
         session.outlast(bundleRequest(session.path(), "&" + sameIndex + word + parameters, bundle));
     List<Write> writes = bundle.writes();

@@ -81,7 +81,7 @@ public final class RestoreApi {
         Route.of("GET", "/{index}/_restore", Access.ADMIN, on(this::listUnbound))
             .taking(Paging.PARAMETERS),
         Route.of("POST", "/{index}/_restore", Access.ADMIN, on(this::restore))
-            .taking("timeout backup part bundle more other_mapping verified in_relatives")
+            .taking("timeout backup part bundle more other_mapping verified in_relatives sparing")
             .taking(SameIndex.PARAMETERS)
             .in(Lane.BULKS)
             .withBodyUpTo(BUNDLE_BYTES),
@@ -129,7 +129,12 @@ public final class RestoreApi {
     }
     return tryOut(
         request,
-        target -> binding.check(target, url.required("backup"), descentIn(request, target)));
+        target -> binding.check(target, url.required("backup"), descentIn(request, target))
+            .thenApply(implied -> Response.json(200, json -> {
+              json.writeBooleanField("acknowledged", true);
+              json.writeFieldName("implied");
+              json.writeArray(implied, 0, implied.length);
+            })));
   }
 
   private CompletableFuture<Response> checkTakedowns(Request request) {
@@ -139,13 +144,13 @@ public final class RestoreApi {
           Options body = Options.parse("restore", request.body());
           List<String> ids = body.texts("takedowns").stream().map(Names::requireId).toList();
           return binding.checkTakedowns(
-              target, request.parameters().required("backup"), descentIn(body, target), ids);
+              target, request.parameters().required("backup"), descentIn(body, target), ids).thenApply(_ -> Response.acknowledged());
         });
   }
 
   /** The check gets the name of the request's index, which need not exist. */
   private CompletableFuture<Response> tryOut(
-      Request request, Function<String, CompletableFuture<?>> check) {
+      Request request, Function<String, CompletableFuture<Response>> check) {
     String name = Names.requireIndexName(request.parameters().required("index"));
     return indices.withLatest(
         names -> {
@@ -154,7 +159,6 @@ public final class RestoreApi {
                   && !names.catalog().byName().containsKey(name);
           return check
               .apply(isNew ? name : names.toExport(name, request.caller()).name())
-              .thenApply(_ -> Response.acknowledged())
               .exceptionally(ControlFailures::explain);
         });
   }
@@ -279,10 +283,11 @@ public final class RestoreApi {
             request.body(),
             put -> puts.checkRestored(put, sameMapping),
             url.flag("verified", false));
+    boolean vouched = url.flag("in_relatives", false);
+    List<String> spared = url.list("sparing");
     Documents documents =
-        url.flag("in_relatives", false)
-            ? index.documents()
-            : binding.admin().joins().sparingRelatives(index.documents(), index.entry());
+        binding.admin().joins().sparingRelatives(
+            index.documents(), index.entry(), id -> !vouched || spared.contains(Integer.toString(id)));
     return CompletableFuture.completedFuture(bundle)
         .thenCompose(_ -> write(request, index, documents, bundle))
         .exceptionally(ControlFailures::explain);

@@ -31,14 +31,26 @@ import quillstone.records.lineage.JoinCheck;
 public record RestoreBinding(ControlClient controllers, CollectionService admin, JoinCheck joins) {
   private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** Fails as {@link #bind} would, and changes nothing. */
-  CompletableFuture<?> check(String target, String backup, BackupDescent descent) {
+  /**
+   * Fails as {@link #bind} would, and changes nothing. It gives the ids of the collections that
+   * would get the backup's takedowns without the operator's word.
+   */
+  CompletableFuture<int[]> check(String target, String backup, BackupDescent descent) {
     return controllers
         .read(READ_NANOS)
         .thenCompose(
             state ->
                 joins.requireHarmless(
-                    state.catalog(), lineagesFor(state, target, backup, descent), isOf(target)));
+                    state.catalog(), lineagesFor(state, target, backup, descent), isOf(target))
+                .thenApply(_ -> onlyImplied(state, target, backup, descent).stream().mapToInt(CollectionEntry::id).toArray()));
+  }
+
+  private static List<CollectionEntry> onlyImplied(
+      ClusterState state, String target, String backup, BackupDescent descent) {
+    return state.featureVersion() < FeatureVersion.PROVENANCE
+        ? List.of()
+        : new RestorePlacement(LineageIdentities.in(state), target, backup, descent)
+            .onlyImplied().stream().filter(each -> !each.name().equals(target)).toList();
   }
 
   private static List<Integer> lineagesFor(
@@ -79,21 +91,11 @@ public record RestoreBinding(ControlClient controllers, CollectionService admin,
   /** Fails if these takedowns of the backup or its list would remove a document of a relative. */
   CompletableFuture<?> checkTakedowns(
       String target, String backup, BackupDescent descent, List<String> ids) {
-    ClusterState state = controllers.state();
-    if (state.featureVersion() < FeatureVersion.PROVENANCE) {
-      return completedFuture(ids);
-    }
-    return completedFuture(LineageIdentities.in(state))
-        .thenApply(identities -> new RestorePlacement(identities, target, backup, descent))
-        .thenCompose(placement -> requireSpared(placement.onlyImplied(), target, ids));
-  }
-
-  private CompletableFuture<?> requireSpared(
-      List<CollectionEntry> members, String target, List<String> ids) {
-    return joins.requireHarmlessTakedowns(
-        controllers.state().catalog(),
-        members.stream().filter(each -> !each.name().equals(target)).toList(),
-        ids);
+    return completedFuture(controllers.state())
+        .thenCompose(
+            state ->
+                joins.requireHarmlessTakedowns(
+                    state.catalog(), onlyImplied(state, target, backup, descent), ids));
   }
 
   /** Completes once the collection has the takedowns of all that it has joined. */

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import quillstone.control.CollectionOrders;
 import quillstone.control.state.CollectionCommand.BeginJoin;
@@ -96,10 +97,10 @@ public final class ImpliedJoins {
                 : made);
   }
 
-  /** The collection's writes, for a restore that nobody has allowed to remove documents. */
-  public Documents sparingRelatives(Documents documents, CollectionEntry target) {
+  /** The collection's writes, for a restore that may remove no document of these relatives. */
+  public Documents sparingRelatives(Documents documents, CollectionEntry target, IntPredicate spared) {
     return new RestoredTakedowns(
-        documents, target, check, orders, tokens::incrementAndGet, loop::nanos);
+        documents, target, spared, check, orders, tokens::incrementAndGet, loop::nanos);
   }
 
   private void renewUntil(CompletableFuture<?> made, BeginJoin begin) {

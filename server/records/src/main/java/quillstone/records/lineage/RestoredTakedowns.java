@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import org.apache.lucene.util.StringHelper;
@@ -32,10 +33,12 @@ import quillstone.model.schema.CollectionEntry;
  * JoinGate} sees the puts which the check misses.
  *
  * @param documents of the target's entry, so that they refuse a write once the lineage has changed
+ * @param spared by id, the relatives whose documents the operator has not given up
  */
 record RestoredTakedowns(
     Documents documents,
     CollectionEntry target,
+    IntPredicate spared,
     JoinCheck check,
     CollectionOrders orders,
     LongSupplier tokens,
@@ -82,7 +85,7 @@ record RestoredTakedowns(
     CollectionCatalog catalog = state.catalog();
     List<CollectionEntry> members = catalog.membersOf(target.lineage());
     List<CollectionEntry> relatives =
-        members.stream().filter(each -> each.isListed() && each.id() != target.id()).toList();
+        members.stream().filter(each -> each.isListed() && each.id() != target.id() && spared.test(each.id())).toList();
     return check
         .notTakenDownInAll(relatives, idsOf(takedowns))
         .thenCompose(
