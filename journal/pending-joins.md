@@ -28,4 +28,18 @@ Only the last was built.
 - One more command for each implied join, and two for a refused one. Implied joins, and restores beside other indices, wait for the end of an upgrade to feature version 6.
 - Each call of writes or of reads by id looks at the catalog twice. During a join it also reads its ids in each index of the other lineage, and fails if one cannot be read. A document that will make the check refuse the join gets 503 until then. None of this has been timed.
 - A put that got the 500 may still be found by the check, so that both fail. On three real nodes, 60 puts were aimed at a move: 11 got 201 and refused it, 23 got 500 and were taken down, and 26 got 500 and refused it.
-- A restore's own takedowns are checked bundle by bundle, within a lineage that is already joined. A put that overlaps such a bundle can lose to it, as to any takedown.
+
+## Holds
+
+A restore brings takedowns to a lineage that it has joined already. They are in no index until they are written, so the gate has nowhere to look them up. A *hold* is a pending join that lists their digests instead. Only those that a relative lacks need one, so a restore of a cluster's own backup has none.
+
+| option | why not, or why |
+| --- | --- |
+| Write them before the join | A target that reuses a name is in the lineage from its creation. |
+| A conditional takedown in each relative | It is not atomic across several. |
+| Hold every put of the relatives | A live index would take none while the takedowns are restored. |
+| **Hold the ids** | Other ids are not affected. Every node is sent 5 KB for each hold. |
+
+- A hold that ends well changes no revision, or the 32 bundles in flight would keep refusing each other. `CollectionCatalog.releases` tells the gate that one came and went during a call, and it then reads the ids again.
+- If a write's outcome is unknown, the hold is left to lapse, and ends only when the lineage has been settled again.
+- A new revision stops only writes that have sent nothing. So a hold is not renewed, and its write gets 8 of its 10 s. This one bound rests on clocks' rates.

@@ -1,9 +1,15 @@
-# A put that overlaps a restore's takedowns can lose to them
+# A put that overlapped a restore's takedowns lost to them
 
-**Open. Found by** the developer of [pending joins](../pending-joins.md), a model, by reading. It has not been reproduced.
+**Found by** the developer of [pending joins](../pending-joins.md), a model, by reading.
 
-**Cause.** `RestoreApi.restore` checks that a bundle's takedowns remove no document of a relative, and then writes them. A put of one of those ids to a relative, between the two steps, is acknowledged and taken down. A moment earlier it would have had the bundle refused.
+**How it showed.** A drill's list of 30,000 takedowns was restored beside the real index, on three real nodes. A client put some of those ids to the real index meanwhile. All 141 puts that got 201 were taken down.
 
-**An untried cure.** Hold the relatives' answers from the check to the write, as a pending join does.
+**Cause.** `RestoreApi.restore` checked that a bundle's takedowns removed no document of a relative, and then wrote them. With `--copy-of` it checked nothing, even in relatives that the flag did not name.
 
-**Test.** None. The simulator does not run `RestoreApi`, and no fault of a real node stops a request between the two steps while it lets a put through.
+**Fix.** `RestoredTakedowns` checks and writes under a [hold](../pending-joins.md#holds). The same case then had 118 puts get 500 and 28 get 410, and none was acknowledged. With `--copy-of`, the command names the other relatives in `sparing`.
+
+**Cost.** Two commands, a new view and a second write for each 1,000 takedowns that a relative lacks. That case took 22 s in place of 18, one run each on a busy machine. Such a restore waits for feature version 7.
+
+**Limits.** `--resume` with `--copy-of` finds the lineages joined, so the flag then covers them all. See also [the stranded takedown](a-restores-stranded-takedown-outlives-its-hold.md).
+
+**Tests.** `RestoredTakedownsTest`, and `RestoredRelativesTest.aBundleThatNobodyHasCheckedRemovesNoRelativesDocument`.

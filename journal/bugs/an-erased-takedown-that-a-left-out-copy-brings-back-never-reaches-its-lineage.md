@@ -11,6 +11,6 @@ Having the controllers unsettle the lineage at a merge was not tried: that raise
 
 **Cost.** A few more walks of all the lineage's takedowns for each override. While a copy is left out, each answer that shows a takedown writes it to the other members.
 
-**Limit.** A disk that is put back later is left out only for a while, and nothing records that it was. If every coordinator misses all of that time, and none restarts, its takedowns wait for the next start, join or swap. That was read in the code, and not run. The cure is a count of merges in the controllers' record.
+**A disk that is put back** is left out only for a while, and begins no epoch. Each coordinator first counted such spells for itself, and so missed one while it was cut off from the controllers. The simulator showed that. The controllers now record each merge in `Group.lastMerge`. A plain count would not do: groups split, merge and are dropped, and the greatest of a lineage's must still change. It costs a few bytes in a group that has had an override.
 
-**Tests.** `ReturningTakedownTest`, which failed first, and `FinishedTakedownsTest`.
+**Tests.** `ReturningTakedownTest`, whose two cases each failed first, and `FinishedTakedownsTest`.

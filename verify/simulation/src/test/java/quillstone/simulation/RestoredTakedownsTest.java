@@ -26,6 +26,7 @@ import quillstone.records.lineage.CollectionService;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
 import quillstone.simulation.fault.MessageKind;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** Y restores a takedown into "copy", while X puts its id to "real", of the same lineage. */
@@ -118,6 +119,33 @@ class RestoredTakedownsTest {
     script.world.runFor(10 * SECONDS);
 
     assertThat(actionInReal()).isEqualTo(Action.PUT);
+  }
+
+  @Test
+  @KnownBug("a-restores-stranded-takedown-outlives-its-hold")
+  void aTakedownThatAnAbsentReplicaAloneHasRemovesNoLaterPut() {
+    NodeId holder =
+        script.cluster.groups().stream()
+            .filter(group -> group.shards().contains(entry("copy").id()))
+            .findFirst()
+            .orElseThrow()
+            .members()
+            .getFirst();
+    Fabric.Rule noCopies = script.fabric.drop(Script.any(Request.Fetch.class));
+    Fabric.Rule noStores =
+        script.fabric.drop(Script.any(Request.Store.class).and(Script.to(holder).negate()));
+    var _ = restore();
+    script.world.runFor(SECONDS / 2);
+    script.crash(Y);
+    script.crash(holder);
+    noCopies.lift();
+    noStores.lift();
+    script.world.runFor(20 * SECONDS);
+    boolean acknowledged = put(ID) instanceof Outcome.Written;
+    script.cluster.start(holder);
+    script.world.runFor(20 * SECONDS);
+
+    assertThat(actionInReal() == Action.PUT).isEqualTo(acknowledged);
   }
 
   @Test

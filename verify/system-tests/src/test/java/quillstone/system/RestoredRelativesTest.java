@@ -81,15 +81,20 @@ class RestoredRelativesTest {
     fill("briefs");
     calls.ok("PUT /briefs-copy?restoring=true&succeeds=briefs", "");
     var takedown = new Receipt(Instant.EPOCH, "A drill", "", null).takedown("1");
-    var bundle = HttpRequest.BodyPublishers.ofByteArray(new Bundle(List.of(takedown), true).encode());
+    var bundle =
+        HttpRequest.BodyPublishers.ofByteArray(new Bundle(List.of(takedown), true).encode());
+    var lineage = calls.http().get("/briefs/_backup/origin").json().required("lineage");
     String implied =
-        calls.send("PUT /briefs-copy/_restore?dry_run=true&backup=b1", "{'lineage':%s}".formatted(calls.http().get("/briefs/_backup/origin").json().required("lineage")))
+        calls.http().send("PUT", "/briefs-copy/_restore?dry_run=true&backup=b1", "{\"lineage\":" + lineage + "}")
             .json().required("implied").required(0).asText();
     try (var client = HttpClient.newHttpClient()) {
       for (String word : List.of("", "?in_relatives=true&sparing=" + implied)) {
         var request =
             HttpRequest.newBuilder(URI.create(calls.http().url() + "/briefs-copy/_restore" + word));
-        assertThat(client.send(request.POST(bundle).build(), HttpResponse.BodyHandlers.ofString()).body())
+        assertThat(
+                client
+                    .send(request.POST(bundle).build(), HttpResponse.BodyHandlers.ofString())
+                    .body())
             .contains("--copy-of briefs");
       }
     }

@@ -47,7 +47,10 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex, 
   static RestoreRequests to(Session session, RestoreSource source)
       throws IOException, InterruptedException {
     return new RestoreRequests(
-        session, source, Export.begin(session, "/_takedowns", true).sameIndex(), source.wordIn(session));
+        session,
+        source,
+        Export.begin(session, "/_takedowns", true).sameIndex(),
+        source.wordIn(session));
   }
 
   /**

@@ -129,12 +129,18 @@ public final class RestoreApi {
     }
     return tryOut(
         request,
-        target -> binding.check(target, url.required("backup"), descentIn(request, target))
-            .thenApply(implied -> Response.json(200, json -> {
-              json.writeBooleanField("acknowledged", true);
-              json.writeFieldName("implied");
-              json.writeArray(implied, 0, implied.length);
-            })));
+        target ->
+            binding
+                .check(target, url.required("backup"), descentIn(request, target))
+                .thenApply(
+                    implied ->
+                        Response.json(
+                            200,
+                            json -> {
+                              json.writeBooleanField("acknowledged", true);
+                              json.writeFieldName("implied");
+                              json.writeArray(implied, 0, implied.length);
+                            })));
   }
 
   private CompletableFuture<Response> checkTakedowns(Request request) {
@@ -143,8 +149,10 @@ public final class RestoreApi {
         target -> {
           Options body = Options.parse("restore", request.body());
           List<String> ids = body.texts("takedowns").stream().map(Names::requireId).toList();
-          return binding.checkTakedowns(
-              target, request.parameters().required("backup"), descentIn(body, target), ids).thenApply(_ -> Response.acknowledged());
+          return binding
+              .checkTakedowns(
+                  target, request.parameters().required("backup"), descentIn(body, target), ids)
+              .thenApply(_ -> Response.acknowledged());
         });
   }
 
@@ -286,8 +294,13 @@ public final class RestoreApi {
     boolean vouched = url.flag("in_relatives", false);
     List<String> spared = url.list("sparing");
     Documents documents =
-        binding.admin().joins().sparingRelatives(
-            index.documents(), index.entry(), id -> !vouched || spared.contains(Integer.toString(id)));
+        binding
+            .admin()
+            .joins()
+            .sparingRelatives(
+                index.documents(),
+                index.entry(),
+                id -> !vouched || spared.contains(Integer.toString(id)));
     return CompletableFuture.completedFuture(bundle)
         .thenCompose(_ -> write(request, index, documents, bundle))
         .exceptionally(ControlFailures::explain);

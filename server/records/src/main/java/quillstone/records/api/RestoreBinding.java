@@ -40,9 +40,14 @@ public record RestoreBinding(ControlClient controllers, CollectionService admin,
         .read(READ_NANOS)
         .thenCompose(
             state ->
-                joins.requireHarmless(
-                    state.catalog(), lineagesFor(state, target, backup, descent), isOf(target))
-                .thenApply(_ -> onlyImplied(state, target, backup, descent).stream().mapToInt(CollectionEntry::id).toArray()));
+                joins
+                    .requireHarmless(
+                        state.catalog(), lineagesFor(state, target, backup, descent), isOf(target))
+                    .thenApply(
+                        _ ->
+                            onlyImplied(state, target, backup, descent).stream()
+                                .mapToInt(CollectionEntry::id)
+                                .toArray()));
   }
 
   private static List<CollectionEntry> onlyImplied(

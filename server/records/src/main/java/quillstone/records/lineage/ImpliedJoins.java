@@ -98,7 +98,8 @@ public final class ImpliedJoins {
   }
 
   /** The collection's writes, for a restore that may remove no document of these relatives. */
-  public Documents sparingRelatives(Documents documents, CollectionEntry target, IntPredicate spared) {
+  public Documents sparingRelatives(
+      Documents documents, CollectionEntry target, IntPredicate spared) {
     return new RestoredTakedowns(
         documents, target, spared, check, orders, tokens::incrementAndGet, loop::nanos);
   }

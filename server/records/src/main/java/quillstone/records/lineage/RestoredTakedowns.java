@@ -85,7 +85,9 @@ record RestoredTakedowns(
     CollectionCatalog catalog = state.catalog();
     List<CollectionEntry> members = catalog.membersOf(target.lineage());
     List<CollectionEntry> relatives =
-        members.stream().filter(each -> each.isListed() && each.id() != target.id() && spared.test(each.id())).toList();
+        members.stream()
+            .filter(each -> each.isListed() && each.id() != target.id() && spared.test(each.id()))
+            .toList();
     return check
         .notTakenDownInAll(relatives, idsOf(takedowns))
         .thenCompose(
