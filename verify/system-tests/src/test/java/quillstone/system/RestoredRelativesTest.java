@@ -85,8 +85,16 @@ class RestoredRelativesTest {
         HttpRequest.BodyPublishers.ofByteArray(new Bundle(List.of(takedown), true).encode());
     var lineage = calls.http().get("/briefs/_backup/origin").json().required("lineage");
     String implied =
-        calls.http().send("PUT", "/briefs-copy/_restore?dry_run=true&backup=b1", "{\"lineage\":" + lineage + "}")
-            .json().required("implied").required(0).asText();
+        calls
+            .http()
+            .send(
+                "PUT",
+                "/briefs-copy/_restore?dry_run=true&backup=b1",
+                "{\"lineage\":" + lineage + "}")
+            .json()
+            .required("implied")
+            .required(0)
+            .asText();
     try (var client = HttpClient.newHttpClient()) {
       for (String word : List.of("", "?in_relatives=true&sparing=" + implied)) {
         var request =
