@@ -19,11 +19,14 @@ public final class DurableFiles {
 
   private DurableFiles() {}
 
+  /** One that exists is synced too, since an earlier try may have made it and got no further. */
   public static void createFolders(Path folder) throws IOException {
+    Path parent = folder.toAbsolutePath().getParent();
     if (!Files.isDirectory(folder)) {
-      Path parent = parent(folder);
-      createFolders(parent);
+      createFolders(requireNonNull(parent));
       Files.createDirectories(folder);
+      syncFolder(parent);
+    } else if (parent != null && Files.isWritable(parent) && Files.isReadable(parent)) {
       syncFolder(parent);
     }
   }

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +27,23 @@ class DurableFilesTest {
         .hasMessageContaining(file.toString());
     assertThat(file).hasBinaryContent(new byte[] {1});
     assertThat(folder.toFile().list()).containsExactly("state");
+  }
+
+  @Test
+  void aFolderThatAnEarlierTryLeftIsMadeDurable(@TempDir Path parent) throws IOException {
+    Path left = Files.createDirectory(parent.resolve("left"));
+    Path events = parent.resolve("events.jfr");
+
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      DurableFiles.createFolders(left.resolve("inner"));
+      recording.dump(events);
+    }
+
+    assertThat(RecordingFile.readAllEvents(events))
+        .map(event -> event.getString("path"))
+        .containsExactlyInAnyOrder(parent.toString(), left.toString());
   }
 
   @Test
