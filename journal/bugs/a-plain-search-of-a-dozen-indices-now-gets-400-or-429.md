@@ -4,6 +4,6 @@
 
 **Cause.** The fix for uncharged answers also charged every index's unmerged hits, and 300 bytes for each field that `fields` stands for.
 
-**Fix.** Both charges are undone, since nobody had shown a crash without them. That memory is really held, so many such searches at once may still exhaust a heap. The untried cure is to merge findings as they arrive, and charge what is left.
+**Fix.** Both charges are undone, since nobody had shown a crash without them. [Two were shown later](a-search-of-many-indices-kills-the-coordinator.md), and cured by holding less.
 
 **Test.** `LargeAnswersTest.aPageOfManyIndicesIsNotChargedForTheHitsThatItDoesNotShow`.

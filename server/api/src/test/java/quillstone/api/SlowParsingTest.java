@@ -57,6 +57,18 @@ class SlowParsingTest {
   }
 
   @Test
+  void noSearchIsParsedAgainOnTheSocketAfterItsLookups() throws IOException {
+    try (Served served = serve(Served.COLLECTION.mapping())) {
+      long socket = served.loopThreadId();
+      String like = "{}\n{'query':{'more_like_this':{'fields':['body'],'like':'writ writ'}}}\n";
+      var reply = served.client.call("POST /month-0/_msearch?timeout=9s", like.repeat(50));
+
+      assertThat(reply.at("/responses").findValuesAsText("status")).hasSize(50).containsOnly("200");
+      assertThat(startingThreads).isNotEmpty().doesNotContain(socket);
+    }
+  }
+
+  @Test
   void searchesThatCannotAllBePreparedInTimeAreRefusedAsOne() throws IOException {
     var released = new CompletableFuture<Void>();
     try (Served served = serve(Served.COLLECTION.mapping())) {

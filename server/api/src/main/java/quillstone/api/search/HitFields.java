@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
@@ -28,94 +29,116 @@ import quillstone.model.search.Value;
 /**
  * A search's {@code fields}: each hit's values as the mapping reads them. They are taken from its
  * source, so the shards send what both need, and the {@code _source} that is shown is cut here.
+ *
+ * <p>It holds nothing for each field, since a short request has one of these for each of its
+ * searches and indices, and a pattern may fit thousands.
+ *
+ * @param specs as the request has them
+ * @param extra the name of one more field, which is no date
  */
-final class HitFields {
+record HitFields(JsonNode specs, @Nullable String extra, SourceChoice shown) {
   /** Every key of a source is tried against every path, so beyond this it is sent whole. */
   private static final int MAX_FETCHED_PATHS = 64;
 
-  private final Map<Field, DateFormat> formats;
-
-  /** Where their values stand in a source, with those that are copied to them. */
-  private final List<String> valuePaths;
-
-  private final SourceChoice shown;
-  private final SourceFilter filter;
-  private final SourceParser parser;
-
-  private HitFields(Mapping mapping, Map<Field, DateFormat> formats, SourceChoice shown) {
-    this.formats = formats;
-    this.shown = shown;
-    filter = new SourceFilter(shown.includes(), shown.excludes());
-    parser = new SourceParser(mapping, formats::containsKey);
-    valuePaths = List.copyOf(mapping.fieldsByPath(formats::containsKey).keySet());
-  }
-
-  /** Null if the search asks for none. */
-  static @Nullable HitFields parse(Mapping mapping, Options body, SourceChoice shown) {
-    List<JsonNode> specs = body.nodes("fields");
-    if (specs.isEmpty()) {
-      return null;
-    }
-    var expansion = new FieldExpansion(mapping);
-    var formats = new LinkedHashMap<Field, DateFormat>();
-    for (JsonNode node : specs) {
+  private record Spec(String pattern, @Nullable DateFormat format) {
+    static Spec of(JsonNode node) {
       Options spec = Options.ofShorthand("fields", node, "field");
       String pattern = spec.required("field");
       String format = spec.text("format");
       spec.finish();
-      List<Field> fitting = expansion.fitting(pattern);
-      if (fitting.isEmpty()) {
-        UnmappedFields.requireIgnored(mapping, pattern);
-      }
-      DateFormat named = format == null ? null : DateMath.format(format, null);
-      for (Field field : fitting) {
-        if (named != null && !field.type().isDate()) {
-          throw ApiException.badRequest("[" + field.name() + "] takes no [format]: it is no date");
-        }
-        formats.put(field, named == null ? field.dates() : named);
-      }
+      return new Spec(pattern, format == null ? null : DateMath.format(format, null));
     }
-    return formats.isEmpty() ? null : new HitFields(mapping, formats, shown);
   }
 
-  /** The same with one more field, which is no date. */
-  HitFields with(Mapping mapping, Field field) {
-    var all = new LinkedHashMap<>(formats);
-    all.putIfAbsent(field, DateFormat.DEFAULT);
-    return new HitFields(mapping, all, shown);
+  /** Null if the search asks for none. */
+  static @Nullable HitFields parse(Mapping mapping, Options body, SourceChoice shown) {
+    var expansion = new FieldExpansion(mapping);
+    boolean any = false;
+    for (JsonNode node : body.nodes("fields")) {
+      Spec spec = Spec.of(node);
+      List<Field> fitting = expansion.fitting(spec.pattern);
+      if (fitting.isEmpty()) {
+        UnmappedFields.requireIgnored(mapping, spec.pattern);
+      }
+      for (Field field : fitting) {
+        if (spec.format != null && !field.type().isDate()) {
+          throw ApiException.badRequest("[" + field.name() + "] takes no [format]: it is no date");
+        }
+        any = true;
+      }
+    }
+    return any ? new HitFields(body.requiredNode("fields"), null, shown) : null;
+  }
+
+  HitFields with(Field field) {
+    return new HitFields(specs, field.name(), shown);
   }
 
   /** What the shards are to send of each source. */
-  SourceChoice fetched() {
+  SourceChoice fetched(Mapping mapping) {
+    if (shown.wanted() && shown.includes().isEmpty()) {
+      return SourceChoice.ALL;
+    }
+    // Values also stand at the paths that are copied to their fields.
+    Set<String> valuePaths = mapping.fieldsByPath(formatsIn(mapping)::containsKey).keySet();
     List<String> paths =
         Stream.concat(shown.includes().stream(), valuePaths.stream()).distinct().toList();
-    return (shown.wanted() && shown.includes().isEmpty()) || paths.size() > MAX_FETCHED_PATHS
+    return paths.size() > MAX_FETCHED_PATHS
         ? SourceChoice.ALL
         : new SourceChoice(true, paths, List.of());
   }
 
-  /** Writes a hit's {@code _source}, if that is wanted, and its {@code fields}, if it has any. */
-  void write(JsonGenerator json, byte[] source) throws IOException {
-    if (shown.wanted()) {
-      Response.writeRawField(json, "_source", filter.apply(source));
-    }
-    var values = new Values();
-    parser.parseStored(source, values);
-    if (values.byField.isEmpty()) {
-      return;
-    }
-    json.writeObjectFieldStart("fields");
-    for (var entry : formats.entrySet()) {
-      List<Value> found = values.byField.get(entry.getKey());
-      if (found != null) {
-        json.writeArrayFieldStart(entry.getKey().name());
-        for (Value value : found) {
-          writeValue(json, entry.getKey().type(), entry.getValue(), value);
-        }
-        json.writeEndArray();
+  private Map<Field, DateFormat> formatsIn(Mapping mapping) {
+    var expansion = new FieldExpansion(mapping);
+    var formats = new LinkedHashMap<Field, DateFormat>();
+    for (JsonNode node : specs.isArray() ? specs : List.of(specs)) {
+      Spec spec = Spec.of(node);
+      for (Field field : expansion.fitting(spec.pattern)) {
+        formats.put(field, spec.format == null ? field.dates() : spec.format);
       }
     }
-    json.writeEndObject();
+    Field another = extra == null ? null : mapping.field(extra);
+    if (another != null) {
+      formats.putIfAbsent(another, DateFormat.DEFAULT);
+    }
+    return formats;
+  }
+
+  /** What writes them for the hits of one index. */
+  Writer writerFor(Mapping mapping) {
+    Map<Field, DateFormat> formats = formatsIn(mapping);
+    return new Writer(
+        formats,
+        shown.wanted() ? new SourceFilter(shown.includes(), shown.excludes()) : null,
+        new SourceParser(mapping, formats::containsKey));
+  }
+
+  /** It takes some 300 bytes for each field. Its filter is null if no source is shown. */
+  record Writer(
+      Map<Field, DateFormat> formats, @Nullable SourceFilter filter, SourceParser parser) {
+    /** Writes a hit's {@code _source}, if that is wanted, and its {@code fields}, if it has any. */
+    void write(JsonGenerator json, byte[] source) throws IOException {
+      if (filter != null) {
+        Response.writeRawField(json, "_source", filter.apply(source));
+      }
+      var values = new Values();
+      parser.parseStored(source, values);
+      if (values.byField.isEmpty()) {
+        return;
+      }
+      json.writeObjectFieldStart("fields");
+      for (var entry : formats.entrySet()) {
+        List<Value> found = values.byField.get(entry.getKey());
+        if (found != null) {
+          json.writeArrayFieldStart(entry.getKey().name());
+          for (Value value : found) {
+            writeValue(json, entry.getKey().type(), entry.getValue(), value);
+          }
+          json.writeEndArray();
+        }
+      }
+      json.writeEndObject();
+    }
   }
 
   static void writeValue(JsonGenerator json, Mapping.Type type, DateFormat dates, Value value)

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.WriteResult;
@@ -15,13 +14,12 @@ import quillstone.model.search.Hit;
 /**
  * Writes the hits of a page, or the inner hits of one group.
  *
- * @param fieldsIn finds their {@code fields} in the request, as a hit's own index reads that
  * @param suffixes what ends the {@code sort} of the hit at each place
  */
 record HitWriter(
     SearchPlan plan,
     Sorting sorting,
-    Function<SearchRequest, @Nullable HitFields> fieldsIn,
+    FieldWriters fieldWriters,
     boolean showsVersions,
     IntFunction<String> suffixes) {
   // Encoded once, since they are written for every hit.
@@ -76,7 +74,7 @@ record HitWriter(
     }
     json.writeFieldName(SCORE);
     writeScore(json, hit.score());
-    HitFields fields = fieldsIn.apply(plan.requestOf(hit.shard()));
+    HitFields.Writer fields = fieldWriters.of(hit);
     if (fields != null) {
       fields.write(json, hit.source());
     } else if (hit.source().length > 0) {

@@ -62,7 +62,7 @@ record InnerHits(
             Sorting.parse(mapping, NO_URL, options, /* nowMillis= */ 0),
             fields,
             SearchParser.fetch(
-                mapping, queries, fields == null ? source : fields.fetched(), options),
+                mapping, queries, fields == null ? source : fields.fetched(mapping), options),
             options.flag("version", true));
     options.finish();
     return inner;
@@ -103,7 +103,12 @@ record InnerHits(
     Map<Value, Long> totals = sizes.toMap();
     totals.put(new Value.Missing(), found.total() - Arrays.stream(sizes.counts()).sum());
     var writer =
-        new HitWriter(plan, sorting, own -> own.innerHits(place).fields, showsVersions, _ -> "");
+        new HitWriter(
+            plan,
+            sorting,
+            new FieldWriters(plan, own -> own.innerHits(place).fields),
+            showsVersions,
+            _ -> "");
     return group ->
         json -> {
           json.writeObjectFieldStart(name);

@@ -4,9 +4,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Index;
 import quillstone.api.index.Indices;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Finding;
@@ -21,6 +24,9 @@ import quillstone.model.search.Task;
  * answers.
  */
 record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
+  /** For the findings that wait for other indices. It is of the heap, so a process has one. */
+  private static final Allowance ROOM = Allowance.of(HeapShare.RESPONSES);
+
   /** The request as one index's mapping reads it. */
   record Part(Index index, Search search) {}
 
@@ -36,32 +42,92 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
   @Override
   public CompletableFuture<Answer> search(
       Search whole, boolean freshStatistics, long deadlineNanos) {
-    List<CompletableFuture<Answer>> answers =
-        parts.stream()
-            .map(part -> part.index.searches().search(part.search, freshStatistics, deadlineNanos))
-            .toList();
-    // Off the coordinator's loop, since there may be many hits and buckets.
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-        .thenApplyAsync(
-            _ -> join(whole, answers.stream().map(CompletableFuture::join).toList()),
-            Indices.OFF_LOOP);
+    var join = new Join(new Task.Rank(SharedIds.lookingAhead(whole), Statistics.NONE, 0));
+    var merged = new CompletableFuture<?>[parts.size()];
+    int shards = 0;
+    for (int i = 0; i < merged.length; i++) {
+      Part part = parts.get(i);
+      int place = i;
+      int firstShard = shards;
+      merged[i] =
+          CompletableFuture.completedFuture(part.index.searches())
+              .thenCompose(index -> index.search(part.search, freshStatistics, deadlineNanos))
+              .thenAccept(answer -> join.add(place, firstShard, answer));
+      shards += part.index.spec().shardCount();
+    }
+    return CompletableFuture.allOf(merged)
+        .whenComplete((_, _) -> join.release())
+        .thenApplyAsync(_ -> join.answer(), Indices.OFF_LOOP);
   }
 
-  private Answer join(Search whole, List<Answer> answers) {
-    var task = new Task.Rank(SharedIds.lookingAhead(whole), Statistics.NONE, 0);
-    Finding all = Finding.empty(task);
-    var coverage = new Coverage(0, ShardSet.EMPTY);
-    long cutTerms = 0;
-    for (int i = 0; i < answers.size(); i++) {
-      if (!(answers.get(i) instanceof Answer.Found found)) {
-        return answers.get(i);
-      }
-      all = Finding.merge(task, all, found.ranked().shifted(coverage.shardCount()));
-      coverage = coverage.followedBy(found.coverage());
-      cutTerms += found.cutTerms();
+  /**
+   * Merges each answer as it arrives, since all of them together may not fit the heap. The thread
+   * that brings one does it, so that none waits uncounted.
+   */
+  private final class Join {
+    private final Task.Rank task;
+    private final Coverage[] coverages = new Coverage[parts.size()];
+    private Finding.Ranked all;
+    private @Nullable Answer refusal;
+    private long cutTerms;
+    private long heldBytes;
+
+    Join(Task.Rank task) {
+      this.task = task;
+      all = nothing();
     }
-    return all instanceof Finding.Rejected(String reason)
-        ? new Answer.Rejected(reason)
-        : new Answer.Found((Finding.Ranked) all, coverage, Statistics.NONE, cutTerms);
+
+    synchronized void add(int place, int firstShard, Answer answer) {
+      if (!(answer instanceof Answer.Found found)) {
+        refuse(answer);
+      } else if (refusal == null) {
+        coverages[place] = found.coverage();
+        cutTerms += found.cutTerms();
+        keep(Finding.merge(task, all, found.ranked().shifted(firstShard)));
+      }
+    }
+
+    private void keep(Finding merged) {
+      release();
+      long bytes = merged.heapBytes() > Finding.SMALL_BYTES ? merged.heapBytes() : 0;
+      if (merged instanceof Finding.Rejected(String reason)) {
+        refuse(new Answer.Rejected(reason));
+      } else if (merged.textBytes() > Finding.MAX_TEXT_BYTES) {
+        refuse(new Answer.Rejected(Finding.Rejected.TOO_MUCH_TEXT.reason()));
+      } else if (bytes > 0 && !ROOM.tryTake(bytes, 0)) {
+        refuse(
+            new Answer.Overloaded("too many large results are being joined: send fewer at once"));
+      } else {
+        heldBytes = bytes;
+        all = (Finding.Ranked) merged;
+      }
+    }
+
+    /** A fault of the request counts before a passing one. */
+    private void refuse(Answer answer) {
+      refusal = refusal instanceof Answer.Rejected ? refusal : answer;
+      all = nothing();
+      release();
+    }
+
+    private Finding.Ranked nothing() {
+      return (Finding.Ranked) Finding.empty(task);
+    }
+
+    synchronized void release() {
+      ROOM.release(heldBytes);
+      heldBytes = 0;
+    }
+
+    synchronized Answer answer() {
+      if (refusal != null) {
+        return refusal;
+      }
+      var coverage = new Coverage(0, ShardSet.EMPTY);
+      for (Coverage each : coverages) {
+        coverage = coverage.followedBy(each);
+      }
+      return new Answer.Found(all, coverage, Statistics.NONE, cutTerms);
+    }
   }
 }

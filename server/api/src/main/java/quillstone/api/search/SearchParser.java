@@ -124,7 +124,7 @@ record SearchParser(
     Grouping grouping = Grouping.parse(mapping, parser, body, size);
     if (grouping != null) {
       grouping.requirePageable(sorting, scroll != null);
-      fields = fields == null ? null : fields.with(mapping, grouping.field());
+      fields = fields == null ? null : fields.with(grouping.field());
     }
     boolean isWalk = scroll != null || pit != null;
     Query asked = query(parser, url, body);
@@ -137,7 +137,7 @@ record SearchParser(
                 sorting.after(),
                 Math.max(0, countUpTo),
                 aggregations.facets(),
-                fetch(mapping, parser, fields == null ? source : fields.fetched(), body)
+                fetch(mapping, parser, fields == null ? source : fields.fetched(mapping), body)
                     .marking(unfiltered)
                     .withRevisions(url.flag(SEQ_NO, body.flag(SEQ_NO, false))))
             .shownFrom(from)

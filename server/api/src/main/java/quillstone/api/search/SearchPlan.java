@@ -115,7 +115,11 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
 
   /** The name of the index that has a shard of the answer. */
   String nameOf(int shard) {
-    return indices.get(placeOf(shard)).name();
+    return indexOf(shard).name();
+  }
+
+  Index indexOf(int shard) {
+    return indices.get(placeOf(shard));
   }
 
   /** The request as that index reads it. */

@@ -139,7 +139,12 @@ record SearchResult(
     if (request.showTotal()) {
       HitWriter.writeTotal(json, total(), isTotalExact());
     }
-    new HitWriter(plan, request.sorting(), SearchRequest::fields, request.showsVersions(), suffixes)
+    new HitWriter(
+            plan,
+            request.sorting(),
+            new FieldWriters(plan, SearchRequest::fields),
+            request.showsVersions(),
+            suffixes)
         .writeAll(json, best(), request.from(), groupWriter());
     json.writeEndObject();
     if (aggregations != null) {

@@ -48,12 +48,14 @@ class HitFieldsTest {
   void aFieldShowsAllThatItIndexes(String asked, String shown) throws IOException {
     Options body = Options.parse("search", bytes("{'fields':[" + asked + "]}"));
     HitFields fields = requireNonNull(HitFields.parse(MAPPING, body, SourceChoice.NONE));
-    SourceChoice sent = fields.fetched();
+    SourceChoice sent = fields.fetched(MAPPING);
 
     var out = new ByteArrayOutputStream();
     try (JsonGenerator json = Json.FACTORY.createGenerator(out)) {
       json.writeStartObject();
-      fields.write(json, new SourceFilter(sent.includes(), sent.excludes()).apply(SOURCE));
+      fields
+          .writerFor(MAPPING)
+          .write(json, new SourceFilter(sent.includes(), sent.excludes()).apply(SOURCE));
     }
 
     assertThat(out.toString(UTF_8).replace('"', '\'')).isEqualTo("{'fields':{" + shown + "}}");

@@ -46,6 +46,11 @@ class LargeAnswersTest {
     assertTooLarge(http.get("/tenant-*/_field_caps?fields=t*&include_unmapped=true"));
     assertThat(http.get("/tenant-*/_field_caps?fields=t*").json().get("fields").size())
         .isEqualTo(90_000);
+
+    assertThat(send("PUT", "/tenant-7/_doc/1?timeout=60s", "{'t7_3':'x'}").status()).isEqualTo(201);
+    Http.Reply many =
+        send("POST", "/tenant-*/_msearch?timeout=60s", "{}\n{'fields':['t*']}\n".repeat(25));
+    assertThat(many.json().findValues("t7_3")).hasSize(2 * 25);
   }
 
   @Test
@@ -80,6 +85,20 @@ class LargeAnswersTest {
     }
 
     assertThat(http.get("/year-*/_search?size=1&timeout=60s").status()).isEqualTo(200);
+  }
+
+  @Test
+  void theHitsOfManyIndicesAreNotAllHeldAtOnce() {
+    String put = "{'index':{}}\n{'text':'" + "-".repeat(3_000_000) + "'}\n";
+    for (int i = 0; i < 40; i++) {
+      create("year-" + i, "'text':{'type':'text','index':false}");
+      for (int id = 0; id < 5; id++) {
+        assertThat(send("POST", "/year-" + i + "/_bulk?timeout=60s", put).status()).isEqualTo(200);
+      }
+    }
+
+    assertThat(http.get("/year-*/_search?size=5&timeout=20s").status()).isIn(200, 429, 503);
+    assertThat(http.get("/year-*/_count?timeout=60s").json().path("count").asInt()).isEqualTo(200);
   }
 
   private static void assertTooLarge(Http.Reply reply) {

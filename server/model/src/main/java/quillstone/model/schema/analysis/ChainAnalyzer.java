@@ -128,11 +128,7 @@ public final class ChainAnalyzer extends Analyzer {
                 charFilters,
                 tokenizer,
                 filters.stream()
-                    .map(
-                        it ->
-                            it.older() instanceof OlderSynonyms rules
-                                ? rules.forIndexOf(indexed)
-                                : it)
+                    .map(it -> it.older() == null ? it : it.older().forIndexOf(indexed))
                     .toList(),
                 true,
                 beforeSynonyms));
