@@ -25,7 +25,10 @@ final class ErasureTurns {
     this.open = open;
   }
 
-  /** One store's failure leaves its own shards, and holds up no other's. */
+  /**
+   * One store's failure leaves its own shards, and holds up no other's. The folder of an unknown
+   * index leaves them all, though their stores have erased.
+   */
   CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos) {
     long startNanos = System.nanoTime();
     CompletableFuture<ShardSet> left = completedFuture(ShardSet.EMPTY);
@@ -37,7 +40,8 @@ final class ErasureTurns {
                       .exceptionally(failure -> failed(index, failure).intersect(shards))
                       .thenApply(earlier::union));
     }
-    return left.thenCompose(ofStores -> open.removeFolders(shards).thenApply(ofStores::union));
+    return left.thenCompose(ofStores -> open.removeFolders(shards).thenApply(ofStores::union))
+        .thenApply(ofKnown -> open.hasUnknownFolder() ? shards : ofKnown);
   }
 
   private static ShardSet failed(CollectionIndex index, Throwable failure) {

@@ -207,6 +207,15 @@ final class OpenCollections implements AutoCloseable {
         });
   }
 
+  /** Whether a folder of an unknown index is still there. It may have any lineage's text. */
+  boolean hasUnknownFolder() {
+    return unknownFolders().findAny().isPresent();
+  }
+
+  private Stream<Path> unknownFolders() {
+    return unknown.stream().filter(folder -> !Files.notExists(folder));
+  }
+
   List<HealthProblem> problems() {
     var problems = new ArrayList<HealthProblem>();
     for (CollectionIndex index : all()) {
@@ -225,13 +234,12 @@ final class OpenCollections implements AutoCloseable {
                   problems.add(
                       new HealthProblem(problem.severity(), subject + problem.description())));
     }
-    unknown.stream()
-        .filter(Files::exists)
+    unknownFolders()
         .map(
             folder ->
                 HealthProblem.yellow(
                     folder
-                        + " is of an index that the controllers do not know, as after `accept-loss`. No takedown reaches it: delete it"))
+                        + " is of an index that the controllers do not know, as after `accept-loss`. No takedown reaches it, so this node completes no erasure and receipts wait. It may have the only copy of documents and takedowns: keep it, outside the data folder, and see docs/operations/overrides.md"))
         .forEach(problems::add);
     return problems;
   }

@@ -308,6 +308,18 @@ class IndexRouterTest {
   }
 
   @Test
+  void noErasureIsCompleteUntilSuchAFolderIsGone() throws IOException {
+    var _ = start();
+    catalog = catalogOf(ShardSet.EMPTY, List.of(FIRST));
+    IndexRouter index = start();
+
+    assertThat(index.erase(FIRST.shards(), 1).join()).isEqualTo(FIRST.shards());
+
+    new CollectionFolders(folder).remove(LATE.firstShard());
+    assertThat(index.erase(FIRST.shards(), 1).join()).isEqualTo(ShardSet.EMPTY);
+  }
+
+  @Test
   void aHundredCollectionsShareTheirThreadsAndTheHeapForWrites() throws IOException {
     List<CollectionSpec> all =
         IntStream.range(0, 100)

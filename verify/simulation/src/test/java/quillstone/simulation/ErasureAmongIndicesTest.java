@@ -1,6 +1,7 @@
 package quillstone.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.ID;
 import static quillstone.simulation.Script.X;
@@ -8,10 +9,12 @@ import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quillstone.api.document.Receipt;
@@ -32,11 +35,13 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
 import quillstone.records.api.LineageReceipts;
+import quillstone.replication.message.Request;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.cluster.SimNode;
 import quillstone.simulation.records.ErasureWatch;
 import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Drive;
+import quillstone.testkit.world.Fabric;
 
 /** What becomes of other indices holds up a receipt only if they may have its text. */
 class ErasureAmongIndicesTest {
@@ -187,16 +192,12 @@ class ErasureAmongIndicesTest {
   @KnownBug("a-deletion-reopens-receipts-that-the-index-had-erased")
   void aReceiptThatEveryMemberHadErasedStaysSoWhenOneIsDeleted() {
     var _ = s.world.await(collections.join(List.of(filings, dockets), TERMS));
-    takeDown();
-    s.world.runFor(MANY_PASSES);
-    if (!showsErased()) {
-      throw new IllegalStateException("the receipt was never closed");
-    }
+    var _ = closeAReceipt();
 
     deleteDocketsWithoutAHolder();
     s.world.runFor(MANY_PASSES);
 
-    assertThat(showsErased()).as("erased").isTrue();
+    assertThat(shownErased()).isNotNull();
   }
 
   @Test
@@ -217,6 +218,27 @@ class ErasureAmongIndicesTest {
     takeDown();
 
     assertItWaitsForTheNode();
+  }
+
+  @Test
+  void aClosedReceiptIsHeldBackWhileAJoinedLineagesDeletedIndexIsOnADisk() {
+    Instant beforeTheJoin = closeAReceiptAndJoin(() -> create("dockets", 1));
+
+    assertThat(shownErased()).isNull();
+    s.healAndRecover();
+    s.world.runFor(MANY_PASSES);
+    assertThat(shownErased()).isAfter(beforeTheJoin);
+  }
+
+  @Test
+  @KnownBug("a-receipt-keeps-its-time-across-a-join-with-an-unpurged-index")
+  void itsTimeIsLaterEvenIfTheJoinedIndexHadNotOpenedYet() {
+    Instant beforeTheJoin = closeAReceiptAndJoin(this::beginToCreateDockets);
+
+    s.healAndRecover();
+    s.world.runFor(MANY_PASSES);
+
+    assertThat(shownErased()).isAfter(beforeTheJoin);
   }
 
   @Test
@@ -306,14 +328,40 @@ class ErasureAmongIndicesTest {
         .anyMatch(held -> held.version().external() == Receipt.ERASED_VERSION);
   }
 
+  private Instant closeAReceipt() {
+    takeDown();
+    s.world.runFor(MANY_PASSES);
+    return requireNonNull(shownErased(), "the receipt was never closed");
+  }
+
+  private int beginToCreateDockets() {
+    Fabric.Rule delay = s.fabric.hold(Script.any(Request.Level.class));
+    var spec = new CollectionSpec("dockets", 1, Mapping.DEFAULT);
+    var _ = collections.create(spec, CollectionAdmin.Purpose.PLAIN, TERMS);
+    s.await(() -> s.cluster.node(X).front().collections().catalog().named("dockets") != null);
+    s.world.after(100 * MILLIS, delay::lift);
+    return entry("dockets").id();
+  }
+
+  /** It joins the successor of a deleted index, whose text a stopped node still has. */
+  private Instant closeAReceiptAndJoin(IntSupplier successor) {
+    var documents = s.cluster.node(X).front().own().apply(entry("dockets"));
+    var _ = s.world.await(documents.write(List.of(s.put()), 2 * SECONDS));
+    Instant erased = closeAReceipt();
+    deleteDocketsWithoutAHolder();
+    var _ = s.world.await(collections.join(List.of(filings, successor.getAsInt()), TERMS));
+    s.world.runFor(MANY_PASSES);
+    return erased;
+  }
+
   /** What a client is shown. */
-  private boolean showsErased() {
+  private Instant shownErased() {
     SimNode node = s.cluster.node(X);
     var own = node.front().own();
     var read = s.world.await(own.apply(entry("filings")).get(List.of(ID), 2 * SECONDS));
     List<Change> stored = List.of(((Outcome.Found) read.getFirst()).change());
     var shown = new LineageReceipts(node.control()::state, own).qualify(entry("filings"), stored);
-    return !Receipt.isOpen(s.world.await(shown).getFirst().version());
+    return Receipt.parse(s.world.await(shown).getFirst().body()).erased();
   }
 
   private static List<FileInfo> logOn(Drive drive) {

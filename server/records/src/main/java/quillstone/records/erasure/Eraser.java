@@ -124,7 +124,7 @@ public final class Eraser {
     if (!unerased.isEmpty()) {
       return List.of(
           HealthProblem.yellow(
-              "the erasure of %d shards has failed, as it does on a full disk: see the node's log"
+              "the erasure of %d shards has failed, as it does on a full disk or beside an unknown index's folder: see the node's log"
                   .formatted(unerased.size())));
     }
     if (overdue) {
