@@ -2,6 +2,7 @@ package quillstone.control;
 
 import static quillstone.control.Operator.PATIENCE_NANOS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -86,17 +87,39 @@ public record CollectionOrders(ControlClient client, Requester requester) {
     return tookEffect(new Command.OnCollections(remap));
   }
 
-  /** See {@link CollectionAdmin#requireRemappable}. */
-  public void requireRemappable(
+  /** The same for several at once, from {@link FeatureVersion#JOINT_REMAPS} on. */
+  public CompletableFuture<Boolean> remapAll(List<CollectionCommand.Remap> remaps) {
+    return tookEffect(withinHeap(CollectionCommand.RemapAll.of(remaps)));
+  }
+
+  /**
+   * The commands for those entries that the edit changes. It throws as soon as it sees that the
+   * nodes could not hold them, since this one cannot either.
+   */
+  public List<CollectionCommand.Remap> remapsOf(
       List<CollectionEntry> entries, Function<CollectionEntry, Mapping> edit) {
+    var remaps = new ArrayList<CollectionCommand.Remap>();
     long moreBytes = 0;
-    long heapBytes = 0;
+    long checkedBytes = 0;
     for (CollectionEntry entry : entries) {
       Mapping edited = edit.apply(entry);
-      heapBytes =
-          withinHeap(new CollectionCommand.Remap(entry.id(), entry.revision(), edited)).heapBytes();
-      moreBytes += CatalogHeap.growthOf(entry.spec().mapping(), edited);
+      if (!edited.equals(entry.spec().mapping())) {
+        remaps.add(new CollectionCommand.Remap(entry.id(), entry.revision(), edited));
+        long heapBytes = withinHeap(remaps.getLast()).heapBytes();
+        moreBytes += CatalogHeap.growthOf(entry.spec().mapping(), edited);
+        if (moreBytes > 2 * checkedBytes) {
+          requireRoom(moreBytes, heapBytes);
+          checkedBytes = moreBytes;
+        }
+      }
     }
+    if (moreBytes > checkedBytes) {
+      requireRoom(moreBytes, withinHeap(remaps.getLast()).heapBytes());
+    }
+    return remaps;
+  }
+
+  private void requireRoom(long moreBytes, long heapBytes) {
     String objection =
         heapBytes == 0
             ? null

@@ -81,6 +81,13 @@ public final class Timeouts {
         "the request waited for so long that its client may have given up: send it again");
   }
 
+  /** Throws that unless the requester still waits. It blocks. */
+  public static void requireWaiting(Requester requester) {
+    if (!requester.stillWaits(0).join()) {
+      throw abandoned();
+    }
+  }
+
   /** Whom a bulk is for. */
   static Requester requesterOfMany(Request request, boolean onlyTakedowns) {
     return onlyTakedowns

@@ -41,9 +41,7 @@ final class IndexChanges {
    */
   static UnaryOperator<Mapping> whileAwaited(Requester requester, UnaryOperator<Mapping> edit) {
     return mapping -> {
-      if (!requester.stillWaits(0).join()) {
-        throw Timeouts.abandoned();
-      }
+      Timeouts.requireWaiting(requester);
       return edit.apply(mapping);
     };
   }

@@ -76,36 +76,14 @@ public record IndexEditApi(Indices indices, CollectionAdmin admin) {
     if (request.body().length == 0) {
       throw ApiException.badRequest("the body must say what is to change");
     }
-    // What one of them cannot take, or the nodes cannot hold for all, changes none.
-    try {
-      admin.requireRemappable(
-          chosen, entry -> sparingAliases(entry, edit).apply(entry.spec().mapping()));
-    } catch (IllegalArgumentException refusal) {
-      return IndexChanges.acknowledge(CompletableFuture.failedFuture(refusal));
-    }
-    List<Integer> ids = chosen.stream().map(CollectionEntry::id).toList();
-    CollectionAdmin.Terms terms = IndexChanges.termsOf(request);
     return IndexChanges.acknowledge(
-        CompletableFuture.allOf(
-                chosen.stream()
-                    .map(
-                        entry ->
-                            indices
-                                .access()
-                                .remap(
-                                    entry.id(),
-                                    IndexChanges.whileAwaited(
-                                        terms.requester(), sparingAliases(entry, edit)),
-                                    terms.timeoutNanos()))
-                    .toArray(CompletableFuture<?>[]::new))
-            .thenCompose(_ -> admin.publish(ids, terms)));
-  }
-
-  private UnaryOperator<Mapping> sparingAliases(
-      CollectionEntry entry, UnaryOperator<Mapping> edit) {
-    return mapping ->
-        AliasFilters.requireUnspoilt(
-            mapping, edit.apply(mapping), IndexChanges.latestAliases(indices.access(), entry));
+        admin.remapAll(
+            chosen.stream().map(CollectionEntry::id).toList(),
+            entry -> {
+              Mapping before = entry.spec().mapping();
+              return AliasFilters.requireUnspoilt(before, edit.apply(before), entry.aliases());
+            },
+            IndexChanges.termsOf(request)));
   }
 
   private CompletableFuture<Response> shut(

@@ -17,6 +17,7 @@ import quillstone.control.state.CollectionCommand.Join;
 import quillstone.control.state.CollectionCommand.JoinAsSeen;
 import quillstone.control.state.CollectionCommand.ReleaseIds;
 import quillstone.control.state.CollectionCommand.Remap;
+import quillstone.control.state.CollectionCommand.RemapAll;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.CollectionCommand.Settle;
 import quillstone.control.state.CollectionCommand.Shut;
@@ -51,7 +52,7 @@ final class CatalogCheck {
     if (before.featureVersion() < FeatureVersion.COLLECTIONS) {
       return NOT_UPGRADED;
     }
-    if (before.restoring() && !(command instanceof Remap)) {
+    if (before.restoring() && !(command instanceof Remap || command instanceof RemapAll)) {
       return "this cluster was created with --restoring, and its indices cannot change until that restore has ended";
     }
     boolean recordsCopies = before.featureVersion() >= FeatureVersion.PROVENANCE;
@@ -73,10 +74,11 @@ final class CatalogCheck {
       case Settle _ -> null;
       case Template template -> objectionTo(template);
       case Track track -> objectionTo(track);
-      case Remap remap ->
-          isOutdated(remap) || remap.mapping().continues(entry(remap.id()).spec().mapping())
-              ? null
-              : "a mapping can only gain fields";
+      case Remap remap -> objectionToRemaps(List.of(remap));
+      case RemapAll all ->
+          before.featureVersion() < FeatureVersion.JOINT_REMAPS
+              ? NOT_UPGRADED
+              : objectionToRemaps(all.remaps());
     };
   }
 
@@ -233,6 +235,14 @@ final class CatalogCheck {
 
   AliasChange changeOf(List<Alias.Action> actions) {
     return new AliasChange(catalog, actions, before.groups().revision() + 1);
+  }
+
+  private @Nullable String objectionToRemaps(List<Remap> remaps) {
+    return remaps.stream().anyMatch(this::isOutdated)
+            || remaps.stream()
+                .allMatch(it -> it.mapping().continues(entry(it.id()).spec().mapping()))
+        ? null
+        : "a mapping can only gain fields";
   }
 
   boolean isOutdated(Remap remap) {

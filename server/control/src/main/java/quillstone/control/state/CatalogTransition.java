@@ -26,6 +26,7 @@ import quillstone.control.state.CollectionCommand.Join;
 import quillstone.control.state.CollectionCommand.JoinAsSeen;
 import quillstone.control.state.CollectionCommand.ReleaseIds;
 import quillstone.control.state.CollectionCommand.Remap;
+import quillstone.control.state.CollectionCommand.RemapAll;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.CollectionCommand.Settle;
 import quillstone.control.state.CollectionCommand.Shut;
@@ -123,7 +124,8 @@ final class CatalogTransition {
           case JoinAsSeen join -> join(join.ids());
           case Join(List<Integer> ids) -> join(ids);
           case Settle settle -> settle(settle);
-          case Remap remap -> remap(remap);
+          case Remap remap -> remap(List.of(remap));
+          case RemapAll all -> remap(all.remaps());
           case Track track -> track(track);
           case Template template -> keep(template);
           case Shut(List<Integer> ids, boolean shut) ->
@@ -347,10 +349,10 @@ final class CatalogTransition {
   }
 
   /** In the new view, a replica takes no write and no search before it knows the new fields. */
-  private ShardSet remap(Remap remap) {
-    return check.isOutdated(remap)
+  private ShardSet remap(List<Remap> remaps) {
+    return remaps.stream().anyMatch(check::isOutdated)
         ? ShardSet.EMPTY
-        : renew(List.of(entry(remap.id()).with(remap.mapping())));
+        : renew(remaps.stream().map(it -> entry(it.id()).with(it.mapping())).toList());
   }
 
   private ShardSet keep(Template template) {

@@ -2,8 +2,10 @@ package quillstone.control.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import quillstone.model.cluster.ShardMap.Copyset;
@@ -87,6 +89,35 @@ public sealed interface CollectionCommand {
    */
   @Tag(5)
   record Remap(int id, long revision, Mapping mapping) implements CollectionCommand {}
+
+  /** Several {@link Remap}s, of which none takes effect unless all do. */
+  @Tag(30)
+  record RemapAll(List<Takers> takers) implements CollectionCommand {
+    /** A mapping, and the revision of each collection that is to have it. */
+    public record Takers(Mapping mapping, Map<Integer, Long> revisions) {}
+
+    /** It has each mapping once. */
+    public static RemapAll of(List<Remap> remaps) {
+      var revisions = new LinkedHashMap<Mapping, Map<Integer, Long>>();
+      for (Remap remap : remaps) {
+        revisions
+            .computeIfAbsent(remap.mapping, _ -> new TreeMap<>())
+            .put(remap.id, remap.revision);
+      }
+      return new RemapAll(
+          revisions.entrySet().stream().map(it -> new Takers(it.getKey(), it.getValue())).toList());
+    }
+
+    /** In order of id. */
+    List<Remap> remaps() {
+      var all = new TreeMap<Integer, Remap>();
+      for (Takers each : takers) {
+        each.revisions.forEach(
+            (id, revision) -> all.put(id, new Remap(id, revision, each.mapping)));
+      }
+      return List.copyOf(all.values());
+    }
+  }
 
   /**
    * Before feature version 5, moves a copy to any stage but the last.

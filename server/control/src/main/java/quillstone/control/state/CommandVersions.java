@@ -54,6 +54,7 @@ public final class CommandVersions {
           FeatureVersion.PROVENANCE;
       case CollectionCommand.BeginJoin _, CollectionCommand.EndJoin _ -> FeatureVersion.SUCCESSION;
       case CollectionCommand.HoldIds _, CollectionCommand.ReleaseIds _ -> FeatureVersion.HOLDS;
+      case CollectionCommand.RemapAll _ -> FeatureVersion.JOINT_REMAPS;
     };
   }
 }

@@ -19,6 +19,9 @@ public final class FeatureVersion {
   /** From here on the record of copies keeps the order in which collections have served a name. */
   public static final int SUCCESSION = 6;
 
+  /** From here on one command can change the mappings of several collections. */
+  public static final int JOINT_REMAPS = 7;
+
   /** From here on the ids that a restore is about to take down can be held. */
   public static final int HOLDS = 7;
 

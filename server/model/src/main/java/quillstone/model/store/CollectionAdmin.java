@@ -50,8 +50,12 @@ public interface CollectionAdmin {
   /** Their aliases leave them, as by {@link #changeAliases}. */
   CompletableFuture<Boolean> delete(List<Integer> ids, boolean separate, Terms terms);
 
-  /** Throws at once if the cluster, as this node knows it, could not take all these mappings. */
-  void requireRemappable(List<CollectionEntry> entries, Function<CollectionEntry, Mapping> edit);
+  /**
+   * Gives all these collections the mappings that the edit makes of their entries, or none of them.
+   * The edit may run several times, and throws to refuse.
+   */
+  CompletableFuture<Boolean> remapAll(
+      List<Integer> ids, Function<CollectionEntry, Mapping> edit, Terms terms);
 
   /** Waits until every coordinator goes by these collections as this node knows them. */
   CompletableFuture<Boolean> publish(List<Integer> ids, Terms terms);

@@ -121,9 +121,9 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   }
 
   @Override
-  public void requireRemappable(
-      List<CollectionEntry> entries, Function<CollectionEntry, Mapping> edit) {
-    new CollectionOrders(means.controllers, Requester.INSIDE).requireRemappable(entries, edit);
+  public CompletableFuture<Boolean> remapAll(
+      List<Integer> ids, Function<CollectionEntry, Mapping> edit, Terms terms) {
+    return mappingEdits.submit(ids, edit, terms).thenCompose(_ -> publish(ids, terms));
   }
 
   @Override

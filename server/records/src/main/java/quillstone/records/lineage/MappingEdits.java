@@ -8,14 +8,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import quillstone.api.document.Timeouts;
 import quillstone.api.index.Indices;
 import quillstone.control.CollectionOrders;
 import quillstone.control.state.CollectionCommand;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.document.Requester;
 import quillstone.model.runtime.Loop;
+import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Mapping;
+import quillstone.model.store.CollectionAdmin;
 
 /**
  * A coordinator's changes of mappings. Those of one collection that come while a command is under
@@ -23,7 +31,7 @@ import quillstone.model.schema.Mapping;
  * the loop.
  */
 final class MappingEdits {
-  private record Edit(UnaryOperator<Mapping> change, CompletableFuture<Void> done) {}
+  private record Edit(Function<CollectionEntry, Mapping> change, CompletableFuture<Void> done) {}
 
   private final Loop loop;
   private final CollectionOrders orders;
@@ -38,16 +46,104 @@ final class MappingEdits {
 
   /** Any thread may call it. */
   CompletableFuture<Void> submit(int id, UnaryOperator<Mapping> change, long timeoutNanos) {
-    var edit = new Edit(change, new CompletableFuture<>());
+    return enqueue(id, entry -> change.apply(entry.spec().mapping()), timeoutNanos);
+  }
+
+  /** The same for an operator's change. See {@link CollectionAdmin#remapAll}. */
+  CompletableFuture<Void> submit(
+      List<Integer> ids, Function<CollectionEntry, Mapping> change, CollectionAdmin.Terms terms) {
+    if (ids.size() > 1 && orders.client().state().featureVersion() >= FeatureVersion.JOINT_REMAPS) {
+      CompletableFuture<Void> done = expiring(terms.timeoutNanos());
+      commitAll(ids, onceForEachRevision(change), terms.requester(), done);
+      return done;
+    }
+    // Older controllers take them one by one, so only a race can then leave some unchanged.
+    Function<CollectionEntry, Mapping> awaited =
+        entry -> {
+          Timeouts.requireWaiting(terms.requester());
+          return change.apply(entry);
+        };
+    return completedFuture(ids)
+        .thenApply(_ -> orders.remapsOf(listed(ids), change))
+        .thenCompose(
+            _ ->
+                CompletableFuture.allOf(
+                    ids.stream()
+                        .map(id -> enqueue(id, awaited, terms.timeoutNanos()))
+                        .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  /** So a further try is quick, and less likely to be overtaken too. */
+  private static Function<CollectionEntry, Mapping> onceForEachRevision(
+      Function<CollectionEntry, Mapping> change) {
+    var made = new ConcurrentHashMap<Integer, CollectionCommand.Remap>();
+    return entry -> {
+      CollectionCommand.Remap last = made.get(entry.id());
+      if (last == null || last.revision() != entry.revision()) {
+        last = new CollectionCommand.Remap(entry.id(), entry.revision(), change.apply(entry));
+        made.put(entry.id(), last);
+      }
+      return last.mapping();
+    };
+  }
+
+  private void commitAll(
+      List<Integer> ids,
+      Function<CollectionEntry, Mapping> change,
+      Requester requester,
+      CompletableFuture<Void> done) {
+    var _ =
+        CompletableFuture.supplyAsync(() -> orders.remapsOf(listed(ids), change), Indices.OFF_LOOP)
+            .thenComposeAsync(
+                remaps -> {
+                  // The revisions are fixed, so it undoes no edit that the requester makes later.
+                  Timeouts.requireWaiting(requester);
+                  return remaps.isEmpty() || done.isDone()
+                      ? completedFuture(true)
+                      : orders.remapAll(remaps);
+                },
+                Indices.OFF_LOOP)
+            .whenComplete(
+                (made, failure) -> {
+                  if (failure != null) {
+                    done.completeExceptionally(failure);
+                  } else if (made) {
+                    done.complete(null);
+                  } else {
+                    commitAll(ids, change, requester, done);
+                  }
+                });
+  }
+
+  /** One that is deleted meanwhile counts as changed just before. */
+  private List<CollectionEntry> listed(List<Integer> ids) {
+    CollectionCatalog catalog = orders.client().state().catalog();
+    return ids.stream()
+        .flatMap(id -> Stream.ofNullable(catalog.ownerOf(id)))
+        .filter(CollectionEntry::isListed)
+        .toList();
+  }
+
+  private CompletableFuture<Void> expiring(long timeoutNanos) {
+    var done = new CompletableFuture<Void>();
     loop.execute(
         () -> {
           Loop.Timer timer =
               loop.schedule(
                   Math.max(0, timeoutNanos),
                   () ->
-                      edit.done.completeExceptionally(
+                      done.completeExceptionally(
                           new TimeoutException("the controllers did not answer in time")));
-          loop.when(edit.done, _ -> timer.cancel(), _ -> timer.cancel());
+          loop.when(done, _ -> timer.cancel(), _ -> timer.cancel());
+        });
+    return done;
+  }
+
+  private CompletableFuture<Void> enqueue(
+      int id, Function<CollectionEntry, Mapping> change, long timeoutNanos) {
+    var edit = new Edit(change, expiring(timeoutNanos));
+    loop.execute(
+        () -> {
           boolean idle = !waiting.containsKey(id);
           waiting.computeIfAbsent(id, _ -> new ArrayList<>()).add(edit);
           if (idle) {
@@ -88,7 +184,7 @@ final class MappingEdits {
     Mapping mapping = entry.spec().mapping();
     for (Edit edit : batch) {
       try {
-        mapping = edit.change.apply(mapping);
+        mapping = edit.change.apply(entry.with(mapping));
       } catch (RuntimeException refusal) {
         edit.done.completeExceptionally(refusal);
       }

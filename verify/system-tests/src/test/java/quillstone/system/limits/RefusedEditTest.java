@@ -1,10 +1,13 @@
 package quillstone.system.limits;
 
+import static java.util.Collections.nCopies;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +30,30 @@ class RefusedEditTest {
 
       assertThat(status).isEqualTo(400);
       assertThat(http.get("/logs-*/_mapping").text().indexOf("f0_")).isNegative();
+    }
+  }
+
+  @Test
+  void ofTwoChangesThatExcludeEachOtherOneChangesAllAndOneNone(@TempDir Path folder)
+      throws IOException {
+    try (var cluster = new RunningCluster(folder.resolve("cluster"), 3, 1, "--heap", "512m")) {
+      Http http = cluster.http("n1");
+      IntStream.range(0, 8).forEach(i -> assertThat(put(http, "/logs-" + i, "{}")).isEqualTo(200));
+
+      for (int round = 0; round < 20; round++) {
+        String field = "f" + round;
+        String change = "{'properties':{'" + field + "':{'type':'%s'}}}";
+        var first =
+            CompletableFuture.supplyAsync(
+                () -> put(cluster.http("n2"), "/logs-*/_mapping", change.formatted("long")),
+                Thread::startVirtualThread);
+        int second = put(http, "/logs-7,logs-5,logs-3/_mapping", change.formatted("keyword"));
+
+        assertThat(List.of(first.join(), second)).containsExactlyInAnyOrder(200, 400);
+        assertThat(http.get("/logs-*/_mapping").json().findValues(field))
+            .extracting(each -> each.path("type").asText())
+            .isEqualTo(second == 200 ? nCopies(3, "keyword") : nCopies(8, "long"));
+      }
     }
   }
 
