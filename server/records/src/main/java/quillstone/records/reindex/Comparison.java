@@ -94,14 +94,32 @@ record Comparison(Copy edge, Change original, Change held) {
     } else {
       need = late || isRecent() ? forRecent(inService, leader) : forEarly(inService);
     }
+    if (need == Need.NOTHING && lacksNumberOfDelete()) {
+      return Need.REWRITE;
+    }
     return need == Need.COPY && wouldLendNumber() ? Need.DECISION : need;
   }
 
   /** No write can lower the target's number, so a copy would get one that it was never given. */
   boolean wouldLendNumber() {
     return (outranks(held, original) && held.version().isNumbered())
+        || (original.version().isCopied() && hasHigherNumberOfItsOwn())
         || (hasLostNumber()
             && (original.version().external() != 0 || viewOf(original) < edge.begun()));
+  }
+
+  /** It does not count against a client's write to an id with no number in the source. */
+  boolean hasHigherNumberOfItsOwn() {
+    return isOwn()
+        && held.version().external() > original.version().external()
+        && (original.version().external() != 0 || original.version().isCopied());
+  }
+
+  /** Whether neither has the document, and the target would take a put that the source refuses. */
+  boolean lacksNumberOfDelete() {
+    return original.action() == Action.DELETE
+        && held.action() == Action.DELETE
+        && original.version().external() > held.version().external();
   }
 
   /** Whether the source has supplied a higher number than it has now. */

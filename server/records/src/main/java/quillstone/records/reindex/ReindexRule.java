@@ -51,8 +51,8 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
           case PUT -> forPut(edge, sources, trimmed(original), held, undecided);
           // A reindex deletes nothing, but a record that has a version keeps older puts out.
           case DELETE ->
-              (allDeletions || original.version().external() != 0)
-                      && held.version().equals(Version.NONE)
+              (allDeletions && held.version().equals(Version.NONE))
+                      || new Comparison(edge, original, held).lacksNumberOfDelete()
                   ? Comparison.replacing(edge.source(), original, held)
                   : null;
           case TAKEDOWN -> null; // The lineage carries it.
@@ -73,9 +73,14 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
     if (conflict != null && !held.version().takenDown()) {
       throw WriteResult.errorOf(conflict);
     }
-    Comparison.Need need =
-        new Comparison(edge, original, held)
-            .toReindex(sources.stream().anyMatch(held.version()::isCopiedFrom));
+    var both = new Comparison(edge, original, held);
+    Comparison.Need need = both.toReindex(sources.stream().anyMatch(held.version()::isCopiedFrom));
+    // With no number of its own, the copy would inherit one that was given to another text.
+    if (need == Comparison.Need.COPY
+        && asked.externalVersion() == 0
+        && both.hasHigherNumberOfItsOwn()) {
+      need = Comparison.Need.DECISION;
+    }
     if (need == Comparison.Need.DECISION) {
       undecided.run();
     }

@@ -107,8 +107,7 @@ final class ModelCluster {
 
   /** Null deletes it. */
   void write(int index, String id, @Nullable String text) {
-    byte[] body = text == null ? new byte[0] : text.getBytes(UTF_8);
-    store(index, new Write(text == null ? Action.DELETE : Action.PUT, id, 0, body));
+    feed(index, id, text, 0);
   }
 
   /** A put that got 500 comes to light, with the stamp that it was given in this view. */
@@ -126,8 +125,10 @@ final class ModelCluster {
     documents(index).put(earlier.key().id(), earlier);
   }
 
-  void feed(int index, String id, String text, long external) {
-    store(index, new Write(Action.PUT, id, external, text.getBytes(UTF_8)));
+  /** Null deletes it. */
+  void feed(int index, String id, @Nullable String text, long external) {
+    byte[] body = text == null ? new byte[0] : text.getBytes(UTF_8);
+    store(index, new Write(text == null ? Action.DELETE : Action.PUT, id, external, body));
   }
 
   /** The replica that was left out hands over a put with a stamp from before every copy. */
