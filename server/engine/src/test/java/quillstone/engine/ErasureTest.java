@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -38,6 +40,7 @@ import quillstone.model.search.Search;
 import quillstone.model.store.ShardExport;
 import quillstone.store.StoreSettings;
 import quillstone.store.disk.DecodedFiles;
+import quillstone.testkit.KnownBug;
 
 class ErasureTest {
   @TempDir Path folder;
@@ -262,6 +265,31 @@ class ErasureTest {
           .atMost(Duration.ofMinutes(1))
           .until(() -> !DecodedFiles.text(folder).contains("secret"));
       assertThat(index.ids(new Query.Term("body", "redacted"))).containsExactly("edited");
+    }
+  }
+
+  @Test
+  @KnownBug("a-node-that-missed-a-delete-keeps-the-text-for-another-day")
+  void theTextOfADeleteThatWasMissedForDaysGoesOnReturn() throws IOException {
+    Change missed;
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
+      index.apply(changes.puts(3000, "public"));
+      index.apply(List.of(secret("deleted", "a")));
+      index.checkpoint();
+      await(index.node.tidy());
+      missed = changes.delete("deleted");
+    }
+    try (var files = Files.walk(folder)) {
+      for (Path file : files.toList()) {
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(Duration.ofDays(2))));
+      }
+    }
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
+      index.apply(List.of(missed));
+      index.checkpoint();
+      await(index.node.tidy());
+
+      assertThat(DecodedFiles.text(folder).contains("secret")).isFalse();
     }
   }
 
