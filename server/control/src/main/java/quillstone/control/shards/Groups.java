@@ -24,6 +24,11 @@ public record Groups(long revision, List<Group> list) {
     list = list.stream().sorted(Comparator.comparingInt(g -> g.shards().next(0))).toList();
   }
 
+  /** Whether the controllers have ever lost entries. */
+  public boolean followAcceptedLoss() {
+    return ViewFloors.followsAcceptedLoss(revision);
+  }
+
   /** The shards of each three nodes. */
   public List<Copyset> copysets() {
     var byMembers = new LinkedHashMap<List<NodeId>, ShardSet>();

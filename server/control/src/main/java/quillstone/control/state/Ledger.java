@@ -168,7 +168,11 @@ public record Ledger(
   public Ledger inEra(long era) {
     long view = Math.min(era, MAX_COUNTED_ERA) << VIEWS_PER_ERA_SHIFT;
     List<Group> renewed = groups().list().stream().map(g -> g.inView(view)).toList();
-    return with(shards.afterLostEntries(new Groups(view, renewed)));
+    return with(shards.afterLostEntries(new Groups(view, renewed))).withForgottenCopies();
+  }
+
+  private Ledger withForgottenCopies() {
+    return changedCatalog == null ? this : with(ForgottenCopies.afterLoss(this));
   }
 
   public int featureVersion() {
@@ -384,7 +388,8 @@ public record Ledger(
     edit.accept(edited);
     var copy = new Draft(this);
     copy.roster = Collections.unmodifiableMap(edited);
-    return copy.build();
+    Ledger after = copy.build();
+    return ForgottenCopies.isDue(this, after) ? after.withForgottenCopies() : after;
   }
 
   /** A copy that is being changed. */

@@ -119,6 +119,25 @@ public record CollectionCatalog(
         releases);
   }
 
+  public CollectionCatalog withCopies(CopyRecord newRecord) {
+    return new CollectionCatalog(
+        entries,
+        unsettled,
+        formerNames,
+        leftBehind,
+        dropped,
+        nextShard,
+        era,
+        templates,
+        newRecord,
+        identities,
+        ended,
+        remains,
+        joins,
+        standings,
+        releases);
+  }
+
   public CollectionCatalog withRemains(List<Remains> newRemains) {
     return new CollectionCatalog(
         entries,

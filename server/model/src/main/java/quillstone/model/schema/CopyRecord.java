@@ -20,7 +20,8 @@ import quillstone.model.wire.Added;
  *     documents: its copies, those that had a name before it, and their copies in turn
  * @param stale for each name, the shards of the collections that trailed a home when the name went
  *     on from there. No later home can tell which of their documents are out of date
- * @param firstRecorded the collections with a lower id are older than this record
+ * @param firstRecorded the collections with a lower id are older than this record, or than a loss
+ *     of entries that it may have had
  */
 public record CopyRecord(
     List<Copy> edges,
@@ -53,6 +54,10 @@ public record CopyRecord(
     public long superseded() {
       return Math.max(filled, retired);
     }
+  }
+
+  public CopyRecord recordedFrom(int first) {
+    return new CopyRecord(edges, relatives, left, guests, handovers, trailing, stale, first);
   }
 
   public @Nullable Copy edge(int source, int target) {
@@ -102,7 +107,7 @@ public record CopyRecord(
     return trails(earlier, later) && !trails(later, earlier);
   }
 
-  /** Whether a reindex from before this record may link their two families. */
+  /** Whether a reindex that this record lacks may link their two families. */
   public boolean mayBeUnrecordedKin(int one, int other) {
     return !areKin(one, other)
         && Math.max(relative(one).family(), relative(other).family()) < firstRecorded;

@@ -61,7 +61,7 @@ record CatchUpRule(
     return (held, original) -> {
       if (held.action() == Action.PUT && !original.version().equals(Version.NONE)) {
         throw lack(
-            "[%s] may have had the id [%s], so [%s] may be a copy from before the upgrade, and lack later writes: reindex into a new index"
+            "[%s] may have had the id [%s], so [%s] may be a copy from before the upgrade or an `accept-loss`, and lack later writes: reindex into a new index"
                 .formatted(name, held.key().id(), to.name()));
       }
       return null;
