@@ -55,14 +55,15 @@ final class CatalogCheck {
     if (before.restoring() && !(command instanceof Remap || command instanceof RemapAll)) {
       return "this cluster was created with --restoring, and its indices cannot change until that restore has ended";
     }
+    String early =
+        CommandVersions.objectionTo(new Command.OnCollections(command), before.featureVersion());
+    if (early != null) {
+      return early;
+    }
     boolean recordsCopies = before.featureVersion() >= FeatureVersion.PROVENANCE;
     return switch (command) {
       case UncheckedRename _, Track _ when recordsCopies -> OVERTAKEN;
-      case BeginCopy _, AdvanceCopy _, Rename _, JoinAsSeen _ when !recordsCopies -> NOT_UPGRADED;
-      case BeginJoin _, EndJoin _ ->
-          before.featureVersion() < FeatureVersion.SUCCESSION ? NOT_UPGRADED : null;
-      case HoldIds _, ReleaseIds _ ->
-          before.featureVersion() < FeatureVersion.HOLDS ? NOT_UPGRADED : null;
+      case BeginJoin _, EndJoin _, HoldIds _, ReleaseIds _ -> null;
       case BeginCopy begin -> objectionTo(begin);
       case AdvanceCopy advance -> new CopyRules(before).objectionTo(advance);
       case JoinAsSeen join -> isAsSeen(join.ids(), join.seen()) ? null : OVERTAKEN;
