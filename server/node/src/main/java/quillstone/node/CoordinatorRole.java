@@ -167,7 +167,11 @@ final class CoordinatorRole {
             new TemplateApi(indices, collections).routes(),
             new AliasApi(indices, swaps).routes(),
             new ReindexApi(collections, indices, listings, jobs).routes(),
-            new ByQueryApi(indices, jobs, new WatchedCopies(collections, indices, listings))
+            new ByQueryApi(
+                    indices,
+                    jobs,
+                    new WatchedCopies(collections, indices, listings),
+                    () -> controllers.state().groups().list())
                 .routes(),
             new TasksApi(
                     JobInquiries.start(writes, network, jobs),

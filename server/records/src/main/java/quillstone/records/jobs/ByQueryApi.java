@@ -13,12 +13,14 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import quillstone.api.document.Receipt;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.IndexSelection;
 import quillstone.api.index.Indices;
 import quillstone.api.input.Options;
 import quillstone.api.query.QueryParser;
+import quillstone.control.shards.Group;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Caller;
@@ -33,7 +35,8 @@ import quillstone.model.schema.InvalidValueException;
 import quillstone.model.search.Query;
 
 /** Deletes, takes down or indexes again all that a query matches. */
-public record ByQueryApi(Indices indices, LocalJobs jobs, Copies copies) {
+public record ByQueryApi(
+    Indices indices, LocalJobs jobs, Copies copies, Supplier<List<Group>> groups) {
   /** The copies that an index's names are about to pass to. */
   public interface Copies {
     /** Returns once none can take a name without what the index has now, unless it is unwanted. */
@@ -93,6 +96,8 @@ public record ByQueryApi(Indices indices, LocalJobs jobs, Copies copies) {
         job -> {
           // Nothing is changed unless every shard of every index has answered.
           all.forEach(matches -> job.expect(matches.count()));
+          List<LeftOutMatches> unseen =
+              all.stream().map(each -> new LeftOutMatches(groups, each.index().entry())).toList();
           for (Matches matches : all) {
             Consumer<List<String>> change =
                 ids -> new MatchChanger(matches, job, action, write).change(ids);
@@ -112,6 +117,10 @@ public record ByQueryApi(Indices indices, LocalJobs jobs, Copies copies) {
           }
           if (action != Action.PUT) {
             all.forEach(matches -> vouchForAbsence(matches.binding(), job));
+          }
+          // Last, so that a takedown still removes all that it can find.
+          if (!job.isOver()) {
+            unseen.forEach(LeftOutMatches::requireNone);
           }
         });
   }

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.apache.lucene.util.StringHelper;
 import quillstone.api.document.Receipt;
 import quillstone.control.shards.Group;
+import quillstone.control.shards.OverrideStanding;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.schema.CollectionCatalog;
@@ -33,21 +34,10 @@ final class FinishedTakedowns {
   /** It differs in each process, so that no client can prepare ids that collide. */
   private static final int SEED = ThreadLocalRandom.current().nextInt();
 
-  private static final Known NONE = new Known(List.of(), Overrides.NONE, new long[0]);
-
-  /**
-   * How a lineage stands with overrides. Any change voids what is known of it.
-   *
-   * @param epoch the view of the latest
-   * @param unmerged the groups that have copies left out
-   * @param lastMerge see {@link Group#lastMerge}. A disk that is put back begins no epoch
-   */
-  private record Overrides(long epoch, List<Group> unmerged, long lastMerge) {
-    static final Overrides NONE = new Overrides(0, List.of(), 0);
-  }
+  private static final Known NONE = new Known(List.of(), OverrideStanding.NONE, new long[0]);
 
   /** Sorted hashes of one shard's ids, which these collections have all taken down. */
-  private record Known(List<Integer> heirs, Overrides overrides, long[] hashes) {}
+  private record Known(List<Integer> heirs, OverrideStanding overrides, long[] hashes) {}
 
   private final Map<Integer, Known> byShard = new ConcurrentHashMap<>();
   private final Supplier<List<Group>> groups;
@@ -65,7 +55,7 @@ final class FinishedTakedowns {
       return false;
     }
     Known known = byShard.getOrDefault(shard, NONE);
-    if (!known.overrides.unmerged.isEmpty()
+    if (!known.overrides.unmerged().isEmpty()
         || !known.overrides.equals(overridesOf(shard, catalog))) {
       return false;
     }
@@ -82,24 +72,15 @@ final class FinishedTakedowns {
     return new Review(shard, heirsOf(shard, catalog), overridesOf(shard, catalog));
   }
 
-  /** Of the shard's lineage, if that has several members. */
-  private Overrides overridesOf(int shard, CollectionCatalog catalog) {
+  /** Of the shard's lineage, if that has several members. Any change voids what is known. */
+  private OverrideStanding overridesOf(int shard, CollectionCatalog catalog) {
     CollectionEntry owner = catalog.ownerOf(shard);
     List<CollectionEntry> heirs = owner == null ? List.of() : catalog.heirsOf(owner.lineage());
     if (heirs.size() < 2) {
-      return Overrides.NONE;
+      return OverrideStanding.NONE;
     }
-    List<Group> own =
-        groups.get().stream()
-            .filter(
-                group -> group.epoch() > 0 || group.lastMerge() > 0 || !group.leftOut().isEmpty())
-            .filter(
-                group -> heirs.stream().anyMatch(heir -> heir.shards().intersects(group.shards())))
-            .toList();
-    return new Overrides(
-        own.stream().mapToLong(Group::epoch).max().orElse(0),
-        own.stream().filter(group -> !group.leftOut().isEmpty()).toList(),
-        own.stream().mapToLong(Group::lastMerge).max().orElse(0));
+    return OverrideStanding.of(
+        groups.get(), shards -> heirs.stream().anyMatch(heir -> heir.shards().intersects(shards)));
   }
 
   private static List<Integer> heirsOf(int shard, CollectionCatalog catalog) {
@@ -123,13 +104,13 @@ final class FinishedTakedowns {
   final class Review {
     private final int shard;
     private final List<Integer> heirs;
-    private final Overrides overrides;
+    private final OverrideStanding overrides;
     private final boolean overridden;
     private final long[] earlier;
     private final LongStream.Builder found = LongStream.builder();
     private int room;
 
-    private Review(int shard, List<Integer> heirs, Overrides overrides) {
+    private Review(int shard, List<Integer> heirs, OverrideStanding overrides) {
       this.shard = shard;
       this.heirs = heirs;
       Known known = byShard.getOrDefault(shard, NONE);
