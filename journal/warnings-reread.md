@@ -20,7 +20,7 @@ A model that wrote none of the code listed 26 contradictions (X), and 26 warning
 | X11 | Writes after an override can still be undone. | No fix is possible. For the clock, see X8. Writes of `6880e6d3` were stored with no epoch, so nothing tells them from earlier ones. |
 | X12 | `partial` was not exact. | Fixed with X3. |
 | X13 | Erasure past its deadline | See Y23. |
-| X14 | `erased` can be null again, and unrelated nodes delayed it. | The delay is [fixed](bugs/deleting-an-index-while-a-node-is-away-holds-up-every-receipt.md). So is the null [after a restart](bugs/a-restart-reopens-receipts-after-an-index-was-deleted.md), unless its log is damaged. After a join it is right: that brings in another index's text, and the old time would vouch for that. After a deletion it is only caution, and [**open**](bugs/a-deletion-reopens-receipts-that-the-index-had-erased.md). |
+| X14 | `erased` can be null again, and unrelated nodes delayed it. | The delay is [fixed](bugs/deleting-an-index-while-a-node-is-away-holds-up-every-receipt.md). So is the null [after a restart](bugs/a-restart-reopens-receipts-after-an-index-was-deleted.md), unless its log is damaged. After a join it is right: that brings in another index's text, and the old time would vouch for that, as it [still does in one race](bugs/a-receipt-keeps-its-time-across-a-join-with-an-unpurged-index.md). After a deletion it is only caution, and [**open**](bugs/a-deletion-reopens-receipts-that-the-index-had-erased.md). |
 | X15 | Receipts that only a backup has are unsigned. | Right: anyone can edit a backup, so to sign its receipts would sign forgeries. The signed list, which `restore` demands by default, gives signed ones. |
 | X16 | Two writers of one version could get 500. | [Fixed](bugs/a-versioned-write-gets-500-when-views-interrupt-it.md). |
 | X17 | With a replica down, a `GET` can fail or mark it. | Fixed for one fault, and **open** after a second: [the 429](bugs/a-get-that-must-store-again-fails-on-full-disks.md), [the mark](bugs/a-get-marks-an-absent-replica-that-missed-no-write.md). |
@@ -43,7 +43,7 @@ A model that wrote none of the code listed 26 contradictions (X), and 26 warning
 | Y3 | A slow put replaces a write of its first second. | [Fixed](bugs/a-slow-abandoned-put-replaces-a-put-of-its-first-second.md). |
 | Y4 | A resent write with no id is stored twice. | Asked for. Nothing tells it from a second, equal document. |
 | Y5 | A proxy changes a path. | A node cannot see the original. [The manual's own example is fixed](bugs/the-manuals-proxy-changes-ids.md). |
-| Y6 | Overlapping writes | A write that loses to one that overlaps it is ordered before it, which is right. **`created` and a delete's 404 can still be wrong then.** To make them exact, every plain write would need [a ballot](conditional-writes.md). We have not tried that. `_create` and `if_seq_no` are exact. |
+| Y6 | Overlapping writes | A write that loses to one that overlaps it is ordered before it, which is right. `created` and a delete's 404 can still be wrong then, which is [**open**](bugs/overlapping-writes-can-both-say-created.md). A ballot for every plain write made them exact, but gave 429s and 500s. `_create` and `if_seq_no` are exact. |
 | Y7 | Partial copies drop later writes. | [Fixed](record-of-copies.md). A swap back from a trimmed copy is [**open**](bugs/a-swap-back-assumes-that-the-old-index-has-what-it-supplied.md) for a write that got 500 and lost its disk. |
 | Y8 | `routing` is ignored, and `load` replaces. | Asked for: a put replaces its id. OpenSearch keeps two such documents only if their routings happen to choose different shards. |
 | Y9 | An alias move destroys unrelated documents. | [Fixed](lineage-identity.md): it is refused. |
@@ -60,7 +60,7 @@ A model that wrote none of the code listed 26 contradictions (X), and 26 warning
 | Y20 | `takedown` skips absent ids, and a job dies with its coordinator. | Neither reports success then. A takedown is for ever, so a mistyped id needs the flag. |
 | Y21 | A filtered alias's scores count hidden documents. A limited key sees the cluster's health. | Fixed: [spelling out words](bugs/a-limited-key-can-spell-out-words-that-only-embargoed-documents-have.md), [counting them](bugs/a-limited-key-counts-hidden-documents-by-their-words.md), and [names in health](bugs/health-tells-a-limited-key-the-names-of-other-indices.md). Such a key still sees the cluster's totals. |
 | Y22 | Counts, an open console and reasons outlast a takedown. | Counts hold no text and show no document. An answer that was sent cannot be recalled. The reason is the receipt that was asked for. |
-| Y23 | Text outstays its deadline. | [Full cores](bugs/erasure-starves-on-full-cores.md) are fixed. [Spent room](bugs/a-recovery-spends-its-room-for-erasure.md) is **open**, with a cure left to try. A node cannot erase while it is away, or its disk or heap fails it, and the receipt then does not say `erased`. Freed blocks are beyond a program's reach. |
+| Y23 | Text outstays its deadline. | [Full cores](bugs/erasure-starves-on-full-cores.md) are fixed. [Spent room](bugs/a-recovery-spends-its-room-for-erasure.md) is **open**: its last cure would have a replica vote before it has caught up. A node cannot erase while it is away, or its disk or heap fails it, and the receipt then does not say `erased`. Freed blocks are beyond a program's reach. |
 | Y24 | A cut-off node accepts a revoked key. | It cannot learn of it, and without peers it proves no replica fresh and stores no write. Jobs now [stop](bugs/a-revoked-keys-job-goes-on-taking-documents-down.md). A bulk was allowed when it began. Only `--revoke` is promised to reach other nodes. |
 | Y25 | The signing key cannot change, nor a certificate be revoked. | Missing features, which break no promise. Without `--public-key` a restore trusts the key in the backup, which anyone who can edit that can replace. |
 | Y26 | No TLS or keys by default | Only on loopback: any other address needs credentials or `--insecure`. A scroll id holds only what its client sent or saw. |

@@ -40,7 +40,12 @@ That breaks the promise of erasure in time, and refusing the room would break th
 A segment on a full disk is at most a 30th of it. So a disk that its own data has filled has some 30 or more, and all must be halved. At 1.4% that costs 0.4 of a segment to free 0.5. Larger segments grow less, but a disk of 1 TB has 300 of them.
 The node would also rewrite all that it holds while its shards confirm no takedown. So it was not built. It would help where another program has filled the disk.
 
-Not tried: a replica that serves again without the puts, under a mark that it makes against itself. A mark names two holders, and only one is there.
+**Two more cures, judged by reading and not built.**
+
+| cure | against it |
+| --- | --- |
+| The replica serves again without the puts, under a mark that it makes against itself. | It cannot tell puts that it never had from those that an old disk has lost. So it would vote before it has caught up, against promise 6. A mark also names two holders, and only one is there. |
+| Once both peers serve again, it deletes a segment that it cannot rewrite, as if damaged. | The text would go, but so would the third copy of every shard in that segment, which then has no room to recover. The receipts would still wait for it. |
 
 **Tests.** In `SmallDiskTest`, these failed first: `aRecoveryThatCannotFinishWhileAPeerIsAwayKeepsItsRoomForErasure`, which now watches for 300 s instead of 30,
 `aRecoveringReplicaKeepsItsRoomForErasureWhileAPeerRestarts`, `aRestartTakesNothingOfTheRoomForErasureIfThatWouldNotEndTheRecovery`, `anEmptyReplicaCopiesNoFilesIntoItsRoomForErasure`
