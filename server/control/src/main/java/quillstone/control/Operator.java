@@ -24,6 +24,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Requester;
+import quillstone.model.schema.CollectionEntry;
 
 /**
  * What an operator may do to a cluster, through a coordinator that has joined it. Any thread may
@@ -85,6 +86,11 @@ public record Operator(ControlClient client, Requester requester) {
    * those shards. Acknowledged writes that it lacks may be lost.
    */
   public CompletableFuture<ShardSet> trust(NodeId node) {
+    return trust(node, /* evenIfEmpty= */ false);
+  }
+
+  /** The same, where the operator may have agreed to go on with an index that was deleted. */
+  public CompletableFuture<ShardSet> trust(NodeId node, boolean evenIfEmpty) {
     return groundsForOverride()
         .thenCompose(
             grounds -> {
@@ -108,9 +114,38 @@ public record Operator(ControlClient client, Requester requester) {
                       group.members().stream().filter(member -> !up.contains(member)).toList());
                 }
               }
+              if (!evenIfEmpty) {
+                requireNotDeleted(node, stuck, client.state());
+              }
               return Presence.confirm(requester, client.state())
                   .thenCompose(state -> trust(node, stuck, alive, state));
             });
+  }
+
+  /** An index whose deletion was among lost entries is listed again, and its files are gone. */
+  private static void requireNotDeleted(NodeId node, ShardSet stuck, ClusterState state) {
+    ShardSet lacking =
+        ShardSet.unionOf(
+                state.groups().list(),
+                group -> {
+                  Seat seat = group.seatOf(node);
+                  return seat != null && seat.status() == Seat.Status.INCOMPLETE
+                      ? group.shards()
+                      : ShardSet.EMPTY;
+                })
+            .intersect(stuck);
+    List<String> indices =
+        state.catalog().entries().stream()
+            .filter(entry -> entry.shards().intersects(lacking))
+            .map(CollectionEntry::name)
+            .toList();
+    if (state.groups().followAcceptedLoss() && !indices.isEmpty()) {
+      throw new IllegalArgumentException(
+          ("nothing was overridden: %s has no whole copy of %s. An index whose deletion `accept-loss` gave up would come back empty, without its documents and its takedowns, so that any id could be put again."
+                  + " An index that had replaced it may have them, or a folder that health calls unknown: keep those, and read docs/operations/overrides.md."
+                  + " To go on all the same, add --even-if-empty (?even_if_empty=true)")
+              .formatted(node, indices));
+    }
   }
 
   /**

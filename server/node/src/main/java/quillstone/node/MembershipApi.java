@@ -60,10 +60,15 @@ final class MembershipApi {
             asked -> duties(operator.onBehalfOf(requester(asked)).drain(node(asked), false))),
         Route.of("GET", DRAIN, Access.ADMIN, asked -> duties(operator.dutiesOf(node(asked)))),
         Route.of(
-            "POST",
-            "/_cluster/override/trust/{node}",
-            Access.ADMIN,
-            asked -> shards(operator.onBehalfOf(requester(asked)).trust(node(asked)))),
+                "POST",
+                "/_cluster/override/trust/{node}",
+                Access.ADMIN,
+                asked ->
+                    shards(
+                        operator
+                            .onBehalfOf(requester(asked))
+                            .trust(node(asked), asked.parameters().flag("even_if_empty", false))))
+            .taking("even_if_empty"),
         Route.of(
             "POST",
             "/_cluster/override/wiped/{node}",

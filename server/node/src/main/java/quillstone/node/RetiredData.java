@@ -17,10 +17,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.Controllers;
 import quillstone.control.shards.Groups;
+import quillstone.engine.CollectionFolders;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.DurableFiles;
+import quillstone.model.schema.CollectionCatalog;
 import quillstone.records.erasure.Purger;
 
 /** The index and the log that a node without the data role may have kept from when it had it. */
@@ -34,6 +36,8 @@ final class RetiredData implements Purger.Leftovers {
 
   /** Whether the last purge found files that an override may have left out unrecorded. */
   private volatile boolean unaccountedFor;
+
+  private volatile boolean forgottenIndex;
 
   RetiredData(NodeId self, DataFolder folder, Controllers controllers) {
     this.self = self;
@@ -65,7 +69,8 @@ final class RetiredData implements Purger.Leftovers {
             state -> {
               unaccountedFor =
                   !overridesAreOnRecord(folder, state.position().era()) && mayExistIn(folder);
-              if (unaccountedFor || isNeededBy(state.groups())) {
+              forgottenIndex = hasForgottenIndex(state.catalog());
+              if (unaccountedFor || forgottenIndex || isNeededBy(state.groups())) {
                 return ShardSet.EMPTY;
               }
               remove();
@@ -79,6 +84,12 @@ final class RetiredData implements Purger.Leftovers {
     ShardSet leftOut = controllers.state().groups().leftOutAt(self);
     if (!leftOut.isEmpty()) {
       return keptFor("writes of shards %s that an override left out".formatted(leftOut));
+    }
+    if (forgottenIndex) {
+      return List.of(
+          HealthProblem.yellow(
+              folder.index()
+                  + " has the folder of an index that the controllers do not know, as after `accept-loss`, and receipts wait for it. It may be the only copy of documents and takedowns: move it out of the data folder, and keep it"));
     }
     return unaccountedFor
         ? keptFor(
@@ -104,6 +115,18 @@ final class RetiredData implements Purger.Leftovers {
 
   private static byte[] noteOf(long era) {
     return Long.toString(era).getBytes(US_ASCII);
+  }
+
+  /** Its folder may be the only copy, and no drain hands that over. */
+  private boolean hasForgottenIndex(CollectionCatalog catalog) {
+    try {
+      return new CollectionFolders(folder.index())
+          .list().stream()
+              .anyMatch(
+                  first -> catalog.ownerOf(first) == null && !catalog.dropped().contains(first));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private boolean isNeededBy(Groups groups) {

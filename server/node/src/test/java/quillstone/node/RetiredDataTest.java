@@ -108,6 +108,18 @@ class RetiredDataTest {
   }
 
   @Test
+  void andThoseOfAnIndexThatTheControllersHaveForgotten() throws IOException {
+    try (var folder = new DataFolder(root, SELF)) {
+      var _ = fileIn(folder);
+      Path forgotten = Files.createDirectory(folder.index().resolve("collection-7"));
+      ClusterState state = stateOf(OTHER, List.of());
+
+      assertThat(retired(folder, state, state).purge(SHARDS).join()).isEqualTo(ShardSet.EMPTY);
+      assertThat(forgotten).exists();
+    }
+  }
+
+  @Test
   void otherFilesGo() throws IOException {
     try (var folder = new DataFolder(root, SELF)) {
       Path file = fileIn(folder);

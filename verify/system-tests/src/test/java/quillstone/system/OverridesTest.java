@@ -6,6 +6,7 @@ import static quillstone.system.harness.Program.quillstone;
 import static quillstone.system.harness.RunningCluster.PATIENCE;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.lucene.util.IOUtils;
@@ -13,9 +14,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.engine.CollectionFolders;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
+import quillstone.testkit.KnownBug;
 
 /** After an override, nothing goes by what the cluster may have forgotten or left out. */
 class OverridesTest {
@@ -82,6 +85,65 @@ class OverridesTest {
     reindexAndSwap();
     assertThat(front.get("/opinions/_doc/1").text()).contains("\"new\"", "redacted");
     assertThat(front.get("/opinions/_doc/2").status()).isEqualTo(404);
+  }
+
+  @Test
+  void aDeletedIndexComesBackEmptyOnlyIfAskedAndItsCopyCanBeBroughtBack() throws IOException {
+    loseTheReplacement();
+    Http.Reply refusal = trusted("n3");
+    assertThat(refusal.status()).as(refusal.text()).isEqualTo(400);
+    assertThat(refusal.text()).contains("[old]", "takedowns", "--even-if-empty");
+    assertThat(front.get("/_cluster/health").text()).doesNotContain("delete it");
+
+    // The manual's steps.
+    quillstone("override", "trust", "n3", "--even-if-empty", "--dir", cluster.folder())
+        .expectSuccess();
+    ok("PUT", "/new?timeout=60s", "{}");
+    cluster.names().forEach(cluster::stop);
+    Path kept = copies.resolve("kept");
+    Program.run("cp", "-a", cluster.data("n1").resolve("index/collection-2"), kept).expectSuccess();
+    for (String node : cluster.names()) {
+      Path index = cluster.data(node).resolve("index");
+      Path created = index.resolve("collection-" + new CollectionFolders(index).list().getLast());
+      IOUtils.rm(index.resolve("collection-2"), created);
+      Program.run("cp", "-a", kept, created).expectSuccess();
+    }
+    cluster.names().forEach(cluster::launch);
+    cluster.awaitGreen("n3");
+    assertThat(swap().status()).isEqualTo(200);
+
+    assertOpinionsAreWhole();
+  }
+
+  @Test
+  @KnownBug("accept-loss-after-a-swap-loses-old-documents-and-takedowns-that-every-disk-has")
+  void anIndexThatEveryDiskHasOutlivesTheLossOfItsEntries() throws IOException {
+    loseTheReplacement();
+    var _ = trusted("n3?even_if_empty=true");
+    await().atMost(PATIENCE).until(() -> front.get("/opinions/_doc/absent").status() == 404);
+
+    assertOpinionsAreWhole();
+  }
+
+  private void loseTheReplacement() throws IOException {
+    fillOpinions();
+    loseEntriesOf(
+        () -> {
+          ok("PUT", "/new", "{}");
+          reindexAndSwap();
+          ok("DELETE", "/old", "");
+          for (String node : cluster.names()) {
+            Path folder = cluster.data(node).resolve("index/collection-1");
+            await().atMost(PATIENCE).until(() -> Files.notExists(folder));
+          }
+        });
+    awaitStatus("n1 lacks acknowledged writes, n2 lacks acknowledged writes, n3 lacks");
+    await().atMost(PATIENCE).until(() -> front.get("/").status() == 200);
+  }
+
+  private void assertOpinionsAreWhole() {
+    assertThat(front.get("/opinions/_search?timeout=20s").ids()).containsOnly("1", "2");
+    assertThat(front.send("PUT", "/opinions/_doc/0?timeout=20s", "{}").status()).isEqualTo(410);
   }
 
   private void fillOpinions() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quillstone.client.Request;
 
@@ -29,9 +30,18 @@ public final class OverrideCommand {
   @Command(
       name = "trust",
       description = "Makes a node's copy the truth for those of its shards that have no majority.")
-  void trust(@Mixin Connection connection, @Parameters(paramLabel = "NODE") String node)
+  void trust(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "NODE") String node,
+      @Option(
+              names = "--even-if-empty",
+              description =
+                  "After accept-loss, also where the node has no whole copy. An index that had been deleted then comes back without its documents and takedowns.")
+          boolean evenIfEmpty)
       throws IOException {
-    String shards = post(connection, "trust/" + Request.escape(node)).path("shards").asText();
+    String query = evenIfEmpty ? "?even_if_empty=true" : "";
+    String shards =
+        post(connection, "trust/" + Request.escape(node) + query).path("shards").asText();
     System.out.println(
         shards.isEmpty()
             ? "Every shard of " + node + " has a majority, so nothing was changed."
