@@ -240,6 +240,40 @@ class OwnTextTest {
     }
   }
 
+  @Test
+  void theOlderFilterAsksForNoPhrase() throws IOException {
+    String analysis =
+        "'analyzer':{'default':{'type':'standard'},'default_search':{'tokenizer':'standard','filter':"
+            + "[{'type':'synonym','synonyms':['heart attack, myocardial infarction']}]}}";
+    try (var index =
+        new MappedIndex(
+            analysis, "'type':'text'", "attack of the heart", "myocardial infarction", "heart")) {
+      for (String all :
+          List.of(
+              "{'match':{'f':{'query':'heart attack','operator':'and'}}}",
+              "{'match':{'f':{'query':'heart attack','minimum_should_match':2}}}",
+              "{'multi_match':{'query':'heart attack','type':'cross_fields','operator':'and'}}",
+              "{'query_string':{'query':'heart attack','default_operator':'and'}}",
+              "{'intervals':{'f':{'match':{'query':'heart attack'}}}}",
+              "{'search_box':{'query':'heart attack'}}")) {
+        assertThat(index.hits(all)).as(all).containsExactlyInAnyOrder(0, 1);
+      }
+      assertThat(index.hits("{'match':{'f':'heart attack'}}")).containsExactlyInAnyOrder(0, 1, 2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"synonym", "synonym_graph"})
+  void aSynonymThatStartsWithAStopWordKeepsItsText(String type) throws IOException {
+    String synonyms = "{'type':'" + type + "','synonyms':['the supreme court, high old bench']}";
+    checkText(
+        "'tokenizer':'standard'",
+        List.of("'stop'"),
+        List.of(synonyms, "'stop'"),
+        List.of("the supreme court", "when the supreme court ruled", "high old bench"),
+        FOR_TEXT);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"scotus => supreme court", "scotus, supreme court"})
   void aTextIsFoundIfItWasIndexedWithSomeOfTheSynonyms(String indexed) throws IOException {

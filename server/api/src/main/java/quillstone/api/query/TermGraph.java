@@ -22,6 +22,12 @@ final class TermGraph {
           : new Query.Phrase(field, terms, positions, slop);
     }
 
+    Reading slice(int from, int to) {
+      return new Reading(
+          terms.subList(from, to),
+          positions.subList(from, to).stream().map(each -> each - positions.get(from)).toList());
+    }
+
     List<Query> words(String field) {
       var words = new ArrayList<Query>(terms.size());
       terms.forEach(term -> words.add(new Query.Term(field, term)));
@@ -95,11 +101,31 @@ final class TermGraph {
     for (int i = 0; i < tokens.size(); i++) {
       reach = Math.max(reach, tokens.get(i).end());
       if (i + 1 == tokens.size() || tokens.get(i + 1).position() >= reach) {
+        if (lacksAStart(tokens.subList(first, i + 1))) {
+          while (!parts.isEmpty() && isOneSynonym(tokens.get(first - 1), tokens.get(first))) {
+            first -= parts.removeLast().size();
+          }
+        }
         parts.add(tokens.subList(first, i + 1));
         first = i + 1;
       }
     }
     return parts;
+  }
+
+  /** A reading that lost its first word to a later filter no longer spans the others' first. */
+  private static boolean lacksAStart(List<Token> part) {
+    if (!isLong(part)) {
+      return false;
+    }
+    int start = part.getFirst().position();
+    int firstEnd =
+        part.stream().filter(it -> it.position() == start).mapToInt(Token::end).min().orElseThrow();
+    return part.stream().anyMatch(it -> it.position() > start && it.position() < firstEnd);
+  }
+
+  private static boolean isOneSynonym(Token one, Token next) {
+    return one.isSynonym() && next.isSynonym() && one.offset() == next.offset();
   }
 
   /** Whether any reading of a part has several words. */

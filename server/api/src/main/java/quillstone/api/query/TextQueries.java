@@ -2,8 +2,10 @@ package quillstone.api.query;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -111,17 +113,26 @@ final class TextQueries {
             && parts.stream()
                 .flatMap(List::stream)
                 .anyMatch(token -> token.end() - token.position() > 1);
+    int left = parts.size();
     for (List<Token> part : parts) {
       boolean isOpen =
-          open != null
-              && clauses.size() == parts.size() - 1
-              && (isGraph || Analyzers.endsInOpenWord(field, text));
+          open != null && --left == 0 && (isGraph || Analyzers.endsInOpenWord(field, text));
       if (part.size() == 1 && !isOpen) {
         clauses.add(near.apply(part.getFirst().term()));
+      } else if (isLoose(field, part)) {
+        clauses.addAll(
+            wordByWord(
+                part,
+                (words, last) ->
+                    matching(field, words, false, near, isOpen && last ? open : null)));
       } else if (TermGraph.isOfSynonyms(part)) {
         clauses.addAll(clauses(field, List.of(part)));
       } else {
-        clauses.add(bestOf(part, reading -> matching(field, reading, near, isOpen ? open : null)));
+        clauses.add(
+            bestOf(
+                part,
+                reading ->
+                    matching(field, reading, synonymsAsPhrases, near, isOpen ? open : null)));
       }
     }
     if (parts.size() == 1 && !all && TermGraph.isLong(parts.getFirst())) {
@@ -133,10 +144,11 @@ final class TextQueries {
   private Query matching(
       Field field,
       TermGraph.Reading reading,
+      boolean asPhrase,
       Function<String, Query> near,
       @Nullable UnaryOperator<Query> open) {
     List<String> terms = reading.terms();
-    if (terms.size() > 1 && synonymsAsPhrases) {
+    if (terms.size() > 1 && asPhrase) {
       Query phrase = reading.phrase(field.name(), 0);
       return open == null ? phrase : open.apply(phrase);
     }
@@ -195,10 +207,14 @@ final class TextQueries {
     var rules = new ArrayList<ProximityRule>();
     int end = 0;
     for (List<Token> part : parts) {
-      ProximityRule rule =
-          ProximityRules.of(field, bestOf(part, reading -> reading.phrase(field.name(), 0)));
-      rules.add(
-          ProximityRules.after(parts.size() == 1 ? 0 : part.getFirst().position() - end, rule));
+      int gap = parts.size() == 1 ? 0 : part.getFirst().position() - end;
+      for (Query clause :
+          isLoose(field, part)
+              ? wordByWord(part, (words, _) -> words.phrase(field.name(), 0))
+              : List.of(bestOf(part, reading -> reading.phrase(field.name(), 0)))) {
+        rules.add(ProximityRules.after(gap, ProximityRules.of(field, clause)));
+        gap = 0;
+      }
       end = part.stream().mapToInt(Token::end).max().orElseThrow();
     }
     return rules;
@@ -239,6 +255,11 @@ final class TextQueries {
   private List<Query> clauses(Field field, List<List<Token>> parts) {
     var clauses = new ArrayList<Query>(parts.size());
     for (List<Token> part : parts) {
+      if (isLoose(field, part)) {
+        clauses.addAll(
+            wordByWord(part, (words, _) -> Queries.joined(words.words(field.name()), true)));
+        continue;
+      }
       clauses.add(
           part.size() == 1
               ? new Query.Term(field.name(), part.getFirst().term())
@@ -254,13 +275,44 @@ final class TextQueries {
 
   /** The best of the tokens' readings. */
   private Query bestOf(List<Token> tokens, Function<TermGraph.Reading, Query> build) {
-    termsLeft += tokens.size();
     var queries = new ArrayList<Query>(1);
-    for (TermGraph.Reading reading : TermGraph.readings(tokens, termsLeft)) {
-      termsLeft -= reading.terms().size();
-      queries.add(build.apply(reading));
-    }
+    readings(tokens).forEach(reading -> queries.add(build.apply(reading)));
     return Queries.bestOf(queries, 0);
+  }
+
+  private static boolean isLoose(Field field, List<Token> part) {
+    return TermGraph.isLong(part)
+        && part.stream().anyMatch(Token::isSynonym)
+        && Analyzers.hasLooseSynonyms(field);
+  }
+
+  /**
+   * As the older filter has it, a clause for each word of the shortest reading, which the others'
+   * words at that place meet too. The last stands for all that is left of each reading.
+   *
+   * @param build is told whether the words are the last
+   */
+  private List<Query> wordByWord(
+      List<Token> part, BiFunction<TermGraph.Reading, Boolean, Query> build) {
+    List<TermGraph.Reading> readings = readings(part);
+    int count = readings.stream().mapToInt(each -> each.terms().size()).min().orElseThrow();
+    var clauses = new ArrayList<Query>(count);
+    for (int place = 0; place < count; place++) {
+      boolean last = place == count - 1;
+      var choices = new LinkedHashSet<Query>();
+      for (TermGraph.Reading each : readings) {
+        choices.add(build.apply(each.slice(place, last ? each.terms().size() : place + 1), last));
+      }
+      clauses.add(Queries.bestOf(List.copyOf(choices), 0));
+    }
+    return clauses;
+  }
+
+  private List<TermGraph.Reading> readings(List<Token> tokens) {
+    termsLeft += tokens.size();
+    List<TermGraph.Reading> readings = TermGraph.readings(tokens, termsLeft);
+    readings.forEach(reading -> termsLeft -= reading.terms().size());
+    return readings;
   }
 
   private List<Token> tokens(Field field, Analyzer analyzer, String text) {

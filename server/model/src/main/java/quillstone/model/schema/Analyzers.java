@@ -90,14 +90,23 @@ public final class Analyzers {
     return own == null ? ofQueries(field) : searching(field, own);
   }
 
+  /** Whether its queries have longer synonyms of the older filter, which asks for no phrases. */
+  public static boolean hasLooseSynonyms(Mapping.Field field) {
+    AnalyzerSpec own = field.searchAnalyzer();
+    return own != null && needsSidePaths(field, own);
+  }
+
   private static Analyzer searching(Mapping.Field field, AnalyzerSpec own) {
-    Analyzer analyzer = own.analyzer();
-    return analyzer instanceof ChainAnalyzer chain
-            && chain.laysSynonymsOver()
-            && !(field.analyzer() instanceof AnalyzerSpec(_, String indexed)
-                && indexed.equals(own.definition()))
-        ? chain.ofQueriesOn(of(field))
-        : withEveryReading(analyzer);
+    return needsSidePaths(field, own)
+        ? ((ChainAnalyzer) own.analyzer()).ofQueriesOn(of(field))
+        : withEveryReading(own.analyzer());
+  }
+
+  private static boolean needsSidePaths(Mapping.Field field, AnalyzerSpec own) {
+    return own.analyzer() instanceof ChainAnalyzer chain
+        && chain.laysSynonymsOver()
+        && !(field.analyzer() instanceof AnalyzerSpec(_, String indexed)
+            && indexed.equals(own.definition()));
   }
 
   /** The analyzer as queries use it, where a term may begin several readings. */
