@@ -1,7 +1,10 @@
 package quillstone.records.reindex;
 
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Indices;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.http.ApiException;
@@ -15,26 +18,62 @@ import quillstone.records.listing.Listings;
 /**
  * Does for a job's searches what {@link FollowedDocuments} does for reads by id. A write that was
  * never acknowledged can hide a match in the source, behind the walk of a swap, and nothing tells
- * the job which id that is. So the copy catches up once more, or else the swap begins again.
+ * the job which id that is. So the job outwaits the swap, or has the copy catch up once more, or
+ * makes the swap begin again. Thread-safe, and it blocks.
  */
-public record WatchedCopies(CollectionService collections, Indices indices, Listings listings)
-    implements ByQueryApi.Copies {
+public final class WatchedCopies implements ByQueryApi.Copies {
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final CollectionService collections;
+  private final Indices indices;
+  private final Listings listings;
+
+  public WatchedCopies(CollectionService collections, Indices indices, Listings listings) {
+    this.collections = collections;
+    this.indices = indices;
+    this.listings = listings;
+  }
+
   @Override
   public void catchUp(int source, BooleanSupplier wanted) {
-    var catchUp = new CatchUp(collections, indices, listings, Retries.PATIENCE_NANOS, wanted);
     for (Copy edge : collections.catalog().copies().from(source)) {
-      try {
-        if (edge.isWatched()) {
-          catchUp.run(edge);
-        }
-      } catch (ApiException | CompletionException | IllegalArgumentException _) {
-        if (wanted.getAsBoolean()) {
-          var _ =
-              collections
-                  .give(AdvanceCopy.of(edge, AdvanceCopy.Step.ABANDON), Requester.INSIDE)
-                  .join();
-        }
+      awaitFirstWalk(edge, wanted);
+      if (stillWatched(edge) != null) {
+        walk(edge, wanted);
       }
     }
+  }
+
+  /** Two walks get in each other's way. The wait is bounded, since the swap's may have died. */
+  private void awaitFirstWalk(Copy edge, BooleanSupplier wanted) {
+    var patience = new Retries();
+    while (stillWatched(edge) instanceof Copy now
+        && now.since() < now.revision()
+        && patience.leftNanos() > 0
+        && wanted.getAsBoolean()) {
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+  }
+
+  /** One at a time: a walk that ends leaves the next only what was written during the watch. */
+  private synchronized void walk(Copy edge, BooleanSupplier wanted) {
+    try {
+      if (stillWatched(edge) instanceof Copy now) {
+        new CatchUp(collections, indices, listings, Retries.PATIENCE_NANOS, wanted).run(now);
+      }
+    } catch (ApiException | CompletionException | IllegalArgumentException _) {
+      if (wanted.getAsBoolean()) {
+        var _ =
+            collections
+                .give(AdvanceCopy.of(edge, AdvanceCopy.Step.ABANDON), Requester.INSIDE)
+                .join();
+      }
+    }
+  }
+
+  /** A watch that begins later has a walk of its own, which finds all that the job has seen. */
+  private @Nullable Copy stillWatched(Copy edge) {
+    Copy now = collections.catalog().copies().edge(edge.source(), edge.target());
+    return now != null && now.continues(edge) ? now : null;
   }
 }
