@@ -259,7 +259,7 @@ record Comparison(Copy edge, Change original, Change held) {
   }
 
   /** Whether a client wrote what the target has. */
-  private boolean isOwn() {
+  boolean isOwn() {
     return !held.version().equals(Version.NONE)
         && !held.version().takenDown()
         && !held.version().isCopied();

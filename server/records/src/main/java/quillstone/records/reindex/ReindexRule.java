@@ -38,7 +38,7 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
     return mode == Mode.CREATE ? order.reversed() : order;
   }
 
-  /** It calls {@code undecided} for a conflict that the request has not asked for. */
+  /** It calls {@code undecided} for a conflict after which the target may lack a write. */
   DocumentCopier.Rule along(CollectionCatalog catalog, Copy edge, Runnable undecided) {
     boolean allDeletions = hasOlderRelative(catalog, edge);
     List<Integer> sources =
@@ -69,12 +69,16 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
   private @Nullable Write forPut(
       Copy edge, List<Integer> sources, Change original, Change held, Runnable undecided) {
     Write asked = asked(original);
-    Outcome conflict = asked.conflictWith(held.head());
-    if (conflict != null && !held.version().takenDown()) {
-      throw WriteResult.errorOf(conflict);
-    }
     var both = new Comparison(edge, original, held);
     Comparison.Need need = both.toReindex(sources.stream().anyMatch(held.version()::isCopiedFrom));
+    Outcome conflict = asked.conflictWith(held.head());
+    if (conflict != null && !held.version().takenDown()) {
+      // The target may only have been emptied, and no catch-up would find that it lacks this.
+      if (need != Comparison.Need.NOTHING && both.isOwn() && held.action() == Action.DELETE) {
+        undecided.run();
+      }
+      throw WriteResult.errorOf(conflict);
+    }
     // With no number of its own, the copy would inherit one that was given to another text.
     if (need == Comparison.Need.COPY
         && asked.externalVersion() == 0

@@ -78,6 +78,26 @@ class ExternalVersionsTest {
     assertThat(cluster.texts(a)).containsEntry("x", "old");
   }
 
+  @Test
+  void anExternalReindexThatAnEmptiedCopyTurnsAwayHasNotEndedWell() {
+    cluster.write(a, "x", "text");
+    reindexPastConflicts();
+    reindexPastConflicts();
+    assertThat(cluster.edge(a, b).unfinished()).as("after conflicts with its own work").isEmpty();
+
+    cluster.write(b, "x", null);
+    reindexPastConflicts();
+    assertThatThrownBy(() -> swap(a, b)).hasMessageContaining("has not ended well");
+
+    cluster.reindex(a, b);
+    swap(a, b);
+    assertThat(cluster.texts(b)).containsEntry("x", "text");
+  }
+
+  private void reindexPastConflicts() {
+    cluster.finish(cluster.begin(List.of(a), b, 0), Mode.EXTERNAL, true);
+  }
+
   private void failAroundASwap(long first) {
     long before = cluster.viewOf(a);
     cluster.feed(a, "x", "old", first);
