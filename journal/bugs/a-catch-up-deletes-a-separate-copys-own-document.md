@@ -6,9 +6,9 @@
 
 **Cause.** Between lineages a catch-up carried a takedown as a delete, onto whatever had the id. The join's check ran afterwards, and found nothing left to protect.
 
-**Fix.** `CollectionService.rehearse` makes the checks of lineages and backups before anything is carried. Between lineages, a catch-up deletes only what the source supplied. Any other document stays if the takedown is older than the copy, and refuses the move if not. That replaces a special case in `Comparison`.
+**Fix.** `CollectionService.rehearse` makes the checks of lineages and backups before anything is carried. Between lineages, a catch-up deletes only what the source supplied. Any other document refuses the move, unless the takedown is older than the copy and the two have no earlier history. That replaces a special case in `Comparison`.
 
-**Wrong guesses.** That checking first is enough: a move with `lineage=separate` has no check, and a takedown can come between the check and the walk. That a takedown's view says when it was made: noting its erasure writes it again. So a recent one never deletes, and an old one may refuse.
+**Wrong guesses.** That checking first is enough: a move with `lineage=separate` has no check, and a takedown can come between the check and the walk. That a takedown's view says when it was made: noting its erasure writes it again. So a recent one never deletes, and an old one may refuse. That an old takedown never concerns the target's own document: on the way back, that is the original. A tester, a model, saw the first fix serve it again, in `a-swap-back-between-separate-lineages-serves-a-taken-down-document-again`.
 
 **Cost.** A swap that joins lineages reads their takedowns twice. After a separate swap and a takedown, the swap back needs a join, or a delete in the old index.
 

@@ -86,15 +86,15 @@ class SeparateCopiesTest {
   }
 
   @Test
-  void aSwapBackSparesADocumentWhoseIdTheCopyHadTakenDownBefore() {
+  void aSwapBackNeitherServesNorDeletesADocumentWhoseIdTheCopyHasTakenDown() {
     create("back");
-    calls.ok("POST /back-2/_takedown/1", "");
     calls.ok("PUT /back/_doc/1", "{}");
     reindex("back");
+    calls.ok("POST /back-2/_takedown/1", "");
     assertThat(move("back", 1, 2, SEPARATE).status()).isEqualTo(200);
 
-    // It is refused if the receipt has been written again since, to note the erasure.
-    assertThat(move("back", 2, 1, SEPARATE).status()).isIn(200, 400);
+    assertRefused(move("back", 2, 1, SEPARATE), "[1]");
+    assertThat(calls.ids("back", "")).isEmpty();
     assertThat(calls.ids("back-1", "")).containsExactly("1");
   }
 

@@ -166,7 +166,8 @@ record CatchUpRule(
     if (both.isSources()) {
       return carry(Change.absent(original.key()), both.held());
     }
-    if (late || both.isRecent()) {
+    // In any other scope, the two may have had the document from each other, or from a relative.
+    if (late || both.isRecent() || edge.scope() != Copy.Scope.RECENT) {
       throw lack(
           "[%s] has been taken down in [%s], and [%s] has a document of its own with that id. If an id means the same in both, join them first, with POST /A,B/_lineage. Otherwise delete that document, and put it again after the move"
               .formatted(original.key().id(), source.name(), target.name()));
