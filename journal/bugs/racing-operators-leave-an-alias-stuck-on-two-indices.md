@@ -14,6 +14,6 @@ Now both stay homes, and the swap records an edge each way between them. It is o
 
 **A third form**, found by `RacingOperatorsTest`. The later of two swaps from one index removed nothing, and put its copy beside the first. It is now refused, since it would leave the alias with no write index. The first fix passed in the model and failed on real nodes, where `AliasApi` dropped a removal that removes nothing. It now passes on those of an alias that the request adds.
 
-**A fourth form.** The later swap used `remove_index`, and `NameGate` looks only at `remove`. A reviewer, a model, found that by making the race demand one index again, as it now does. `AliasApi` adds the removals that a deletion implies. Changing `NameGate` instead would have needed a feature version, since logged commands must replay as they ran.
+**A fourth form.** The later swap used `remove_index`, and `NameGate` looks only at `remove`. A reviewer, a model, found that by making the race demand one index again, as it now does. `AliasApi` adds the removals that a deletion implies, of the aliases whose writes would go to a relative. Adding them for every alias refused a request that only made one read-only, as a tester, a model, found. Changing `NameGate` instead would have needed a feature version, since logged commands must replay as they ran.
 
 **Test.** `RacingOperatorsTest.theLaterOfTwoSwapsFromOneIndexLeavesTheNameWritable` and the one after it, `CopyHistoryTest.aCopyThatIsSwappedInBesideAGuestCanBecomeTheWriteIndex`, and `CopyHistoryTest.aFormerHomeThatIsAddedBesideThePresentOneCanBeRemovedAgain`.

@@ -1,13 +1,12 @@
 package quillstone.api.index;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -21,6 +20,7 @@ import quillstone.http.Route;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.CopyRecord;
 import quillstone.model.store.CollectionAdmin;
 
 /** Lists and changes aliases. All the actions of one request take effect at once, or none does. */
@@ -171,26 +171,30 @@ public record AliasApi(Indices indices, Switch aliases) {
     if (actions.isEmpty()) {
       throw missing(List.of());
     }
-    actions.addAll(0, impliedRemovals(actions, vain));
+    actions.addAll(0, impliedRemovals(actions, vain, names.copies()));
     return actions;
   }
 
   /**
-   * They change nothing, but show the controllers a swap that another has overtaken. An index that
-   * is deleted loses every alias, so that counts as a removal of each that the request adds.
+   * They change nothing, but show the controllers a swap that another has overtaken. Deleting an
+   * index counts as a removal of each alias whose writes the request would give to a relative.
    */
   private static List<Alias.Remove> impliedRemovals(
-      List<Alias.Action> actions, List<Alias.Remove> vain) {
-    Set<String> added =
-        actions.stream()
-            .filter(Alias.Add.class::isInstance)
-            .map(add -> ((Alias.Add) add).alias())
-            .collect(toCollection(TreeSet::new));
+      List<Alias.Action> actions, List<Alias.Remove> vain, CopyRecord copies) {
+    List<Alias.Add> adds =
+        actions.stream().filter(Alias.Add.class::isInstance).map(Alias.Add.class::cast).toList();
+    Set<String> added = adds.stream().map(Alias.Add::alias).collect(toSet());
     Stream<Alias.Remove> byDeletion =
         actions.stream()
             .filter(Alias.RemoveIndex.class::isInstance)
+            .map(Alias.Action::collection)
+            .distinct()
             .flatMap(
-                gone -> added.stream().map(alias -> new Alias.Remove(gone.collection(), alias)));
+                gone ->
+                    adds.stream()
+                        .filter(add -> !Boolean.FALSE.equals(add.writeIndex()))
+                        .filter(add -> copies.areKin(gone, add.collection()))
+                        .map(add -> new Alias.Remove(gone, add.alias())));
     return Stream.concat(vain.stream().filter(remove -> added.contains(remove.alias())), byDeletion)
         .distinct()
         .limit(Alias.MAX_ALIASES)

@@ -12,6 +12,7 @@ import quillstone.http.Caller;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CopyRecord;
 import quillstone.model.schema.Glob;
 import quillstone.model.store.CollectionAccess;
 
@@ -62,6 +63,10 @@ public final class IndexNames {
                         .add(index.limitedTo(alias.filter())));
       }
     }
+  }
+
+  CopyRecord copies() {
+    return catalog.copies();
   }
 
   /** Whether a later catalog may give another answer. */

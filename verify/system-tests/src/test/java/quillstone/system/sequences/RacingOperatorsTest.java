@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Http.Reply;
+import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
 import quillstone.system.sequences.SwapStep.Aliases;
 import quillstone.system.sequences.SwapStep.Change;
@@ -57,6 +58,23 @@ class RacingOperatorsTest {
   void soDoesOneThatDeletesTheIndex() {
     requireWritableAfter(
         new Aliases(List.of(Change.REMOVE_INDEX.of("a"), Change.ADD.of("c")), false));
+  }
+
+  @Test
+  void aRetiredIndexIsDeletedAsTheNameIsMadeReadOnly() {
+    var calls = new JsonCalls(cluster.http("n1"));
+    calls.ok("PUT /retired", "{'aliases':{'frozen':{}}}");
+    calls.ok("PUT /kept", "");
+    calls.ok("POST /_reindex", "{'source':{'index':'retired'},'dest':{'index':'kept'}}");
+    calls.ok(
+        "POST /_aliases",
+        "{'actions':[{'remove':{'index':'retired','alias':'frozen'}},{'add':{'index':'kept','alias':'frozen'}}]}");
+
+    calls.ok(
+        "POST /_aliases",
+        "{'actions':[{'add':{'index':'kept','alias':'frozen','is_write_index':false}},{'remove_index':{'index':'retired'}}]}");
+
+    assertThat(calls.http().get("/retired").status()).isEqualTo(404);
   }
 
   private static void requireWritableAfter(Aliases late) {
