@@ -6,10 +6,12 @@
 
 **Cause.** A reindex leaves deletes without a version behind, so the index in service had no trace of the id. A swap looks for such leftovers only in a relative, and a restored index is in no family.
 
-**Fix.** It looks for them too if the target's documents may be from a backup, by any chain of copies, and the source may itself be a copy (`CopyRules.mayHaveForgottenDeletes`). A leftover refuses the swap.
+**Fix.** It looks for them too if the target's documents may be from a backup, by any chain of copies, and the source may itself be a copy (`CopyRules.mayHaveForgottenDeletes`). A leftover refuses the swap. `Relative.fromBackup` remembers the chain once its indices are deleted.
+
+**Wrong guess.** Taking every deleted source for a backup, which needed no new format. A tester, a model, showed that this refused a plain merge: `a-swap-to-a-merged-index-is-refused-once-the-other-source-is-deleted`.
 
 **Rejected.** Copying every deletion record: copies that exist already would still lack them. Looking in every target that has documents, which would refuse every merge.
 
-**Cost.** Such a swap reads the ids of both indices. It is refused needlessly if the target is meant to keep documents of an unrelated backup, or of an index that has been deleted since, which may have been one. A reindex of both into a new index passes.
+**Cost.** Such a swap reads the ids of both indices. It is refused needlessly if the target is meant to keep documents of an unrelated backup. A reindex of both into a new index passes. A copy that was made of a restored index before the upgrade is not known to be one.
 
-**Tests.** `RefreshedRestoresTest`, and `StoredAgainTest.norDoesOneFromADeletedIndexThatMayHaveBeenABackup`.
+**Tests.** `RefreshedRestoresTest`, and `StoredAgainTest.oneThatWasMergedInStaysThoughItsIndexIsDeleted`.

@@ -34,7 +34,9 @@ class RefreshedRestoresTest {
         quillstone("restore", "--dir", cluster.folder(), "--collection", index, backup, NO_LIST)
             .expectSuccess();
       }
-      copy(calls, "copied", "its-copy");
+      copy(calls, "copied", "between");
+      calls.ok("DELETE /copied", "");
+      copy(calls, "between", "its-copy");
 
       for (String stale : List.of("its-copy", "restored")) {
         reindex(calls, "second", stale);

@@ -93,10 +93,7 @@ final class CopyRecordDraft {
     Set<Integer> families = ids.stream().map(this::familyOf).collect(Collectors.toSet());
     int united = Collections.min(families);
     relatives.replaceAll(
-        (_, each) ->
-            families.contains(each.family())
-                ? new Relative(united, each.filled(), each.retired(), each.promoted())
-                : each);
+        (_, each) -> families.contains(each.family()) ? each.inFamily(united) : each);
   }
 
   void begin(CopyRecord.Handover handover) {

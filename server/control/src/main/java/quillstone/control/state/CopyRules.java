@@ -151,7 +151,8 @@ final class CopyRules {
                 .toList());
       }
     }
-    draft.relate(target, was -> new Relative(was.family(), view, was.retired(), was.promoted()));
+    boolean withBackup = begin.sources().stream().anyMatch(this::holdsBackup);
+    draft.relate(target, was -> was.filledIn(view, withBackup));
     draft.unite(begin.ids());
   }
 
@@ -315,27 +316,20 @@ final class CopyRules {
    * reindex leaves those behind, and a backup is in no family that would tell.
    */
   private boolean mayHaveForgottenDeletes(BeginCopy begin, int source) {
-    return ledger.featureVersion() >= FeatureVersion.HOLDS
-        && !begin.targetEmpty()
+    return !begin.targetEmpty()
+        && holdsBackup(begin.target())
         && (copies.relative(source).filled() > 0
             || source < copies.firstRecorded()
-            || isRestored(source))
-        && catalog.entries().stream()
-            .map(CollectionEntry::id)
-            .filter(id -> copies.areKin(id, begin.target()))
-            .anyMatch(id -> isRestored(id) || hasOutlivedASource(id));
+            || isRestored(source));
+  }
+
+  private boolean holdsBackup(int id) {
+    return ledger.featureVersion() >= FeatureVersion.HOLDS
+        && (isRestored(id) || copies.relative(id).fromBackup());
   }
 
   private boolean isRestored(int id) {
     return ledger.restorationOf(id).restore() != null;
-  }
-
-  /** Nothing says any more whether that was restored. */
-  private boolean hasOutlivedASource(int id) {
-    List<Copy> edges = copies.into(id);
-    return edges.isEmpty()
-        ? copies.relative(id).filled() > 0
-        : edges.stream().anyMatch(edge -> !catalog.isListed(edge.source()));
   }
 
   /** Whether the source may have deleted, long ago, what the target gets in another way. */

@@ -24,7 +24,6 @@ import quillstone.model.schema.Copy;
 import quillstone.model.schema.Copy.Scope;
 import quillstone.model.schema.Copy.Stage;
 import quillstone.model.schema.CopyRecord;
-import quillstone.model.schema.CopyRecord.Relative;
 
 /**
  * The rule on names. A name <em>passes</em> from one of its {@linkplain NameHomes homes} to a
@@ -181,9 +180,8 @@ public final class NameGate {
     for (Pass pass : passes) {
       concerned.addAll(List.of(pass.from, pass.to));
       if (!(keepsOrder && isTraded(pass) && copies.supersedes(pass.to, pass.from))) {
-        draft.relate(
-            pass.from, was -> new Relative(was.family(), was.filled(), view, was.promoted()));
-        draft.relate(pass.to, was -> new Relative(was.family(), was.filled(), was.retired(), view));
+        draft.relate(pass.from, was -> was.retiredIn(view));
+        draft.relate(pass.to, was -> was.promotedIn(view));
       }
       Copy edge = edgeFor(pass);
       if (edge != null && hasCaughtUp(edge, rename)) {

@@ -44,8 +44,30 @@ public record CopyRecord(
    * @param filled the view in which the last reindex into it began, or 0
    * @param retired the view in which a name or its writes last passed to a relative, or 0
    * @param promoted the view in which they last came from one, or 0
+   * @param fromBackup whether any chain of reindexes has brought it a backup's documents
    */
-  public record Relative(int family, long filled, long retired, long promoted) {
+  public record Relative(
+      int family, long filled, long retired, long promoted, @Added(1) boolean fromBackup) {
+    public Relative(int family, long filled, long retired, long promoted) {
+      this(family, filled, retired, promoted, false);
+    }
+
+    public Relative inFamily(int united) {
+      return new Relative(united, filled, retired, promoted, fromBackup);
+    }
+
+    public Relative filledIn(long view, boolean withBackup) {
+      return new Relative(family, view, retired, promoted, fromBackup || withBackup);
+    }
+
+    public Relative retiredIn(long view) {
+      return new Relative(family, filled, view, promoted, fromBackup);
+    }
+
+    public Relative promotedIn(long view) {
+      return new Relative(family, filled, retired, view, fromBackup);
+    }
+
     public boolean isRetired() {
       return retired > promoted;
     }

@@ -236,17 +236,17 @@ class StoredAgainTest {
   }
 
   @Test
-  void norDoesOneFromADeletedIndexThatMayHaveBeenABackup() {
+  void oneThatWasMergedInStaysThoughItsIndexIsDeleted() {
     swapIn();
-    int unknown = cluster.create("unknown");
+    int extra = cluster.create("extra");
     int c = cluster.create("c");
-    cluster.write(unknown, "gone", "withdrawn");
-    cluster.reindex(unknown, c);
-    cluster.delete(unknown);
+    cluster.write(extra, "merged", "text");
+    cluster.reindex(extra, c);
+    cluster.delete(extra);
     cluster.give(new CollectionCommand.Join(List.of(b, c)));
     cluster.reindex(b, c);
-    assertThatThrownBy(() -> cluster.catchUp(cluster.edge(b, c), Step.FOLLOW))
-        .hasMessageContaining("still has [gone]");
+    cluster.change(move(b, c));
+    assertThat(cluster.texts(c)).containsOnlyKeys("merged", "x");
   }
 
   /** Gives the view in which the document was written. */
