@@ -262,6 +262,20 @@ class OwnTextTest {
     }
   }
 
+  @Test
+  void aShorterSynonymLeavesAClauseForEachWordOfTheText() throws IOException {
+    String analysis =
+        "'analyzer':{'default':{'type':'standard'},'default_search':{'tokenizer':'standard','filter':"
+            + "[{'type':'synonym','synonyms':['new york city, big apple']}]}}";
+    try (var index =
+        new MappedIndex(analysis, "'type':'text'", "city of new york", "big apple", "york")) {
+      String match = "{'match':{'f':{'query':'new york city','minimum_should_match':%d}}}";
+      assertThat(index.hits(match.formatted(3))).containsExactlyInAnyOrder(0, 1);
+      assertThat(index.hits(match.formatted(1))).containsExactlyInAnyOrder(0, 1, 2);
+      assertThat(index.hits("{'intervals':{'f':{'match':{'query':'new york city'}}}}")).contains(0);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"synonym", "synonym_graph"})
   void aSynonymThatStartsWithAStopWordKeepsItsText(String type) throws IOException {

@@ -210,7 +210,7 @@ final class TextQueries {
       int gap = parts.size() == 1 ? 0 : part.getFirst().position() - end;
       for (Query clause :
           isLoose(field, part)
-              ? wordByWord(part, (words, _) -> words.phrase(field.name(), 0))
+              ? wordByWord(part, /* repeats= */ false, (words, _) -> words.phrase(field.name(), 0))
               : List.of(bestOf(part, reading -> reading.phrase(field.name(), 0)))) {
         rules.add(ProximityRules.after(gap, ProximityRules.of(field, clause)));
         gap = 0;
@@ -286,22 +286,36 @@ final class TextQueries {
         && Analyzers.hasLooseSynonyms(field);
   }
 
+  private List<Query> wordByWord(
+      List<Token> part, BiFunction<TermGraph.Reading, Boolean, Query> build) {
+    return wordByWord(part, /* repeats= */ true, build);
+  }
+
   /**
-   * As the older filter has it, a clause for each word of the shortest reading, which the others'
-   * words at that place meet too. The last stands for all that is left of each reading.
+   * As the older filter has it, a clause for each word of the text, which a synonym's word at that
+   * place meets too. The last stands for all that is left of each reading.
    *
+   * @param repeats whether a shorter synonym's last word may meet the further clauses
    * @param build is told whether the words are the last
    */
   private List<Query> wordByWord(
-      List<Token> part, BiFunction<TermGraph.Reading, Boolean, Query> build) {
+      List<Token> part, boolean repeats, BiFunction<TermGraph.Reading, Boolean, Query> build) {
     List<TermGraph.Reading> readings = readings(part);
-    int count = readings.stream().mapToInt(each -> each.terms().size()).min().orElseThrow();
+    var sizes = readings.stream().mapToInt(each -> each.terms().size()).summaryStatistics();
+    long typed =
+        part.stream().filter(it -> !it.isSynonym()).map(Token::position).distinct().count();
+    int count = typed == 0 ? sizes.getMax() : (int) Math.min(typed, sizes.getMax());
+    count = !repeats && sizes.getMin() == 1 ? 1 : count;
     var clauses = new ArrayList<Query>(count);
     for (int place = 0; place < count; place++) {
       boolean last = place == count - 1;
       var choices = new LinkedHashSet<Query>();
       for (TermGraph.Reading each : readings) {
-        choices.add(build.apply(each.slice(place, last ? each.terms().size() : place + 1), last));
+        int size = each.terms().size();
+        int from = Math.min(place, size - 1);
+        if (repeats || from == place) {
+          choices.add(build.apply(each.slice(from, last ? size : from + 1), last));
+        }
       }
       clauses.add(Queries.bestOf(List.copyOf(choices), 0));
     }
