@@ -12,6 +12,6 @@ An earlier try was undone, because a late `_msearch` got a 200 whose last items 
 
 **Cost.** A change of thread for each later item. The request above now gets a 429 after 0.2 s, where it got a 200 after 0.23 to 0.33 s. With a longer `timeout` it is answered as quickly as before.
 
-**Not done.** An item with `more_like_this` is parsed again after each of its rounds, and that is still on the socket's thread.
+**`more_like_this`.** Such an item is parsed again after each of its rounds. We took that to be on the socket's thread, but each had a virtual thread, and together they took every core from searches of several indices. Beside 150 such items the slowest of those took 228 to 239 ms. The items now take turns on the workers, and it took 26 to 138 ms. They hold their liked documents for longer: with one of 100 KB, 63 got a 429, where 53 to 58 did. The documents themselves are still read on virtual threads.
 
-**Test.** `SlowParsingTest.soDoTheSearchesOfARequestThatHasHadItsTurn` and `searchesThatCannotAllBePreparedInTimeAreRefusedAsOne`.
+**Test.** `SlowParsingTest.soDoTheSearchesOfARequestThatHasHadItsTurn`, `searchesThatCannotAllBePreparedInTimeAreRefusedAsOne` and `searchesAreParsedAgainByTheWorkersAfterTheirLookups`.

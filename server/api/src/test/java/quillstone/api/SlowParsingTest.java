@@ -57,14 +57,17 @@ class SlowParsingTest {
   }
 
   @Test
-  void noSearchIsParsedAgainOnTheSocketAfterItsLookups() throws IOException {
+  void searchesAreParsedAgainByTheWorkersAfterTheirLookups() throws IOException {
     try (Served served = serve(Served.COLLECTION.mapping())) {
       long socket = served.loopThreadId();
+      var unpooled = new AtomicInteger();
+      onStart = () -> unpooled.addAndGet(Thread.currentThread().isVirtual() ? 1 : 0);
       String like = "{}\n{'query':{'more_like_this':{'fields':['body'],'like':'writ writ'}}}\n";
       var reply = served.client.call("POST /month-0/_msearch?timeout=9s", like.repeat(50));
 
       assertThat(reply.at("/responses").findValuesAsText("status")).hasSize(50).containsOnly("200");
       assertThat(startingThreads).isNotEmpty().doesNotContain(socket);
+      assertThat(unpooled).hasValue(0);
     }
   }
 

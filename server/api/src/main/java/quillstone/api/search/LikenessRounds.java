@@ -38,6 +38,7 @@ final class LikenessRounds {
 
   private record Question(Index index, Search search, Consumer<Answer.Found> learn) {}
 
+  private final ParsingTurns turns;
   private final Request request;
   private final LikenessLookups lookups;
   private final SearchPolicy policy;
@@ -45,8 +46,9 @@ final class LikenessRounds {
   private long sourceBytes;
   private boolean countsArePartial;
 
-  LikenessRounds(Request request, LikenessLookups lookups, SearchPolicy policy, Allowance room) {
-    this.request = request;
+  LikenessRounds(ParsingTurns turns, LikenessLookups lookups, SearchPolicy policy, Allowance room) {
+    this.turns = turns;
+    this.request = turns.request();
     this.lookups = lookups;
     this.policy = policy;
     this.room = room;
@@ -200,7 +202,8 @@ final class LikenessRounds {
                 }
               }
               lessons.forEach(Runnable::run);
-              return next.get();
+              // A thread for each search would take every core from those of other requests.
+              return turns.defer(policy.timeout(), next);
             },
             Indices.OFF_LOOP);
   }

@@ -100,7 +100,7 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
               };
           return held.during(
               () ->
-                  parseAndRun(request, parse, lookups, others, noting)
+                  parseAndRun(turns, parse, lookups, others, noting)
                       .thenApply(
                           result -> {
                             if (!indices.known().equals(names)) {
@@ -138,16 +138,17 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
   }
 
   private CompletableFuture<Result> parseAndRun(
-      Request request,
+      ParsingTurns turns,
       Supplier<SearchPlan> parse,
       LikenessLookups lookups,
       CompletableFuture<Void> others,
       BiFunction<SearchPlan, Answer.Found, Result> present) {
+    Request request = turns.request();
     SearchPlan first = parse.get();
     if (lookups.all().isEmpty()) {
       return runPlan(request, first, others, found -> present.apply(first, found));
     }
-    var rounds = new LikenessRounds(request, lookups, first.request().policy(), room);
+    var rounds = new LikenessRounds(turns, lookups, first.request().policy(), room);
     return rounds.run(
         parse,
         plan ->

@@ -17,7 +17,7 @@ import quillstone.model.schema.Analyzers;
 /**
  * Decides where one request's searches are parsed. A socket's thread takes only what is quick,
  * which a body's size does not show. The rest goes to the lane's workers, a search at a time, so
- * that requests take turns. Only the socket's thread defers.
+ * that requests take turns.
  */
 final class ParsingTurns {
   /** A search is parsed once for each index. */
@@ -84,7 +84,8 @@ final class ParsingTurns {
   }
 
   /** Has a worker start the search. It gets a 429 as soon as that is too late. */
-  <T> CompletableFuture<T> defer(Duration timeout, Supplier<CompletableFuture<T>> start) {
+  synchronized <T> CompletableFuture<T> defer(
+      Duration timeout, Supplier<CompletableFuture<T>> start) {
     var started = new CompletableFuture<CompletableFuture<T>>();
     Future<?> timer =
         request.loop().schedule(() -> expire(started, timeout), leftNanos(timeout), NANOSECONDS);
