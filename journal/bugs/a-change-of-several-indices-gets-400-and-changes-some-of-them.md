@@ -8,8 +8,10 @@
 
 **First fix.** The coordinator added up what all the mappings would gain before it sent any. That left races with other changes, and a mapping too large for a command.
 
-**Fix.** One command, `RemapAll`, has every new mapping and each index's revision. It takes effect only if none has changed. Otherwise `MappingEdits` edits the changed ones again and retries until the timeout. An index that is deleted meanwhile is left out.
+**Fix.** One command, `RemapAll`, has every new mapping and each index's revision. It takes effect only if none has changed. Otherwise `MappingEdits` edits the changed ones again and retries. An index that is deleted meanwhile is left out.
 
-**Cost.** Feature version 7: until then indices are changed one by one, behind the first fix. The different mappings of one request must fit one command of 32 MiB, or it gets a 400 and changes nothing. Equal ones count once. A load that keeps adding fields to these indices makes it retry.
+The indices are changed in turn, behind the first fix, before feature version 7, if their mappings take over 4 MiB together, or once a quarter of the timeout has gone on retries. A refusal that comes after the first index is then a 500 that says so. So a 400 always means that nothing has changed.
 
-**Test.** `RefusedEditTest`.
+**What failed.** At first every such change was one command. On real nodes, 11 mappings of 1.9 MB never got in within 60 s while a client added two fields a second, and commands of 20 to 30 MB [unseated the leader](very-large-mappings-can-unseat-the-controllers-leader.md). Sending 11 of 3.8 MB side by side, as earlier, ended in a 500. In turn they took 25 s.
+
+**Test.** `RefusedEditTest`. No test reaches the late refusal.

@@ -25,6 +25,7 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.analysis.Revision;
 import quillstone.model.store.CollectionAdmin;
+import quillstone.model.wire.Codec;
 
 /**
  * Has the controllers change the collections. Any thread may call it. A call fails with an {@link
@@ -33,6 +34,20 @@ import quillstone.model.store.CollectionAdmin;
  * @param requester no command is given once it has gone
  */
 public record CollectionOrders(ControlClient client, Requester requester) {
+  /** Every node takes in the new mappings at once, and 20 MB of them cost a leader its seat. */
+  private static final int MAX_JOINT_BYTES = 4 << 20;
+
+  private static final Codec<CollectionCommand> COMMAND = Codec.of(CollectionCommand.class);
+
+  /** Whether these are small enough for {@link #remapAll}. */
+  public static boolean mayGoTogether(List<CollectionCommand.Remap> remaps) {
+    long bytes = 0;
+    for (int i = 0; i < remaps.size() && bytes <= MAX_JOINT_BYTES; i++) {
+      bytes += COMMAND.encode(remaps.get(i)).length;
+    }
+    return bytes <= MAX_JOINT_BYTES;
+  }
+
   /** Adds a collection, which opens once its lineage is settled, and gives its entry. */
   public CompletableFuture<CollectionEntry> create(
       CollectionSpec spec,

@@ -95,7 +95,7 @@ public final class Submissions {
 
   private static ShardOutcome tooLarge(int bytes, int mostBytes) {
     return new ShardOutcome.Rejected(
-        "the change takes %d bytes, and the controllers record at most %d at once%s: shorten it, or change fewer indices at once. A mapping counts whole, and an analyzer's lists count again for each field that uses it"
+        "the change takes %d bytes, and the controllers record at most %d at once%s: shorten it. A mapping counts whole, and an analyzer's lists count again for each field that uses it"
             .formatted(
                 bytes,
                 mostBytes,

@@ -51,8 +51,8 @@ public interface CollectionAdmin {
   CompletableFuture<Boolean> delete(List<Integer> ids, boolean separate, Terms terms);
 
   /**
-   * Gives all these collections the mappings that the edit makes of their entries, or none of them.
-   * The edit may run several times, and throws to refuse.
+   * Gives all these collections the mappings that the edit makes of their entries. A refusal
+   * changes none of them. The edit may run several times, and throws to refuse.
    */
   CompletableFuture<Boolean> remapAll(
       List<Integer> ids, Function<CollectionEntry, Mapping> edit, Terms terms);

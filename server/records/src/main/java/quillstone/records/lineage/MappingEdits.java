@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -17,6 +18,7 @@ import quillstone.api.document.Timeouts;
 import quillstone.api.index.Indices;
 import quillstone.control.CollectionOrders;
 import quillstone.control.state.CollectionCommand;
+import quillstone.http.ApiException;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.document.Requester;
 import quillstone.model.runtime.Loop;
@@ -52,25 +54,77 @@ final class MappingEdits {
   /** The same for an operator's change. See {@link CollectionAdmin#remapAll}. */
   CompletableFuture<Void> submit(
       List<Integer> ids, Function<CollectionEntry, Mapping> change, CollectionAdmin.Terms terms) {
-    if (ids.size() > 1 && orders.client().state().featureVersion() >= FeatureVersion.JOINT_REMAPS) {
-      CompletableFuture<Void> done = expiring(terms.timeoutNanos());
-      commitAll(ids, onceForEachRevision(change), terms.requester(), done);
-      return done;
+    if (ids.size() < 2 || orders.client().state().featureVersion() < FeatureVersion.JOINT_REMAPS) {
+      return oneByOne(ids, change, terms.requester(), terms.timeoutNanos());
     }
-    // Older controllers take them one by one, so only a race can then leave some unchanged.
+    long beganNanos = loop.nanos();
+    CompletableFuture<Void> done = expiring(terms.timeoutNanos());
+    var _ =
+        commitAll(
+                ids,
+                onceForEachRevision(change),
+                terms.requester(),
+                done,
+                beganNanos + terms.timeoutNanos() / 4)
+            .thenComposeAsync(
+                made ->
+                    made || done.isDone()
+                        ? completedFuture(null)
+                        : oneByOne(
+                            ids,
+                            change,
+                            terms.requester(),
+                            beganNanos + terms.timeoutNanos() - loop.nanos()),
+                Indices.OFF_LOOP)
+            .handle(
+                (_, failure) ->
+                    failure == null ? done.complete(null) : done.completeExceptionally(failure));
+    return done;
+  }
+
+  /**
+   * For older controllers, large mappings, and indices that gain fields faster than one command is
+   * given. A refusal that comes too late is a 500, since a 400 would say that nothing has changed.
+   */
+  private CompletableFuture<Void> oneByOne(
+      List<Integer> ids,
+      Function<CollectionEntry, Mapping> change,
+      Requester requester,
+      long timeoutNanos) {
     Function<CollectionEntry, Mapping> awaited =
         entry -> {
-          Timeouts.requireWaiting(terms.requester());
+          Timeouts.requireWaiting(requester);
           return change.apply(entry);
         };
-    return completedFuture(ids)
-        .thenApply(_ -> orders.remapsOf(listed(ids), change))
-        .thenCompose(
-            _ ->
-                CompletableFuture.allOf(
-                    ids.stream()
-                        .map(id -> enqueue(id, awaited, terms.timeoutNanos()))
-                        .toArray(CompletableFuture<?>[]::new)));
+    long deadlineNanos = loop.nanos() + timeoutNanos;
+    CompletableFuture<Void> all =
+        completedFuture(ids)
+            .thenRun(
+                () -> {
+                  var _ = orders.remapsOf(listed(ids), change);
+                });
+    // In turn, since large commands that wait are sent again and again to every controller.
+    for (int id : ids) {
+      boolean isFirst = id == ids.getFirst();
+      all =
+          all.thenCompose(
+              _ ->
+                  enqueue(id, awaited, deadlineNanos - loop.nanos())
+                      .exceptionallyCompose(
+                          failure ->
+                              CompletableFuture.failedFuture(isFirst ? failure : late(failure))));
+    }
+    return all;
+  }
+
+  private static Throwable late(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof ApiException || cause instanceof IllegalArgumentException
+        ? new ApiException(
+            500,
+            "illegal_state_exception",
+            "only some of the indices have changed, since " + cause.getMessage())
+        : failure;
   }
 
   /** So a further try is quick, and less likely to be overtaken too. */
@@ -87,32 +141,31 @@ final class MappingEdits {
     };
   }
 
-  private void commitAll(
+  /** Gives false if they are too large, or others have come first at each try until that time. */
+  private CompletableFuture<Boolean> commitAll(
       List<Integer> ids,
       Function<CollectionEntry, Mapping> change,
       Requester requester,
-      CompletableFuture<Void> done) {
-    var _ =
-        CompletableFuture.supplyAsync(() -> orders.remapsOf(listed(ids), change), Indices.OFF_LOOP)
-            .thenComposeAsync(
-                remaps -> {
-                  // The revisions are fixed, so it undoes no edit that the requester makes later.
-                  Timeouts.requireWaiting(requester);
-                  return remaps.isEmpty() || done.isDone()
-                      ? completedFuture(true)
-                      : orders.remapAll(remaps);
-                },
-                Indices.OFF_LOOP)
-            .whenComplete(
-                (made, failure) -> {
-                  if (failure != null) {
-                    done.completeExceptionally(failure);
-                  } else if (made) {
-                    done.complete(null);
-                  } else {
-                    commitAll(ids, change, requester, done);
-                  }
-                });
+      CompletableFuture<Void> done,
+      long untilNanos) {
+    return CompletableFuture.supplyAsync(
+            () -> orders.remapsOf(listed(ids), change), Indices.OFF_LOOP)
+        .thenComposeAsync(
+            remaps -> {
+              // The revisions are fixed, so it undoes no edit that the requester makes later.
+              Timeouts.requireWaiting(requester);
+              if (remaps.isEmpty() || done.isDone() || !CollectionOrders.mayGoTogether(remaps)) {
+                return completedFuture(remaps.isEmpty());
+              }
+              return orders
+                  .remapAll(remaps)
+                  .thenCompose(
+                      made ->
+                          made || loop.nanos() - untilNanos >= 0
+                              ? completedFuture(made)
+                              : commitAll(ids, change, requester, done, untilNanos));
+            },
+            Indices.OFF_LOOP);
   }
 
   /** One that is deleted meanwhile counts as changed just before. */

@@ -57,6 +57,22 @@ class RefusedEditTest {
     }
   }
 
+  @Test
+  void mappingsThatNoOneCommandHoldsAreAllChanged(@TempDir Path folder) throws IOException {
+    try (var cluster = new RunningCluster(folder.resolve("cluster"), 3, 1, "--heap", "2g")) {
+      Http http = cluster.http("n1");
+      for (int i = 0; i < 20; i++) {
+        String own = "{'mappings':{'properties':{'f" + i + "':{'type':'long'}}}}";
+        assertThat(put(http, "/logs-" + i, own)).isEqualTo(200);
+      }
+      String words = each(8_000, "'w%d" + "x".repeat(210) + "'");
+      String filter = "{'analysis':{'filter':{'s':{'type':'stop','stopwords':[" + words + "]}}}}";
+
+      assertThat(put(http, "/logs-*/_settings", filter)).isEqualTo(200);
+      assertThat(http.get("/logs-0,logs-19/_settings").json().findValues("stopwords")).hasSize(2);
+    }
+  }
+
   private static int put(Http http, String path, String body) {
     return http.send("PUT", path + "?timeout=60s", body.replace('\'', '"')).status();
   }
