@@ -45,13 +45,13 @@ A model that wrote none of the code listed 26 contradictions (X), and 26 warning
 | Y5 | A proxy changes a path. | A node cannot see the original. [The manual's own example is fixed](bugs/the-manuals-proxy-changes-ids.md). |
 | Y6 | Overlapping writes | A write that loses to one that overlaps it is ordered before it, which is right. `created` and a delete's 404 can still be wrong then, which is [**open**](bugs/overlapping-writes-can-both-say-created.md). A ballot for every plain write made them exact, but gave 429s and 500s. `_create` and `if_seq_no` are exact. |
 | Y7 | Partial copies drop later writes. | [Fixed](record-of-copies.md). A swap back from a trimmed copy is [**open**](bugs/a-swap-back-assumes-that-the-old-index-has-what-it-supplied.md) for a write that got 500 and lost its disk. |
-| Y8 | `routing` is ignored, and `load` replaces. | Asked for: a put replaces its id. OpenSearch keeps two such documents only if their routings happen to choose different shards. |
+| Y8 | `routing` is ignored, and `load` replaces. | Asked for: a put replaces its id. OpenSearch keeps two such documents only if their routings happen to choose different shards. **Three cures were weighed, and none built.** Refusing `routing` breaks programs that follow the released manual, which accepts it. So does a 409 for a put whose routing differs, which would also need a stored routing and a ballot for every put. Making it part of the id would let a takedown by id miss a document. |
 | Y9 | An alias move destroys unrelated documents. | [Fixed](lineage-identity.md): it is refused. |
 | Y10 | An override loses writes. | Asked for: it gives up disks that are gone. [No order](epochs.md#no-fixed-order-does-everything) serves every case afterwards. |
 | Y11 | A cut-off coordinator leaves out an index. | Fixed with X3. |
 | Y12 | A partial search and a failed item get 200. | Marked partial answers are the design, and stock clients read a bulk's items. The restoring index is fixed with X3. |
 | Y13 | Scrolls are not snapshots. | A snapshot would show what was taken down. For a client that stops at the total, [no fix is possible without one](bugs/a-dump-that-stops-at-the-first-total-misses-documents.md). |
-| Y14 | Paging without the whole `sort` | Asked for: the request does not say where it stopped. A scroll or a point in time fixes `now`. |
+| Y14 | Paging without the whole `sort` | Asked for: the request does not say where it stopped. A scroll or a point in time fixes `now`. **Two cures were weighed, and none built.** No node can tell which statistics scored the last page, so the only cure for a missing cursor is a 400, for requests that the released manual accepts. Adding the id to every `sort` would keep ties, but change the answer of every sorted search, and `search_after` would no longer mean after those values. |
 | Y15 | A search shows an unacknowledged write, or a lower total. | The total says `gte`, and partial answers are marked. Promise 2 asks only that acknowledged writes show. To hide others, each search would need two replicas. |
 | Y16 | Sums after an upgrade | [Fixed](bugs/a-repeated-number-is-summed-once.md): they are refused until the segment has been rewritten. |
 | Y17 | Unknown fields, and patterns that fit nothing | Asked for. In a dynamic index a misspelled field cannot be told from one that no document has yet, and stock programs send those. [Strict indices](bugs/a-dynamic-index-in-the-list-lets-a-misspelled-field-delete-from-a-strict-one.md) and [the legal mapping](bugs/the-legal-mapping-makes-a-dynamic-index-where-a-typo-deletes-everything.md) are fixed. |
