@@ -11,6 +11,6 @@ An edge was not tried: a restore gives every document a new version, so no catch
 
 **Cost.** A move back needs `?catch_up=false` even if nothing was written, which the controllers cannot tell.
 
-**Limits.** Backups from before `5c2822c0` name no index, so a name moves back from their restores as between any unrelated indices. A drill in another cluster knows nothing of the real one's names.
+**Limit.** A drill in another cluster knows nothing of the real one's names.
 
 **Tests.** `RestoredCopiesTest`, and `RestoredRelativesTest.anIndexThatARestoredCopyHasReplacedGetsItsAliasBackByNoWay`.

@@ -319,8 +319,14 @@ class RestoredRelativesTest {
         .contains("would go back", "catch_up=false");
     assertThat(calls.ids("suits", "")).contains("3");
 
+    reindex("suits-2", "suits-5");
+    calls.ok("POST /_aliases", move("suits", "suits-2", "suits-5"));
+    calls.ok("DELETE /suits-2", "");
+    assertThat(calls.send("POST /_aliases", move("suits", "suits-5", "suits-1")).text())
+        .contains("would go back");
+
     calls.ok("PUT /suits-4?restoring=true", "");
-    calls.ok("POST /_aliases", move("suits", "suits-2", "suits-4"));
+    calls.ok("POST /_aliases", move("suits", "suits-5", "suits-4"));
     assertThat(run("restore", cluster, "suits-4", replaced, NO_LIST).output())
         .contains("may lack writes that [suits] had");
     calls.ok("DELETE /suits-4?catch_up=false", "");

@@ -23,6 +23,7 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.LineageIdentity;
+import quillstone.model.schema.PendingJoin;
 import quillstone.model.wire.Added;
 
 /**
@@ -245,7 +246,7 @@ public record Ledger(
     bound = bound.with(LineageIdentities.in(bound).adding(target.lineage(), placement.gained()));
     bound = bound.with(LineageIdentities.in(bound).inheritingNames());
     if (placement.lineages().size() == 1) {
-      return new Applied(bound, DONE);
+      return new Applied(bound.withoutJoinsOf(id, era), DONE);
     }
     if (!place.checked().containsAll(placement.members())
         || !(place.seen().isEmpty()
@@ -256,6 +257,19 @@ public record Ledger(
     return joined.outcome instanceof ShardOutcome.Rejected
         ? new Applied(this, joined.outcome)
         : joined;
+  }
+
+  /** Their checks would miss the takedowns that the collection's restore is about to write. */
+  private Ledger withoutJoinsOf(int id, long era) {
+    Ledger after = this;
+    if (featureVersion() >= FeatureVersion.HOLDS && restorationOf(id).mayLackTakedowns()) {
+      for (PendingJoin join : catalog().joins()) {
+        if (!join.facing(id).isEmpty()) {
+          after = after.applyToCatalog(new CollectionCommand.EndJoin(join.token()), era).ledger;
+        }
+      }
+    }
+    return after;
   }
 
   private Applied beginRestore(Command.BeginRestore begin) {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.CollectionCommand.BeginCopy;
 import quillstone.control.state.CollectionCommand.Rename;
@@ -34,6 +35,7 @@ public final class RestoredCopies {
   private final NameHomes homes;
   private final BackupLag lag;
   private final Originals originals;
+  private final IntFunction<Restoration> restorations;
 
   /** Whether it has the rules that came with feature version 7. */
   private final boolean strict;
@@ -45,6 +47,7 @@ public final class RestoredCopies {
     homes = new NameHomes(catalog);
     lag = new BackupLag(known);
     originals = new Originals(cluster, catalog, copies);
+    restorations = known.restorations();
     strict = known.featureVersion() >= FeatureVersion.HOLDS;
   }
 
@@ -103,6 +106,9 @@ public final class RestoredCopies {
           && backup.mayLag()
           && (!inService || (!begin.forced() && !backup.rivals().isEmpty()))) {
         standings.merge(begin.target(), backup, BackupStanding::mixedWith);
+      } else if (backup != null && strict) {
+        // Only so that the restore is remembered once its index is deleted.
+        standings.putIfAbsent(begin.target(), backup.accepted());
       }
     }
   }
@@ -169,7 +175,7 @@ public final class RestoredCopies {
               && !copies.areKin(from, to)
               && copies.trails(to, from)
               && (had.isEmpty() || had.contains(from))
-              && originals.areShared(from, to)) {
+              && mayBeLinkedByRestores(from, to)) {
             return NameGate.waivable(
                 "[%s] would go back from [%s] to [%s], which lacks what was written since, and only a restore links the two: reindex [%s] into a new index"
                     .formatted(name, nameOf(from), nameOf(to), nameOf(from)));
@@ -191,6 +197,18 @@ public final class RestoredCopies {
                 home ->
                     copies.areKin(home, exposure.id)
                         || indicesOf(home, backup).contains(backup.index()));
+  }
+
+  /** A chain of them may lead through deleted indices, and then only the lineage shows it. */
+  private boolean mayBeLinkedByRestores(int from, int to) {
+    int lineage = requireNonNull(catalog.ownerOf(to)).lineage();
+    return originals.areShared(from, to)
+        || catalog.membersOf(lineage).stream()
+            .anyMatch(each -> copies.areKin(each.id(), from) && isFromARestore(each.id()));
+  }
+
+  private boolean isFromARestore(int id) {
+    return restorations.apply(id).restore() != null || catalog.standings().containsKey(id);
   }
 
   private boolean isFamilyInService(int id) {

@@ -83,6 +83,28 @@ class RestoredCopiesTest {
   }
 
   @Test
+  void norDoesItGoBackAcrossTwo() {
+    replaceByItsBackup();
+    restore("third", current(HERE, entry("copy").id()));
+    change(new CollectionCommand.Join(NameHomes.idsOf(ledger.catalog().entries())));
+    change(new CollectionCommand.Settle(0, ledger.catalog().revisionOf(0), false));
+
+    assertThat(move("copy", "third")).isEmpty();
+    assertThat(move("third", "live")).contains("would go back");
+  }
+
+  @Test
+  void aJoinThatWasCheckedBeforeARestoreBeganIsNotMade() {
+    create("prepared");
+    List<Integer> ids = List.of(0, entry("prepared").id());
+    var join = new CollectionCommand.JoinAsSeen(ids, ledger.catalog().revisionsOf(ids));
+    change(new CollectionCommand.BeginJoin(1, ids.stream().map(List::of).toList()));
+    assertThat(restore("prepared", current(SILENT.cluster(), 4))).isEmpty();
+
+    assertThat(change(join)).isEqualTo(CollectionCommand.OVERTAKEN);
+  }
+
+  @Test
   void aNameGoesBackFreelyBetweenTwoBackupsOfDifferentIndices() {
     restore("blue", current(SILENT.cluster(), 4));
     restore("green", current(SILENT.cluster(), 5));

@@ -57,7 +57,8 @@ public record JoinCheck(CollectionService.Means means) {
    * Fails with an {@link IllegalArgumentException} if an id that one of the lineages has taken down
    * is live in another, and with a 503 if it cannot tell.
    *
-   * @param isCopy whether a document of a collection is known to be a copy, and may go
+   * @param isCopy whether a document of a collection is known to be a copy, and may go. With no
+   *     version, it holds only for the target of the restore that asks
    */
   public CompletableFuture<@Nullable Void> requireHarmless(
       CollectionCatalog catalog,
@@ -75,6 +76,11 @@ public record JoinCheck(CollectionService.Means means) {
           members.stream()
               .filter(each -> each.isListed() && each.lineage() != source.lineage())
               .toList();
+      if (isAwaitingTakedowns(source)
+          && !isCopy.test(source, Version.NONE)
+          && !exposed.stream().allMatch(holder -> isCopy.test(holder, Version.NONE))) {
+        return CompletableFuture.failedFuture(new CompletionException(unwritten(source)));
+      }
       if (!exposed.isEmpty()) {
         steps = steps.thenCompose(_ -> walk(source, new Key(source.id(), ""), exposed, isCopy));
       }
@@ -275,6 +281,20 @@ public record JoinCheck(CollectionService.Means means) {
             held.key().id(),
             held.action() == Action.PUT ? "of" : "that a restore may bring to",
             holder.name());
+  }
+
+  /** A restore that is bound later has the controllers give the join up. */
+  private boolean isAwaitingTakedowns(CollectionEntry member) {
+    Restoration restoration = means.controllers().state().restorationOf(member.id());
+    return member.isListed() && restoration.restore() != null && restoration.mayLackTakedowns();
+  }
+
+  private static ApiException unwritten(CollectionEntry member) {
+    return new ApiException(
+        503,
+        "unavailable_shards_exception",
+        "this would join two lineages, and the restore of %s has yet to write its takedowns: send the request again once it has"
+            .formatted(describe(member)));
   }
 
   private static ApiException unreadable(CollectionEntry member) {
