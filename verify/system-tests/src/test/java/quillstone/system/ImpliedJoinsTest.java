@@ -45,7 +45,22 @@ class ImpliedJoinsTest {
       assertThat(calls.ids("live", "")).isEmpty();
 
       aSeparateCopyKeepsADocumentOfItsOwn(calls);
+      aJoinWaitsForARestoresTakedowns(calls);
     }
+  }
+
+  private static void aJoinWaitsForARestoresTakedowns(JsonCalls calls) {
+    calls.ok("PUT /served", "{'aliases':{'name':{}}}");
+    calls.ok("PUT /filling?restoring=true", "");
+    String bind = "/filling/_restore?backup=b1&parts=1&takedowns_in_place=";
+    String move =
+        "{'actions':[{'remove':{'index':'served','alias':'name'}},{'add':{'index':'filling','alias':'name'}}]}";
+    assertThat(calls.http().send("PUT", bind + false, "").status()).isEqualTo(200);
+
+    assertThat(calls.send("POST /_aliases", move).text())
+        .contains("has yet to write its takedowns");
+    assertThat(calls.http().send("PUT", bind + true, "").status()).isEqualTo(200);
+    calls.ok("POST /_aliases", move);
   }
 
   private static void aSeparateCopyKeepsADocumentOfItsOwn(JsonCalls calls) {
