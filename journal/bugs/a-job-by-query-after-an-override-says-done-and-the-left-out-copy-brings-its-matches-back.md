@@ -12,4 +12,4 @@ After `override trust`, a takedown by query and a delete by query both got 200. 
 
 **Limit.** After `accept-loss` the cluster does not know of the copy on a node that has no seat and has not started yet, so no job waits for that.
 
-**Test.** `OverridesTest.noJobByQuerySucceedsWhileALeftOutCopyMayHaveMatches`, which got 200 before. No test times a merge to fall within a walk.
+**Test.** `OverridesTest.noJobByQueryAndNoExportSucceedsWhileACopyIsLeftOut`, which got 200 before. No test times a merge to fall within a walk.

@@ -39,7 +39,7 @@ class OverridesTest {
   }
 
   @Test
-  void noJobByQuerySucceedsWhileALeftOutCopyMayHaveMatches() throws IOException {
+  void noJobByQueryAndNoExportSucceedsWhileACopyIsLeftOut() throws IOException {
     ok("PUT", "/archive/_doc/early?timeout=20s", "{'title': 'sealed'}");
     cluster.awaitGreen("n3");
     cluster.kill("n3");
@@ -59,6 +59,17 @@ class OverridesTest {
     assertThat(front.put("early", "again").status()).isEqualTo(410);
     assertThat(byQuery("delete", "expired").status()).isEqualTo(503);
     assertThat(byQuery("update", "expired").status()).isEqualTo(503);
+    Path list = copies.resolve("list");
+    Path backup = copies.resolve("backup");
+    for (var export :
+        List.of(
+            quillstone("receipts", "--out", list, "--url", front.url()),
+            quillstone("backup", backup, "--url", front.url()))) {
+      assertThat(export.exitCode()).as(export.output()).isOne();
+      assertThat(export.output()).contains("an override has left out");
+    }
+    assertThat(list).content().contains("early");
+    quillstone("verify-backup", backup).expectSuccess();
 
     cluster.kill("n1");
     cluster.set("n1", "roles", roles);
@@ -67,6 +78,7 @@ class OverridesTest {
     assertThat(front.match("sealed", "20s").ids()).containsExactly("late");
     await().atMost(PATIENCE).until(() -> byQuery("takedown", "sealed").status() == 200);
     assertThat(front.match("sealed", "20s").ids()).isEmpty();
+    quillstone("receipts", "--out", list, "--url", front.url()).expectSuccess();
   }
 
   @Test

@@ -126,6 +126,7 @@ public final class BackupCommand implements Callable<Integer> {
       if (base != null || resume) {
         System.out.println(tally.summary() + " this time.");
       }
+      export.requireAllCopies("the backup");
       session.requireNoneLeftOut("the backup");
     }
     return 0;

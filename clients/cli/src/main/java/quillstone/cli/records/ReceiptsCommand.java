@@ -69,7 +69,8 @@ public final class ReceiptsCommand implements Callable<Integer> {
         var scratch = new ScratchFolder(folder);
         var ids = new IdDifference(scratch)) {
       var lines = new BufferedOutputStream(Channels.newOutputStream(draft));
-      long count = export(session, lines, ids);
+      Export export = Export.begin(session, "/_takedowns", incomplete);
+      long count = write(export, lines, ids);
       lines.flush();
       InputStream list = Channels.newInputStream(draft.position(0));
       if (out == null) {
@@ -78,6 +79,7 @@ public final class ReceiptsCommand implements Callable<Integer> {
         save(list, ids, out);
         System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", count, out);
       }
+      export.requireAllCopies("the list");
       session.requireNoneLeftOut("the list");
     }
     return 0;
@@ -102,12 +104,11 @@ public final class ReceiptsCommand implements Callable<Integer> {
     }
   }
 
-  private long export(Session session, OutputStream list, IdDifference ids)
+  private long write(Export export, OutputStream list, IdDifference ids)
       throws IOException, InterruptedException {
     String chain = null;
     long count = 0;
 
-    Export export = Export.begin(session, "/_takedowns", incomplete);
     for (String after = Page.cursor(Listings.START); after != null; ) {
       JsonNode page = export.receipts(after, chain).json();
       for (JsonNode receipt : page.required("receipts")) {

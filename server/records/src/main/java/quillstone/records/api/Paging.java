@@ -2,6 +2,7 @@ package quillstone.records.api;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -10,6 +11,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import quillstone.api.index.IndexJson;
 import quillstone.control.Controllers;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Groups;
+import quillstone.control.shards.OverrideStanding;
 import quillstone.control.state.BackupLag;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.LineageIdentities;
@@ -18,6 +22,7 @@ import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.http.Request;
 import quillstone.http.Response;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Key;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.records.backup.Origin;
@@ -92,6 +97,8 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
     if (state.restorationOf(collection.id()).running()) {
       origin.put("restoring", true);
     }
+    leftOutIn(state.groups())
+        .forEach(node -> origin.withArrayProperty("left_out").add(node.name()));
     if (export.equals(Export.BACKUP)) {
       CollectionEntry now = Objects.requireNonNull(state.catalog().ownerOf(collection.id()));
       var lag = new BackupLag(LineageIdentities.in(state));
@@ -103,6 +110,15 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
       origin.set("mapping", IndexJson.mappingOf(now));
     }
     return Response.jsonValue(200, json -> JSON.writeValue(json, origin));
+  }
+
+  /** An upgrade leaves copies out too, as a precaution, and backups must go on during one. */
+  private List<NodeId> leftOutIn(Groups groups) {
+    List<Group> overridden =
+        groups.list().stream()
+            .filter(group -> group.versionedEpoch() < group.epoch() || groups.followAcceptedLoss())
+            .toList();
+    return OverrideStanding.of(overridden, collection.shards()::intersects).leftOut();
   }
 
   CompletableFuture<Page> page(Export export, Key after, int endShard) {
