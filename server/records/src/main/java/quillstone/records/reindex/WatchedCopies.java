@@ -1,6 +1,8 @@
 package quillstone.records.reindex;
 
+import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -10,6 +12,7 @@ import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.http.ApiException;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.Copy;
+import quillstone.model.schema.CopyRecord;
 import quillstone.records.jobs.ByQueryApi;
 import quillstone.records.jobs.Retries;
 import quillstone.records.lineage.CollectionService;
@@ -28,6 +31,9 @@ public final class WatchedCopies implements ByQueryApi.Copies {
   private final Indices indices;
   private final Listings listings;
 
+  /** By each watch's revision, how long jobs may still wait for it. */
+  private final Map<Long, Retries> patiences = new ConcurrentHashMap<>();
+
   public WatchedCopies(CollectionService collections, Indices indices, Listings listings) {
     this.collections = collections;
     this.indices = indices;
@@ -36,7 +42,11 @@ public final class WatchedCopies implements ByQueryApi.Copies {
 
   @Override
   public void catchUp(int source, BooleanSupplier wanted) {
-    for (Copy edge : collections.catalog().copies().from(source)) {
+    CopyRecord copies = collections.catalog().copies();
+    patiences
+        .keySet()
+        .removeIf(watch -> copies.edges().stream().noneMatch(edge -> edge.revision() == watch));
+    for (Copy edge : copies.from(source).stream().filter(Copy::isWatched).toList()) {
       awaitFirstWalk(edge, wanted);
       if (stillWatched(edge) != null) {
         walk(edge, wanted);
@@ -46,7 +56,7 @@ public final class WatchedCopies implements ByQueryApi.Copies {
 
   /** Two walks get in each other's way. The wait is bounded, since the swap's may have died. */
   private void awaitFirstWalk(Copy edge, BooleanSupplier wanted) {
-    var patience = new Retries();
+    Retries patience = patiences.computeIfAbsent(edge.revision(), _ -> new Retries());
     while (stillWatched(edge) instanceof Copy now
         && now.since() < now.revision()
         && patience.leftNanos() > 0
