@@ -16,6 +16,6 @@ Swapping in the graph filter was the first idea. It was dropped unbuilt, since t
 
 **Cost.** A second table of the rules' outputs, made at the first query. A `match` for any word of "SCOTUS" no longer finds a text that only has "court".
 
-**Not covered.** If the indexing analyzer lengthens one word to "supreme court" and the search analyzer makes another an equal of that, the second is still laid over. `TermGraph` takes a reading that lost its last word and the next that lost its first for one reading.
+**Still open.** If the indexing analyzer lengthens one word to "supreme court" and the search analyzer makes another an equal of that, the second is still laid over, and missed (`aWordIsFoundWhoseSynonymIsIndexedForAnother`, a `@KnownBug`). The choice is made for each output, and would have to be for each rule. By reading, `TermGraph` takes a reading that lost its last word and the next that lost its first for one reading.
 
 **Test.** `OwnTextTest`: `theOlderFilterFindsAWordThatHasALongerSynonym`, `eachOfSomeEqualsFindsAllOfThem`, `aTextIsFoundIfItWasIndexedWithSomeOfTheSynonyms`, `aTextIsFoundWhole`, and one for each of the tester's cases.

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.testkit.KnownBug;
 
 /** Under a random analyzer, a document is found by its own text in every query that should. */
 class OwnTextTest {
@@ -297,6 +298,18 @@ class OwnTextTest {
         List.of(filter.formatted(indexed)),
         List.of(filter.formatted(indexed + "','doj, justice department")),
         List.of("SCOTUS ruled today", "DOJ", "when DOJ asked SCOTUS again", "supreme court ruled"),
+        FOR_TEXT);
+  }
+
+  @Test
+  @KnownBug("the-older-synonym-filter-misses-a-word-with-a-longer-synonym")
+  void aWordIsFoundWhoseSynonymIsIndexedForAnother() throws IOException {
+    String filter = "'lowercase',{'type':'synonym','synonyms':['ussc => supreme court'%s]}";
+    checkText(
+        "'tokenizer':'standard'",
+        List.of(filter.formatted("")),
+        List.of(filter.formatted(",'scotus, supreme court'")),
+        List.of("SCOTUS"),
         FOR_TEXT);
   }
 
