@@ -14,6 +14,6 @@
 - `JoinedSearches` merges each answer as it arrives. What is left counts, if it is over 64 KB, against an allowance as large as the responses' share. The joined hits have the limit of 100 MiB that one index's have.
 - `HitFields` keeps only the request's own JSON. `FieldWriters` builds the tables while hits are written, for the indices that have any, and keeps about 5 MB of them.
 
-**Cost.** The merges run on the coordinator's loop, as those of shards do. `fields` is resolved up to three times. Neither was timed. The allowance is one more of [the separate bounds](the-separate-bounds-on-a-heap-can-together-exceed-it.md).
+**Cost.** The merges run on the coordinator's loop, as those of shards do. `fields` is resolved up to three times. Neither was timed. On 512 MB, a tester's `_msearch` of 100 aggregations over 4 indices with 80,000 values had 55 items refused with 429, which had all been answered. 30 such items passed. The allowance is one more of [the separate bounds](the-separate-bounds-on-a-heap-can-together-exceed-it.md).
 
 **Test.** `LargeAnswersTest.theHitsOfManyIndicesAreNotAllHeldAtOnce` and `theFieldsOfManyIndicesAreCharged`.

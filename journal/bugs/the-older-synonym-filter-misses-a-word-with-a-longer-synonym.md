@@ -10,7 +10,7 @@
 
 Swapping in the graph filter was the first idea. It was dropped unbuilt, since that filter renumbers the terms that an earlier one has stacked, such as `keyword_repeat`, which would have spoilt rules of single words.
 
-**What failed.** A tester, a model, found two regressions. At first each reading was a phrase, as with the graph filter, so `heart attack` missed "an attack of the heart" (`a-match-with-the-older-synonym-filter-now-misses-texts-that-have-all-its-words`). Then there was a clause for each word of the shortest reading, so a `minimum_should_match` could not be met (`a-shorter-synonym-makes-a-match-with-a-minimum-miss-its-own-text`). `TextQueries.wordByWord` now makes one for each word of the text.
+**What failed.** A tester, a model, found two regressions. At first each reading was a phrase, as with the graph filter, so `heart attack` missed "an attack of the heart" (`a-match-with-the-older-synonym-filter-now-misses-texts-that-have-all-its-words`). Then there was a clause for each word of the shortest reading, so a `minimum_should_match` could not be met (`a-shorter-synonym-makes-a-match-with-a-minimum-miss-its-own-text`). `TextQueries.wordByWord` now makes one for each word of the text. Words that have a single one for a synonym stay a phrase, as they were.
 
 **The same kind.** A `stop` behind either filter broke a reading whose first or last word it dropped, as in "the nine". `TermGraph` now mends those, also where the dropped word was all that held a choice together (the tester's `a-synonym-that-starts-with-a-stop-word-still-misses-its-own-text`).
 

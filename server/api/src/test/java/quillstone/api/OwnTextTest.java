@@ -264,6 +264,17 @@ class OwnTextTest {
   }
 
   @Test
+  void wordsThatHaveOneForASynonymStayAPhrase() throws IOException {
+    String analysis =
+        "'analyzer':{'default':{'type':'standard'},'default_search':{'tokenizer':'standard','filter':"
+            + "[{'type':'synonym','synonyms':['scotus, supreme court']}]}}";
+    try (var index =
+        new MappedIndex(analysis, "'type':'text'", "supreme court", "scotus", "supreme ruled")) {
+      assertThat(index.hits("{'match':{'f':'supreme court'}}")).containsExactlyInAnyOrder(0, 1);
+    }
+  }
+
+  @Test
   void aShorterSynonymLeavesAClauseForEachWordOfTheText() throws IOException {
     String analysis =
         "'analyzer':{'default':{'type':'standard'},'default_search':{'tokenizer':'standard','filter':"

@@ -283,7 +283,17 @@ final class TextQueries {
   private static boolean isLoose(Field field, List<Token> part) {
     return TermGraph.isLong(part)
         && part.stream().anyMatch(Token::isSynonym)
+        && !hasOneWordForSeveral(part)
         && Analyzers.hasLooseSynonyms(field);
+  }
+
+  /** There the older filter gives a graph too, and OpenSearch asks for phrases. */
+  private static boolean hasOneWordForSeveral(List<Token> part) {
+    int start = part.getFirst().position();
+    int end = part.stream().mapToInt(Token::end).max().orElseThrow();
+    return part.stream().anyMatch(it -> !it.isSynonym() && it.position() > start)
+        && part.stream()
+            .anyMatch(it -> it.isSynonym() && it.position() == start && it.end() == end);
   }
 
   private List<Query> wordByWord(
