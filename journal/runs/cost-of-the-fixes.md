@@ -32,3 +32,20 @@ The first step takes about 5% more CPU. The others differ by less than their run
 | Good at 12,000 with slow shards and pauses, % | 82.8; 97.2; 100 | 96.6; 99.94; 97.6 |
 
 The host grew quieter from run to run, which favours the later build in each pair. So these runs show no large cost, and cannot show a small one.
+
+## With nearly all of the fixes
+
+`93fbc7a0` adds holds, the marks in ballots and the bounds on large answers. The command and the turns were the same. The host was quiet but for the first run.
+
+| | `5c2822c0` | `93fbc7a0` |
+| --- | --- | --- |
+| Seconds that the cores waited for the host | 105; 2; 1 | 2; 1; 3 |
+| Loading, thousands a second | 41.9; 49.0; 50.8 | 50.2; 52.3; 50.7 |
+| Good at 14,000 a second, % | 98.9; 100; 100 | 99.999; 99.99; 100 |
+| CPU for a query there, ms | 1.83; 1.78; 1.62 | 1.90; 1.84; 1.94 |
+| Good at 18,000, % | 99.7; 100; 100 | 100; 100; 100 |
+| CPU for a query there, ms | 1.36; 1.25; 1.27 | 1.25; 1.18; 1.24 |
+| Good at 12,000 with slow shards and pauses, % | 97.6; 99.99; 99.80 | 100; 99.72; 98.3 |
+| CPU for a query there, ms | 1.59; 1.54; 1.59 | 1.55; 1.70; 1.58 |
+
+The first step again takes more CPU, by 7% at the median. It comes soonest after the start, so this may be compiling, which we did not check. Each build met the rate under faults in one run of three.
