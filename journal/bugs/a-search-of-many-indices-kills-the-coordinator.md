@@ -11,9 +11,11 @@
 
 **Fix.** Far less is built, so plain pages are refused no more often.
 
-- `JoinedSearches` merges each answer as it arrives. What is left counts, if it is over 64 KB, against an allowance as large as the responses' share. The joined hits have the limit of 100 MiB that one index's have.
+- `JoinedSearches` merges each answer as it arrives. The text that is left counts, if it is over 64 KB, against an allowance as large as the responses' share. The joined hits have the limit of 100 MiB that one index's have.
 - `HitFields` keeps only the request's own JSON. `FieldWriters` builds the tables while hits are written, for the indices that have any, and keeps about 5 MB of them.
 
-**Cost.** The merges run on the coordinator's loop, as those of shards do. `fields` is resolved up to three times. Neither was timed. On 512 MB, a tester's `_msearch` of 100 aggregations over 4 indices with 80,000 values had 55 items refused with 429, which had all been answered. 30 such items passed. The allowance is one more of [the separate bounds](the-separate-bounds-on-a-heap-can-together-exceed-it.md).
+**Cost.** The merges run on the coordinator's loop, as those of shards do. `fields` is resolved up to three times. Neither was timed. The allowance is one more of [the separate bounds](the-separate-bounds-on-a-heap-can-together-exceed-it.md).
+
+**What failed.** At first the merged buckets counted too. On 512 MB, a tester, a model, then had 55 of 100 aggregations in one `_msearch` refused, over 4 indices with 80,000 values. So they are not counted: each search holds at most 16 MiB of them, where it held that for each index. Many such searches at once may still exhaust a heap, which nobody has shown.
 
 **Test.** `LargeAnswersTest.theHitsOfManyIndicesAreNotAllHeldAtOnce` and `theFieldsOfManyIndicesAreCharged`.

@@ -24,7 +24,7 @@ import quillstone.model.search.Task;
  * answers.
  */
 record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
-  /** For the findings that wait for other indices. It is of the heap, so a process has one. */
+  /** For the hits' text that waits for other indices. It is of the heap, so a process has one. */
   private static final Allowance ROOM = Allowance.of(HeapShare.RESPONSES);
 
   /** The request as one index's mapping reads it. */
@@ -89,7 +89,8 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
 
     private void keep(Finding merged) {
       release();
-      long bytes = merged.heapBytes() > Finding.SMALL_BYTES ? merged.heapBytes() : 0;
+      // Buckets have a limit of their own, and those that are not shown must refuse no search.
+      long bytes = merged.textBytes() > Finding.SMALL_BYTES ? merged.textBytes() : 0;
       if (merged instanceof Finding.Rejected(String reason)) {
         refuse(new Answer.Rejected(reason));
       } else if (merged.textBytes() > Finding.MAX_TEXT_BYTES) {
