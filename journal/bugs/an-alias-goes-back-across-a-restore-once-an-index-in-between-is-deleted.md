@@ -8,6 +8,6 @@
 
 **Fix.** A reindex passes that record on even if the backup did not lag. It costs some 30 bytes in the catalog.
 
-**Limit.** A backup of `6880e6d3` or earlier names no index, and so leaves no such record. After the same steps the name moves back as between any unrelated indices.
+A backup of `6880e6d3` or earlier names no index, so its restore gets a record in the name of the backup itself. That form was not run on real nodes.
 
 **Test.** `RestoredRelativesTest.anIndexThatARestoredCopyHasReplacedGetsItsAliasBackByNoWay`.

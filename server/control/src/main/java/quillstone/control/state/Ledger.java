@@ -19,6 +19,7 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.BackupStanding;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
@@ -242,6 +243,11 @@ public record Ledger(
     Ledger bound = applied.ledger.progress(id, new Restoration(true, begun.asPlaced())).ledger;
     var standings = new TreeMap<>(catalog().standings());
     standings.computeIfAbsent(id, _ -> place.descent().standing());
+    if (featureVersion() >= FeatureVersion.HOLDS) {
+      // A backup that names no index is of a cluster's only one, which nothing can have replaced.
+      standings.putIfAbsent(
+          id, new BackupStanding(place.begin().backup(), 0, false, List.of(), List.of()));
+    }
     bound = bound.with(bound.catalog().withStandings(standings));
     bound = bound.with(LineageIdentities.in(bound).adding(target.lineage(), placement.gained()));
     bound = bound.with(LineageIdentities.in(bound).inheritingNames());

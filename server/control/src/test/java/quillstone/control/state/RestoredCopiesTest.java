@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.control.Fleet.dataNodes;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quillstone.control.placement.Layout;
 import quillstone.control.shards.ShardOutcome;
@@ -15,6 +18,7 @@ import quillstone.model.schema.Alias;
 import quillstone.model.schema.BackupStanding;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Copy;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Mapping;
 
@@ -105,6 +109,27 @@ class RestoredCopiesTest {
   }
 
   @Test
+  void theCopyOfABackupThatNamesNoIndexRemembersItsRestore() {
+    restore("copy", null);
+    create("next");
+    var copying =
+        new CollectionCommand.BeginCopy(
+            List.of(entry("copy").id()),
+            entry("next").id(),
+            new Copy.Run(1, Copy.Run.EVERYTHING),
+            false,
+            CollectionCommand.BeginCopy.Content.NOTHING,
+            true,
+            Map.of(),
+            false);
+    var standings = new TreeMap<>(ledger.catalog().standings());
+    new RestoredCopies(LineageIdentities.in(ledger)).passOn(copying, standings);
+
+    assertThat(standings).containsKey(entry("next").id());
+    assertThat(rename(false, add("copy", "name"))).isEmpty();
+  }
+
+  @Test
   void aNameGoesBackFreelyBetweenTwoBackupsOfDifferentIndices() {
     restore("blue", current(SILENT.cluster(), 4));
     restore("green", current(SILENT.cluster(), 5));
@@ -160,7 +185,7 @@ class RestoredCopiesTest {
   }
 
   /** Gives the refusal, or empty text, as the next ones do. */
-  private String restore(String name, BackupStanding standing) {
+  private String restore(String name, @Nullable BackupStanding standing) {
     if (ledger.catalog().named(name) == null) {
       create(name);
     }
