@@ -1,12 +1,12 @@
 package quillstone.records.reindex;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Indices;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.http.ApiException;
@@ -48,7 +48,7 @@ public final class WatchedCopies implements ByQueryApi.Copies {
         .removeIf(watch -> copies.edges().stream().noneMatch(edge -> edge.revision() == watch));
     for (Copy edge : copies.from(source).stream().filter(Copy::isWatched).toList()) {
       awaitFirstWalk(edge, wanted);
-      if (stillWatched(edge) != null) {
+      if (stillWatched(edge).isPresent()) {
         walk(edge, wanted);
       }
     }
@@ -57,8 +57,7 @@ public final class WatchedCopies implements ByQueryApi.Copies {
   /** Two walks get in each other's way. The wait is bounded, since the swap's may have died. */
   private void awaitFirstWalk(Copy edge, BooleanSupplier wanted) {
     Retries patience = patiences.computeIfAbsent(edge.revision(), _ -> new Retries());
-    while (stillWatched(edge) instanceof Copy now
-        && now.since() < now.revision()
+    while (stillWatched(edge).filter(now -> now.since() < now.revision()).isPresent()
         && patience.leftNanos() > 0
         && wanted.getAsBoolean()) {
       LockSupport.parkNanos(POLL_NANOS);
@@ -68,9 +67,8 @@ public final class WatchedCopies implements ByQueryApi.Copies {
   /** One at a time: a walk that ends leaves the next only what was written during the watch. */
   private synchronized void walk(Copy edge, BooleanSupplier wanted) {
     try {
-      if (stillWatched(edge) instanceof Copy now) {
-        new CatchUp(collections, indices, listings, Retries.PATIENCE_NANOS, wanted).run(now);
-      }
+      var catchUp = new CatchUp(collections, indices, listings, Retries.PATIENCE_NANOS, wanted);
+      stillWatched(edge).ifPresent(catchUp::run);
     } catch (ApiException | CompletionException | IllegalArgumentException _) {
       if (wanted.getAsBoolean()) {
         var _ =
@@ -82,8 +80,8 @@ public final class WatchedCopies implements ByQueryApi.Copies {
   }
 
   /** A watch that begins later has a walk of its own, which finds all that the job has seen. */
-  private @Nullable Copy stillWatched(Copy edge) {
-    Copy now = collections.catalog().copies().edge(edge.source(), edge.target());
-    return now != null && now.continues(edge) ? now : null;
+  private Optional<Copy> stillWatched(Copy edge) {
+    return Optional.ofNullable(collections.catalog().copies().edge(edge.source(), edge.target()))
+        .filter(now -> now.continues(edge));
   }
 }
