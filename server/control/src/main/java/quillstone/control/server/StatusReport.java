@@ -52,6 +52,7 @@ public final class StatusReport {
                 ofControllers.stream(),
                 problemsOfRestore(ledger),
                 problemsOfUpgrade(ledger),
+                problemsOfOverrides(ledger),
                 problemsOfNodes(),
                 problemsOfLinks(),
                 problemsOfGroups(ledger),
@@ -208,6 +209,26 @@ public final class StatusReport {
                     restore.parts());
     return HealthProblem.yellow(
         progress + ", and refuses writes without a version until the restore ends");
+  }
+
+  /** Swaps and jobs are refused meanwhile. After a loss, each node has yet to say what it has. */
+  private Stream<HealthProblem> problemsOfOverrides(@Nullable Ledger ledger) {
+    if (ledger == null) {
+      return Stream.empty();
+    }
+    return attendance.alive().stream()
+        .filter(member -> member.has(Role.DATA))
+        .map(Member::id)
+        .filter(
+            node ->
+                ledger.groups().followAcceptedLoss()
+                    ? ledger.shards().mayHaveLeftOut(node)
+                    : !ledger.groups().leftOutAt(node).isEmpty())
+        .limit(MAX_OF_A_KIND)
+        .map(
+            node ->
+                HealthProblem.yellow(
+                    node + " may have writes that an override or an upgrade has left out"));
   }
 
   /** Once all the nodes that are up have been upgraded, nothing else would show what is left. */
