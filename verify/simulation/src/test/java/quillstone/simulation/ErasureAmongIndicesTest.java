@@ -231,6 +231,13 @@ class ErasureAmongIndicesTest {
   }
 
   @Test
+  void soItIsIfTheJoinedIndexHadNotOpenedYet() {
+    var _ = closeAReceiptAndJoin(this::beginToCreateDockets);
+
+    assertThat(shownErased()).isNull();
+  }
+
+  @Test
   @KnownBug("a-receipt-keeps-its-time-across-a-join-with-an-unpurged-index")
   void itsTimeIsLaterEvenIfTheJoinedIndexHadNotOpenedYet() {
     Instant beforeTheJoin = closeAReceiptAndJoin(this::beginToCreateDockets);
