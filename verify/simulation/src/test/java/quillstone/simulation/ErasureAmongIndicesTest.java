@@ -238,7 +238,6 @@ class ErasureAmongIndicesTest {
   }
 
   @Test
-  @KnownBug("a-receipt-keeps-its-time-across-a-join-with-an-unpurged-index")
   void itsTimeIsLaterEvenIfTheJoinedIndexHadNotOpenedYet() {
     Instant beforeTheJoin = closeAReceiptAndJoin(this::beginToCreateDockets);
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import quillstone.api.document.Receipt;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.CollectionCommand;
@@ -24,6 +26,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
+import quillstone.model.schema.Remains;
 import quillstone.records.listing.Selection;
 
 /**
@@ -134,18 +137,19 @@ final class LineageSettlement {
           }
           heirs.stream()
               .filter(heir -> !heir.equals(source))
-              .forEach(heir -> planCopies(page.changes(), heir));
+              .forEach(heir -> planCopies(page.changes(), source, heir));
           proceed();
         });
   }
 
-  private void planCopies(List<Change> takedowns, CollectionEntry heir) {
+  private void planCopies(List<Change> takedowns, CollectionEntry source, CollectionEntry heir) {
+    boolean mayHaveText = heir.isOpen() || hasForerunnerApartFrom(source, heir);
     for (int from = 0; from < takedowns.size(); from += TAKEDOWNS_PER_WRITE) {
       List<Write> writes =
           takedowns.stream()
               .skip(from)
               .limit(TAKEDOWNS_PER_WRITE)
-              .map(change -> copyFor(heir, change))
+              .map(change -> copyOf(change, mayHaveText))
               .toList();
       steps.addFirst(
           () ->
@@ -157,12 +161,26 @@ final class LineageSettlement {
   }
 
   /**
-   * A collection that has not opened never had the text, so a receipt that says erased holds for it
-   * too.
+   * Whether some disk may have a deleted collection of the heir's name, for which the source's
+   * receipts may not speak.
    */
-  private static Write copyFor(CollectionEntry heir, Change takedown) {
+  private boolean hasForerunnerApartFrom(CollectionEntry source, CollectionEntry heir) {
+    List<String> names =
+        Stream.concat(Stream.of(heir.name()), heir.aliases().keySet().stream()).toList();
+    return (!heir.isKeeper()
+            && members.stream()
+                .anyMatch(
+                    each ->
+                        each.isClosing() && !each.equals(source) && names.contains(each.name())))
+        || means.catalog().remains().stream()
+            .map(Remains::names)
+            .anyMatch(its -> !its.contains(source.name()) && !Collections.disjoint(its, names));
+  }
+
+  /** A receipt that says erased holds for a collection that has never had the text too. */
+  private static Write copyOf(Change takedown, boolean mayHaveText) {
     String id = takedown.key().id();
-    return heir.isOpen()
+    return mayHaveText
         ? LineageDocuments.reopened(id, takedown.body())
         : Receipt.parse(takedown.body()).takedown(id);
   }

@@ -15,8 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.model.cluster.Role;
 import quillstone.model.document.Action;
@@ -33,7 +31,7 @@ import quillstone.testkit.world.Drive;
 
 /**
  * Judges the answers of the collections beside the founding one. It goes by names and by what
- * clients were told, and no lineage that the controllers record excuses what those demand.
+ * clients were told, and never by the lineages that the controllers record.
  */
 final class LineageOracle {
   /** One id under one name. */
@@ -52,8 +50,8 @@ final class LineageOracle {
   private final List<List<Integer>> joined = new ArrayList<>();
   private final Set<Integer> deleted = new HashSet<>();
 
-  /** For each receipt that says erased, the collections that it spoke for when it came to. */
-  private final Map<String, Set<Integer>> spokenFor = new HashMap<>();
+  /** For each receipt that says erased, the first number that no collection had when it came to. */
+  private final Map<String, Integer> erasedBefore = new HashMap<>();
 
   LineageOracle(SimCluster cluster) {
     this.cluster = cluster;
@@ -130,39 +128,23 @@ final class LineageOracle {
 
   /**
    * A receipt that says erased speaks for every collection that the name has had, unless an old
-   * disk was put back. The copy in a collection that is made or joined later says nothing new:
-   * lookups hold that back while a joined collection may have the text, which {@link #shown}
-   * judges.
+   * disk was put back. A later collection's copy of it says nothing new: lookups hold that back
+   * while a joined collection may have the text, which {@link #shown} judges.
    */
   void stored(Change change) {
     if (!saysErased(change)) {
       return;
     }
     CollectionCatalog catalog = requireNonNull(cluster.register().ledger()).catalog();
-    CollectionEntry owner = catalog.ownerOf(change.key().shard());
-    Set<Integer> covered =
-        spokenFor.computeIfAbsent(
+    int later =
+        erasedBefore.computeIfAbsent(
             change.key().id() + new String(change.body(), StandardCharsets.UTF_8),
-            _ -> possibleRelativesOf(owner, catalog));
+            _ -> catalog.nextShard());
+    CollectionEntry owner = catalog.ownerOf(change.key().shard());
     String name = owner == null ? null : names.get(owner.id());
-    if (owner != null && name != null && covered.contains(owner.id())) {
+    if (name != null && change.key().shard() < later) {
       requireGone(name, change);
     }
-  }
-
-  /** All but those that neither a name, nor an answer, nor the controllers relate to the first. */
-  private Set<Integer> possibleRelativesOf(
-      @Nullable CollectionEntry first, CollectionCatalog catalog) {
-    return catalog.entries().stream()
-        .filter(
-            each ->
-                first == null
-                    || each.name().equals(first.name())
-                    || each.lineage() == first.lineage()
-                    || joined.stream()
-                        .anyMatch(pair -> pair.containsAll(List.of(first.id(), each.id()))))
-        .map(CollectionEntry::id)
-        .collect(Collectors.toSet());
   }
 
   /** Judges what a lookup of the receipt shows its user, wherever that was first stored. */
