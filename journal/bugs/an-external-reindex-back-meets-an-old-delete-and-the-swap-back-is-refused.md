@@ -6,4 +6,6 @@
 
 **Cause, by reading.** [The fix for an emptied copy](an-external-reindex-into-an-emptied-copy-copies-nothing.md) counts every conflict with a client's delete, even one that the source had before its put. That fix stays, since its bug lost every document.
 
-**Not tried.** Exempting a delete from before the target was retired. There is no test yet.
+**Not tried.** Exempting a delete from before the target was retired.
+
+**Test.** `ExternalVersionsTest.oneThatOnlyMeetsADeleteFromBeforeTheSwapHas`, which is expected to fail.

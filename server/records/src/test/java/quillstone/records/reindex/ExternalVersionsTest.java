@@ -1,6 +1,7 @@
 package quillstone.records.reindex;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.model.schema.Alias;
 import quillstone.records.reindex.ReindexRule.Mode;
+import quillstone.testkit.KnownBug;
 
 /** Copies into an index that has known an id: no number is forgotten, or lent to another text. */
 class ExternalVersionsTest {
@@ -92,6 +94,20 @@ class ExternalVersionsTest {
     cluster.reindex(a, b);
     swap(a, b);
     assertThat(cluster.texts(b)).containsEntry("x", "text");
+  }
+
+  @Test
+  @KnownBug("an-external-reindex-back-meets-an-old-delete-and-the-swap-back-is-refused")
+  void oneThatOnlyMeetsADeleteFromBeforeTheSwapHas() {
+    cluster.feed(a, "x", "first", 5);
+    cluster.feed(a, "x", null, 6);
+    reindexPastConflicts();
+    swap(a, b);
+    cluster.write(b, "x", "second");
+    cluster.finish(cluster.begin(List.of(b), a, 0), Mode.EXTERNAL, true);
+
+    assertThatCode(() -> swap(b, a)).doesNotThrowAnyException();
+    assertThat(cluster.texts(a)).containsEntry("x", "second");
   }
 
   private void reindexPastConflicts() {
