@@ -20,7 +20,7 @@ A model that wrote none of the code listed 26 contradictions (X), and 26 warning
 | X11 | Writes after an override can still be undone. | No fix is possible. For the clock, see X8. Writes of `6880e6d3` were stored with no epoch, so nothing tells them from earlier ones. |
 | X12 | `partial` was not exact. | Fixed with X3. |
 | X13 | Erasure past its deadline | See Y23. |
-| X14 | `erased` can be null again, and unrelated nodes delayed it. | The delay is [fixed](bugs/deleting-an-index-while-a-node-is-away-holds-up-every-receipt.md). So is the null [after a restart](bugs/a-restart-reopens-receipts-after-an-index-was-deleted.md), unless its log is damaged. After a join it is right: that brings in another index's text, and the old time would vouch for that, as it [still does in one race](bugs/a-receipt-keeps-its-time-across-a-join-with-an-unpurged-index.md). After a deletion it is only caution, and [**open**](bugs/a-deletion-reopens-receipts-that-the-index-had-erased.md). |
+| X14 | `erased` can be null again, and unrelated nodes delayed it. | The delay is [fixed](bugs/deleting-an-index-while-a-node-is-away-holds-up-every-receipt.md). So is the null [after a restart](bugs/a-restart-reopens-receipts-after-an-index-was-deleted.md), unless its log is damaged. After a join it is right: that brings in another index's text, and the old time would vouch for that, as it [did in one race](bugs/a-receipt-keeps-its-time-across-a-join-with-an-unpurged-index.md). After a deletion it is only caution, and [**open**](bugs/a-deletion-reopens-receipts-that-the-index-had-erased.md). |
 | X15 | Receipts that only a backup has are unsigned. | Right: anyone can edit a backup, so to sign its receipts would sign forgeries. The signed list, which `restore` demands by default, gives signed ones. |
 | X16 | Two writers of one version could get 500. | [Fixed](bugs/a-versioned-write-gets-500-when-views-interrupt-it.md). |
 | X17 | With a replica down, a `GET` can fail or mark it. | Fixed for one fault, and **open** after a second: [the 429](bugs/a-get-that-must-store-again-fails-on-full-disks.md), [the mark](bugs/a-get-marks-an-absent-replica-that-missed-no-write.md). |
@@ -44,7 +44,7 @@ A model that wrote none of the code listed 26 contradictions (X), and 26 warning
 | Y4 | A resent write with no id is stored twice. | Asked for. Nothing tells it from a second, equal document. |
 | Y5 | A proxy changes a path. | A node cannot see the original. [The manual's own example is fixed](bugs/the-manuals-proxy-changes-ids.md). |
 | Y6 | Overlapping writes | A write that loses to one that overlaps it is ordered before it, which is right. `created` and a delete's 404 can still be wrong then, which is [**open**](bugs/overlapping-writes-can-both-say-created.md). A ballot for every plain write made them exact, but gave 429s and 500s. `_create` and `if_seq_no` are exact. |
-| Y7 | Partial copies drop later writes. | [Fixed](record-of-copies.md). A swap back from a trimmed copy is [**open**](bugs/a-swap-back-assumes-that-the-old-index-has-what-it-supplied.md) for a write that got 500 and lost its disk. |
+| Y7 | Partial copies drop later writes. | [Fixed](record-of-copies.md). So is [a swap back from a trimmed copy](bugs/a-swap-back-assumes-that-the-old-index-has-what-it-supplied.md). |
 | Y8 | `routing` is ignored, and `load` replaces. | Asked for: a put replaces its id. OpenSearch keeps two such documents only if their routings happen to choose different shards. **Three cures were weighed, and none built.** Refusing `routing` breaks programs that follow the released manual, which accepts it. So does a 409 for a put whose routing differs, which would also need a stored routing and a ballot for every put. Making it part of the id would let a takedown by id miss a document. |
 | Y9 | An alias move destroys unrelated documents. | [Fixed](lineage-identity.md): it is refused. |
 | Y10 | An override loses writes. | Asked for: it gives up disks that are gone. [No order](epochs.md#no-fixed-order-does-everything) serves every case afterwards. |

@@ -52,6 +52,7 @@ A model found these by comparing the manuals. The verdicts come from reading the
 | Writes get 503 after an alias moves, and a put can get 500 during a join. | [The record of copies](record-of-copies.md), [pending joins](pending-joins.md) | Right: both were acknowledged and then lost or unseen. |
 | A job needs the controllers, and outlives its client only from its first write. | [What a job relies on](what-a-job-relies-on.md) | Right: it had emptied indices that its client no longer meant. |
 | Mappings must fit the smallest heap. Names, values, `analysis` and the depth of `_field_caps` have new limits. | [A node counts what it builds](a-data-node-counts-what-it-builds.md), [deep names](bugs/one-word-put-into-an-index-of-deeply-dotted-fields-kills-each-coordinator.md) | Right: what passed them could end a node, or make a backup that could not be restored. |
+| A job that removes documents usually gets 409 during a swap. Jobs by query, `backup` and `receipts` fail while an override has left out a copy. | [Hidden matches](bugs/a-delete-by-query-during-a-swap-misses-what-a-failed-write-hides.md), [left-out copies](bugs/an-export-after-an-override-passes-for-whole.md) | Right: each had called work complete that was not. They keep what they have done. |
 | A rolling restart can wait 5 minutes for a node. | Health stays yellow while it is cold. | Right: two nodes were cold at once. |
 | Reindexes and swaps are refused during an upgrade, and `restore` creates no index. | [The record of copies](record-of-copies.md), [lineages' identities](lineage-identity.md) | Right: older nodes cannot keep those records, and it ends with the upgrade. |
 | A node that may not raise priorities searches more slowly during a load. | [Erasure on full cores](bugs/erasure-starves-on-full-cores.md) | Right: erasure has a deadline. `LimitNICE` restores the speed. |

@@ -10,6 +10,6 @@
 
 **Cost.** That first move reads the receiver's ids. Two editions that were loaded apart, with the same ids, need `catch_up=false` once each way. A backup of an index from before the loss that has no alias may count as retired.
 
-**Limits,** from reading the code. A name may go back unchecked to an index that it has left for this one, even if a lost reindex has filled that since. The join of the two lineages is forgotten too, so a takedown misses the copy until the next reindex.
+**Still open,** with no fix tried. By the code, a name may go back unchecked to an index that it has left for this one, even if a lost reindex has filled that since. The join of the two lineages is forgotten too, so a takedown misses the copy until the next reindex.
 
-**Tests.** `OverridesTest.aCopyThatTheControllersHaveForgottenIsSwappedInOnlyAfterANewReindex`, which got 200 before, and `ForgottenCopiesTest`.
+**Tests.** `OverridesTest.aCopyThatTheControllersHaveForgottenIsSwappedInOnlyAfterANewReindex`, which got 200 before, and `ForgottenCopiesTest`. `OverridesTest.aTakedownReachesACopyThatTheControllersHaveForgotten` is expected to fail.

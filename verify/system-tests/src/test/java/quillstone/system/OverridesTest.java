@@ -100,6 +100,19 @@ class OverridesTest {
   }
 
   @Test
+  @KnownBug("after-accept-loss-the-swap-sent-again-drops-writes-made-since-the-override")
+  void aTakedownReachesACopyThatTheControllersHaveForgotten() throws IOException {
+    fillOpinions();
+    ok("PUT", "/new", "{}");
+    loseEntriesOf(this::reindexAndSwap);
+    cluster.awaitGreen("n3");
+
+    ok("POST", "/opinions/_takedown/1?timeout=20s", "");
+
+    assertThat(front.get("/new/_doc/1?timeout=20s").text()).doesNotContain("secret");
+  }
+
+  @Test
   void aDeletedIndexComesBackEmptyOnlyIfAskedAndItsCopyCanBeBroughtBack() throws IOException {
     loseTheReplacement();
     Http.Reply refusal = trusted("n3");
