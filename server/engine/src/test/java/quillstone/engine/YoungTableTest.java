@@ -104,13 +104,33 @@ class YoungTableTest {
       moveAwayAndBack(index, 1, corpus, queries);
       assertThat(index.meters.counter("quillstone.index.table.rankings").count()).isPositive();
 
-      try (var _ =
-          pool.hold(pool.budgetBytes() - pool.usedBytes() + pool.spare().lentBytes() / 2)) {
-        Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> pool.spare().lentBytes() == 0);
+      try (var _ = pool.hold(roomUpToHalfOfTheLoans(pool))) {
+        awaitReturnOfLoans(pool);
         moveAwayAndBack(index, 2, corpus, queries);
       }
       assertThat(index.meters.counter("quillstone.index.remembered", "outcome", "reused").count())
           .isPositive();
+    }
+  }
+
+  private static long roomUpToHalfOfTheLoans(BlockPool pool) {
+    return Math.max(0, pool.budgetBytes() - pool.usedBytes() + pool.spare().lentBytes() / 2);
+  }
+
+  /** Upkeep may free a segment or an older table meanwhile, which would end the shortage. */
+  private static void awaitReturnOfLoans(BlockPool pool) {
+    var holds = new ArrayList<BlockPool.Hold>();
+    try {
+      Awaitility.await()
+          .pollInSameThread()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> {
+                holds.add(pool.hold(roomUpToHalfOfTheLoans(pool)));
+                return pool.spare().lentBytes() == 0;
+              });
+    } finally {
+      holds.forEach(BlockPool.Hold::close);
     }
   }
 
