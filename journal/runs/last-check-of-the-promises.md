@@ -23,7 +23,7 @@ Each swap that failed met a node that was starting or gave no answer. It does no
 | what | commit | result |
 | --- | --- | --- |
 | The 95 cases of `5c2822c0`'s bugs | `74a6cc9b` | 94 right. Three of those could not judge on two shared cores, and were right on four. [The stalled restore's](../bugs/a-stalled-restore-wakes-and-ends-the-next-one-with-documents-missing.md) cannot judge since counts are refused during a restore, and its replacement is right. |
-| The 49 older cases | `dac385fe` | All right |
+| The 49 older cases | `74a6cc9b` | All right |
 | Data folders, backups and lists of all four releases | `74a6cc9b` | Whole |
 | Four rolling upgrades from `5c2822c0` under load, with a reindex, a swap or a restore under way | `74a6cc9b` | Nothing lost. One expected a refusal, but its reindex had ended before the slow upgrade could cut it short. On free cores it was cut short, and refused. |
 | The runbooks of backups, plain and secured | `dac385fe` | Held |
@@ -31,3 +31,5 @@ Each swap that failed met a node that was starting or gave no answer. It does no
 ## The simulation
 
 20,000 fresh seeds of each of the seven scales ran at `dac385fe`, from 7,000,000. [Three of `COLLECTIONS` failed](../bugs/a-receipt-keeps-its-time-across-a-join-with-an-unpurged-index.md), and no other.
+
+After the last fix, 20,000 more of each scale ran, but only 10,000 of `COLLECTIONS` and none of `WIDE`. [Two failed](../bugs/two-seeds-of-the-simulation-fail.md).
