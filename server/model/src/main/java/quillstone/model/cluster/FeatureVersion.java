@@ -8,7 +8,7 @@ import java.util.stream.Stream;
  */
 public final class FeatureVersion {
   /** This build's. Members that the first release registered have 0. */
-  public static final int LATEST = 7;
+  public static final int LATEST = 8;
 
   /** From here on collections can be created and deleted. */
   public static final int COLLECTIONS = 4;
@@ -24,6 +24,27 @@ public final class FeatureVersion {
 
   /** From here on the ids that a restore is about to take down can be held. */
   public static final int HOLDS = 7;
+
+  /** From here on data nodes store the catalog, and an accepted loss adopts their latest. */
+  public static final int KEPT_CATALOG = 8;
+
+  /** From here on a restoring collection joins its lineage once, after its takedowns. */
+  public static final int LATE_JOIN = 8;
+
+  /** From here on a reindex is on record before it checks anything. */
+  public static final int EARLY_COPIES = 8;
+
+  /** From here on a document's routing is stored and checked. */
+  public static final int ROUTING = 8;
+
+  /** From here on a write that creates or deletes a document takes a ballot. */
+  public static final int EXACT_EXISTENCE = 8;
+
+  /** From here on a scroll lists its matches when it opens. */
+  public static final int SCROLL_LISTS = 8;
+
+  /** From here on new collections get the third revision of the analyzers. */
+  public static final int THIRD_READING = 8;
 
   private FeatureVersion() {}
 
