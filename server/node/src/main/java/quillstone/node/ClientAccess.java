@@ -54,7 +54,10 @@ record ClientAccess(
   @Override
   public Searches searchesOf(CollectionEntry collection) {
     return new RestoringSearches(
-        new PacingSearches(access.searchesOf(collection), contact, writes),
+        new PacingSearches(
+            UpgradingSearches.around(access.searchesOf(collection), collection, controllers),
+            contact,
+            writes),
         controllers,
         collection.id(),
         System::nanoTime);

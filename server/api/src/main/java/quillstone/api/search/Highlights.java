@@ -26,7 +26,7 @@ record Highlights(Mapping mapping, QueryParser queries) {
     }
     List<JsonNode> groups = options.nodes("fields");
     Highlight shared = settings(options, DEFAULTS);
-    var expansion = new FieldExpansion(mapping);
+    var expansion = new FieldExpansion(mapping.asIfAllIndexed());
     var byField = new LinkedHashMap<String, Highlight>();
     for (JsonNode group : groups) {
       Options patterns = Options.of("fields", group);
@@ -76,7 +76,7 @@ record Highlights(Mapping mapping, QueryParser queries) {
     }
     var mapped = new ArrayList<String>(0);
     for (String name : names) {
-      Mapping.Field field = mapping.field(name);
+      Mapping.Field field = mapping.asIfAllIndexed().field(name);
       if (field == null) {
         UnmappedFields.requireIgnored(mapping, name);
       } else if (field.type().isTextual()) {

@@ -375,6 +375,23 @@ public record Mapping(
     return Stream.concat(fields.stream(), unindexed.stream()).toList();
   }
 
+  /** What snippets go by. They come from the source, so their fields need no index. */
+  public Mapping asIfAllIndexed() {
+    return unindexed.isEmpty()
+        ? this
+        : new Mapping(
+            declared(),
+            k1,
+            b,
+            disabled,
+            allowsUnmapped,
+            List.of(),
+            analysisSettings,
+            added,
+            fieldRules,
+            sort);
+  }
+
   /** For each path of a source, the fields that take its values: its own, and its copies. */
   public Map<String, List<Field>> fieldsByPath() {
     return fieldsByPath(_ -> true);

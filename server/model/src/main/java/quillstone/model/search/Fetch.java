@@ -108,6 +108,10 @@ public record Fetch(
         : new Fetch(source, includes, excludes, highlights, firstHits, alsoIds, revisions, query);
   }
 
+  public Fetch withHighlights(List<Highlight> others) {
+    return new Fetch(source, includes, excludes, others, firstHits, alsoIds, revisions, marked);
+  }
+
   Fetch withQueries(UnaryOperator<Query> change) {
     var changed = new ArrayList<>(highlights);
     changed.replaceAll(

@@ -74,6 +74,26 @@ public record Search(
     return copy.build();
   }
 
+  public Search sortedBy(List<SortKey> keys) {
+    var copy = new Draft(this);
+    copy.sort = keys;
+    return copy.build();
+  }
+
+  public Search fetching(Fetch text) {
+    var copy = new Draft(this);
+    copy.fetch = text;
+    return copy.build();
+  }
+
+  /** The same search for only its hits, with no counts. */
+  public Search uncounted() {
+    var copy = new Draft(this);
+    copy.countUpTo = 0;
+    copy.facets = List.of();
+    return copy.build();
+  }
+
   public Search within(@Nullable Slice part) {
     var copy = new Draft(this);
     copy.slice = part;
@@ -186,7 +206,7 @@ public record Search(
   private static final class Draft {
     Query query;
     int limit;
-    final List<SortKey> sort;
+    List<SortKey> sort;
     @Nullable List<Value> after;
     long countUpTo;
     List<Facet> facets;

@@ -173,7 +173,12 @@ record FieldHighlighter(Highlight highlight, List<SoughtTerms> sought, SearchAcc
     long builderBytes = chars * text.bytesPerChar();
     account.charge(builderBytes);
     var builder = new StringBuilder((int) chars);
+    // Only text outside the marks is trimmed, since a tag may be a space or a control character.
     int done = span.start();
+    int firstMark = marks.isEmpty() ? span.end() : marks.iterator().next().start;
+    while (done < firstMark && text.charAt(done) <= ' ') {
+      done++;
+    }
     for (Word mark : marks) {
       if (mark.start >= done) {
         append(text, done, mark.start, builder).append(highlight.preTag());
@@ -181,7 +186,11 @@ record FieldHighlighter(Highlight highlight, List<SoughtTerms> sought, SearchAcc
         done = mark.end;
       }
     }
-    String snippet = append(text, done, span.end(), builder).toString().trim();
+    int end = span.end();
+    while (end > done && text.charAt(end - 1) <= ' ') {
+      end--;
+    }
+    String snippet = append(text, done, end, builder).toString();
     account.refund(builderBytes);
     return snippet;
   }

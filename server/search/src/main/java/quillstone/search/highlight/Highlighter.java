@@ -27,8 +27,9 @@ public final class Highlighter {
 
   /** Prepares for one search. */
   public Highlighter(
-      Mapping mapping, Query query, List<Highlight> highlights, SearchAccount account) {
+      Mapping declared, Query query, List<Highlight> highlights, SearchAccount account) {
     this.account = account;
+    Mapping mapping = declared.asIfAllIndexed();
     for (Highlight highlight : highlights) {
       Query marked = Objects.requireNonNullElse(highlight.query(), query);
       List<String> matched = highlight.matchedFields();
