@@ -99,9 +99,14 @@ class PagesTest {
     }
     String all = "several-" + seed + "-*";
     for (var client : CLIENTS) {
-      for (String first : List.of("", "{'f': 'asc'}, ", "{'f': 'desc'}, ")) {
-        String sort =
-            "'sort': [%s{'_id': '%s'}]".formatted(first, pick(random, List.of("asc", "desc")));
+      for (String keys :
+          List.of(
+              "{'_id': '%s'}",
+              "{'f': 'asc'}, {'_id': '%s'}",
+              "{'f': 'desc'}, {'_id': '%s'}",
+              "{'f': '%s'}",
+              "{'_id': '%s'}, 'f'")) {
+        String sort = "'sort': [" + keys.formatted(pick(random, List.of("asc", "desc"))) + "]";
         List<String> whole = namesIn(search(all, "'size': 99, " + sort));
 
         assertThat(walk(all, "'size': " + random.nextInt(2, 6) + ", " + sort, null, client))
@@ -110,6 +115,43 @@ class PagesTest {
             .isEqualTo(whole);
       }
     }
+  }
+
+  @Test
+  void valuesThatTwoIndicesShareAreNoPlaceToGoOnFrom() {
+    for (String index : List.of("twin-1", "twin-2")) {
+      create(index, "");
+      fill(index, List.of("a", index), _ -> "{}");
+    }
+
+    assertThat(namesIn(search("twin-*", "'sort': '_id', 'search_after': ['twin-1']")))
+        .containsExactly("twin-2/twin-2");
+    assertThat(calls.send("POST /twin-*/_search", "{'sort': '_id', 'search_after': ['a']}").text())
+        .contains("several hits have");
+  }
+
+  @Test
+  void textThatIsNotIndexedHasSnippetsWhoseTagsAreKept() {
+    create(
+        "scans",
+        "'all': {'type': 'text'}, 'note': {'type': 'text', 'index': false, 'copy_to': 'all'},"
+            + " 'scan': {'properties': {'text': {'type': 'text', 'index': false, 'copy_to': 'all',"
+            + " 'analyzer': 'english'}, 'mark': {'type': 'keyword', 'index': false}}}");
+    fill(
+        "scans",
+        List.of("1"),
+        _ -> "{'note': ' Rent, rent ', 'scan': [{'text': 'Rents rose', 'mark': 'rent'}]}");
+    String highlight =
+        "'query': {'match': {'all': 'rent'}}, 'highlight': {'require_field_match': false,"
+            + " 'pre_tags': ['%s'], 'post_tags': ['%s'], 'fields': {'%s': {}}}";
+
+    assertThat(search("scans", highlight.formatted("[", "]", "scan.*")).findValue("highlight"))
+        .hasToString(json("{'scan.mark':['[rent]'],'scan.text':['[Rents] rose']}"));
+    assertThat(
+            search("scans", highlight.formatted("\\u0002", " ", "note"))
+                .at("/hits/hits/0/highlight/note/0")
+                .asText())
+        .isEqualTo("\u0002Rent , \u0002rent ");
   }
 
   static Stream<Kind> distinctValues() {

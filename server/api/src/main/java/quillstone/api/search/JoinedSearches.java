@@ -42,7 +42,7 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
   @Override
   public CompletableFuture<Answer> search(
       Search whole, boolean freshStatistics, long deadlineNanos) {
-    var join = new Join(new Task.Rank(SharedIds.lookingAhead(whole), Statistics.NONE, 0));
+    var join = new Join(new Task.Rank(whole, Statistics.NONE, 0));
     var merged = new CompletableFuture<?>[parts.size()];
     int shards = 0;
     for (int i = 0; i < merged.length; i++) {

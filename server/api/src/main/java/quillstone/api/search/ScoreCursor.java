@@ -56,6 +56,11 @@ final class ScoreCursor {
     return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toByteArray());
   }
 
+  /** Whether a write can move the search's scores. */
+  static boolean isNeededBy(Search search) {
+    return !terms(search).isEmpty();
+  }
+
   /**
    * What follows the value: how many fields the index has. Another can change a query's shape even
    * if it gives no term, as a date or a keyword does.

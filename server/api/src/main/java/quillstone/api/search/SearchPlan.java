@@ -39,16 +39,15 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
     var regexps = new RegularExpressions();
     if (indices.size() == 1) {
       Index only = indices.getFirst();
-      return new SearchPlan(
-          indices,
+      SearchRequest request =
           parse.apply(
               new SearchParser(
                   only.spec().mapping(),
                   only.filter(),
                   only.secret(),
                   regexps,
-                  likenesses.apply(only))),
-          only.searches());
+                  likenesses.apply(only)));
+      return new SearchPlan(indices, request, PlaceCheck.around(only.searches(), request, 1));
     }
     if (indices.size() > MAX_INDICES) {
       throw ApiException.badRequest(
@@ -102,7 +101,10 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
         throw ApiException.badRequest("the query is too large for so many indices: name fewer");
       }
     }
-    return new SearchPlan(indices, whole.joining(requests), new JoinedSearches(parts, gate));
+    return new SearchPlan(
+        indices,
+        whole.joining(requests),
+        PlaceCheck.around(new JoinedSearches(parts, gate), whole, indices.size()));
   }
 
   int shardCount() {

@@ -76,11 +76,6 @@ record SearchRequest(
     return requireNonNull(grouping).innerHits().get(place);
   }
 
-  /** Whether it shows that its client means to page. */
-  boolean isWalk() {
-    return pit != null || sorting.endsWithId();
-  }
-
   /** Throws if the answer shows that the query was not read as it was meant. */
   void requireUnderstood(Answer.Found found) {
     boolean wouldShowAMatch =

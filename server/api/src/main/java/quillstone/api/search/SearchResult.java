@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,7 @@ record SearchResult(
         scores += ScoreCursor.noteOfFields(plan.indices().getFirst().spec().mapping());
       }
     }
-    String cursor = TermsCursor.write(request, found, !scores.isEmpty()) + scores;
+    String cursor = TermsCursor.write(request, found) + scores;
     IntFunction<String> suffixes = suffixes(cursor, /* throughClient= */ true);
     for (Hit hit : page()) {
       bytes += HIT_FRAME_BYTES + hit.id().length() + hit.textBytes() + cursor.length();
@@ -84,14 +85,30 @@ record SearchResult(
     }
     List<Hit> hits = found.ranked().hits();
     var exact = request.sorting().exactTexts(throughClient);
+    boolean mayTie = request.grouping() == null && request.sorting().mayTie(plan.indices().size());
     return place -> {
       Hit hit = hits.get(place);
-      boolean tied =
-          request.isWalk() && place + 1 < hits.size() && SharedIds.tie(hit, hits.get(place + 1));
+      boolean tied = mayTie && (request.search().after() != null || mayBeShared(place));
       var own =
-          new PlaceCursor(tied ? plan.nameOf(hit.shard()) : "", exact.apply(hit.sortValues()));
+          new PlaceCursor(
+              tied && plan.indices().size() > 1 ? plan.nameOf(hit.shard()) : "",
+              exact.apply(hit.sortValues()),
+              tied && !request.sorting().endsWithId() ? hit.id() : "");
       return mark + own.text() + cursor;
     };
+  }
+
+  /** Whether another hit has the values of the one at this place, or may on the next page. */
+  private boolean mayBeShared(int place) {
+    List<Hit> hits = found.ranked().hits();
+    IntPredicate ties =
+        other ->
+            other >= 0
+                && other < hits.size()
+                && request
+                    .sorting()
+                    .tie(hits.get(place).sortValues(), hits.get(other).sortValues());
+    return place + 1 == request.search().limit() || ties.test(place - 1) || ties.test(place + 1);
   }
 
   private String nextScrollId(ScrollId scroll, String cursor) {
@@ -113,12 +130,8 @@ record SearchResult(
     return position.toByteArray();
   }
 
-  /** Without the hit that {@link SharedIds#lookingAhead} adds. */
   private List<Hit> best() {
-    List<Hit> hits = found.ranked().hits();
-    return request.scroll() != null
-        ? hits
-        : hits.subList(0, Math.min(request.search().limit(), hits.size()));
+    return found.ranked().hits();
   }
 
   private List<Hit> page() {

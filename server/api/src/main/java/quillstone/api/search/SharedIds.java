@@ -3,7 +3,6 @@ package quillstone.api.search;
 import java.util.ArrayList;
 import java.util.List;
 import quillstone.api.input.Names;
-import quillstone.model.search.Hit;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Value;
@@ -19,23 +18,17 @@ final class SharedIds {
 
   private SharedIds() {}
 
-  /** The search with room for one more hit, which shows whether the page ends between two such. */
-  static Search lookingAhead(Search search) {
-    return search.limit() > 0 && search.collapse() == null && endsWithId(search)
-        ? search.paged(search.after(), search.limit() + 1)
-        : search;
-  }
-
-  static boolean tie(Hit hit, Hit next) {
-    return hit.id().equals(next.id()) && hit.sortValues().equals(next.sortValues());
-  }
-
   /** One index's search, which also finds the last hit's like unless an earlier page had that. */
   static Search resume(Search search, String index, PlaceCursor last) {
+    return last.index().isEmpty() || index.compareTo(last.index()) <= 0
+        ? search
+        : includingLast(search);
+  }
+
+  /** If its sort ends with the id, the search that also finds hits with the values of its place. */
+  static Search includingLast(Search search) {
     List<Value> after = search.after();
-    if (last.index().isEmpty()
-        || index.compareTo(last.index()) <= 0
-        || after == null
+    if (after == null
         || !endsWithId(search)
         || !(after.getLast() instanceof Value.Text(String id))
         || id.isEmpty()) {
@@ -54,7 +47,7 @@ final class SharedIds {
     return last == 0 ? start : start + Character.toString(lower) + LAST_ENDING;
   }
 
-  private static boolean endsWithId(Search search) {
+  static boolean endsWithId(Search search) {
     return !search.sort().isEmpty() && search.sort().getLast().field().equals(SortKey.ID);
   }
 }

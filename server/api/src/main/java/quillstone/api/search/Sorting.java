@@ -24,7 +24,7 @@ import quillstone.model.search.Value;
  *
  * @param keys as the client gave them, with any that are not indexed
  * @param shown how many of them a hit shows: a scroll adds its own
- * @param after a value for each key that is indexed
+ * @param after a value for each key that is indexed, and then any id of the {@link PlaceCursor}
  * @param suffix what follows the values of {@code search_after}: {@link #PARTIAL}, a {@link
  *     PlaceCursor}, a {@link TermsCursor} and a {@link ScoreCursor}, each of which may be absent
  */
@@ -89,7 +89,27 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
         indexed.add(new SortKey(key.indexedName(), key.descending()));
       }
     }
-    return indexed.isEmpty() && !keys.isEmpty() ? List.of(new SortKey(SortKey.ID, false)) : indexed;
+    if ((indexed.isEmpty() && !keys.isEmpty())
+        || (after != null && after.size() > indexed.size())) {
+      indexed.add(new SortKey(SortKey.ID, false));
+    }
+    return indexed;
+  }
+
+  /** Whether two hits with these values show the same ones. */
+  boolean tie(List<Value> some, List<Value> others) {
+    int place = 0;
+    for (SortedField key : keys) {
+      if (key.indexed() && !some.get(place).equals(others.get(place++))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether two hits of so many indices can show the same values. */
+  boolean mayTie(int indices) {
+    return indices > 1 || keys.stream().noneMatch(key -> key.indexedName().equals(SortKey.ID));
   }
 
   boolean followsPartial() {
@@ -228,9 +248,6 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
     if (keys.isEmpty() || (nodes.size() != keys.size() && !hasCursor)) {
       throw ApiException.badRequest("[search_after] needs a [sort], and one value for each key");
     }
-    if (keys.stream().noneMatch(SortedField::indexed)) {
-      throw ApiException.badRequest("[search_after] needs a [sort] by something that is indexed");
-    }
     String given = hasCursor ? nodes.getLast().asText() : "";
     PlaceCursor place = PlaceCursor.atStartOf(unmarked(given));
     var values = new ArrayList<Value>();
@@ -246,6 +263,12 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
         throw ApiException.badRequest(
             "[search_after] for [" + keys.get(i).name() + "]: " + e.getMessage());
       }
+    }
+    if (!place.id().isEmpty() && !endsWithId()) {
+      values.add(new Value.Text(place.id()));
+    }
+    if (values.isEmpty()) {
+      throw ApiException.badRequest("[search_after] needs a [sort] by something that is indexed");
     }
     return new Sorting(keys, shown, values, given);
   }

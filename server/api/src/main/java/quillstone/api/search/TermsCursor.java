@@ -24,12 +24,9 @@ final class TermsCursor {
     return matcher.lookingAt() ? matcher.group() : "";
   }
 
-  /** This page's cursor. A search that shows no sign of being a walk gets none. */
-  static String write(SearchRequest request, Answer.Found found, boolean hasScoreCursor) {
-    if (request.search().after() != null) {
-      return request.sorting().termsCursor();
-    }
-    return hasScoreCursor || request.isWalk() ? of(found) : "";
+  /** This page's cursor. */
+  static String write(SearchRequest request, Answer.Found found) {
+    return request.search().after() == null ? of(found) : request.sorting().termsCursor();
   }
 
   /** A partial page chose among fewer terms, and its client has agreed to miss hits. */
@@ -44,8 +41,7 @@ final class TermsCursor {
         "a [more_like_this], or a fuzzy word or open phrase that has reached [max_expansions], may"
             + " not stand for the same terms as on the page before, so hits could be skipped: raise"
             + " that option or narrow the word, and start at the first page."
-            + " With [search_after], end the [sort]"
-            + " with [_id] and send a hit's [sort] whole");
+            + " With [search_after], send a hit's [sort] whole");
   }
 
   private static String of(Answer.Found found) {

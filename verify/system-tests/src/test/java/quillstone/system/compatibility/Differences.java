@@ -53,7 +53,7 @@ final class Differences {
     }
     if (path.endsWith("/sort")
         && ours.size() == theirs.size() + 1
-        && ours.get(theirs.size()).asText().startsWith("s1.")) {
+        && ours.get(theirs.size()).asText().matches("[pst]1\\..*")) {
       ((ArrayNode) ours).remove(theirs.size());
     }
     if (theirs.isObject() && ours.isObject() && !path.endsWith("/_source")) {
