@@ -109,6 +109,26 @@ class StatusApiTest {
   }
 
   @Test
+  void aMoveIsCountedAndItsEndCanBeAwaited() throws IOException {
+    Node source = node("n3", true, ALL);
+    var moving =
+        new Node(source.member(), true, false, ALL, ALL, ShardSet.of(2).union(ShardSet.of(5)));
+    nodes = List.of(node("n1", true, ALL), node("n2", true, ALL), moving);
+    String wait = "GET /_cluster/health?wait_for_no_relocating_shards=true";
+
+    Reply during = served.callAndWait(wait + "&timeout=1ms", "", Duration.ofMillis(1));
+    assertThat(during.status()).isEqualTo(408);
+    assertThat(during.body()).contains("\"green\"", "\"relocating_shards\":2");
+    assertThat(client.call("GET /_cat/shards?format=json").at("").findValuesAsText("state"))
+        .filteredOn("RELOCATING"::equals)
+        .hasSize(2);
+
+    client.send(wait, new byte[0]);
+    nodes = List.of(node("n1", true, ALL), node("n2", true, ALL), source);
+    assertThat(client.read().at("/relocating_shards").asInt(-1)).isZero();
+  }
+
+  @Test
   void healthTakesTheColourOfItsWorstProblem() throws IOException {
     problems = List.of(HealthProblem.yellow("y"));
     assertThat(client.call("GET /_cluster/health").at("/status").asText()).isEqualTo("red");
@@ -173,7 +193,7 @@ class StatusApiTest {
 
   private static Node node(String name, boolean up, ShardSet started) {
     var member = new Member(new NodeId(name), "r1", List.of(Role.DATA), "h:1", "http://h:2");
-    return new Node(member, up, false, ALL, started);
+    return new Node(member, up, false, ALL, started, ShardSet.EMPTY);
   }
 
   @Test

@@ -5,7 +5,9 @@ import { collection } from "./collection.js";
 
 /** Each has the `state` OUTNUMBERED in place of STARTED, if most replicas of its shard are not started. */
 export async function fetchReplicas() {
-  const replicas = await fetchJson("_cat/shards?format=json&h=index,shard,number,state,node");
+  const rows = await fetchJson("_cat/shards?format=json&h=index,shard,number,state,node");
+  // A replica that is moving away still serves.
+  const replicas = rows.map((row) => (row.state === "RELOCATING" ? { ...row, state: "STARTED" } : row));
   const byShard = Map.groupBy(replicas, ({ number }) => number);
   const hasMajority = (all) => 2 * all.filter(({ state }) => state === "STARTED").length > all.length;
   return replicas.map((replica) =>

@@ -33,6 +33,7 @@ import quillstone.control.wire.Order;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.ClusterIds;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -71,6 +72,7 @@ public final class ControlClient implements Controllers {
   private volatile Supplier<? extends @Nullable Fitness> fitness = () -> null;
   private volatile List<NodeId> unreached = List.of();
   private volatile LogPosition logEnd = LogPosition.START;
+  private volatile long folder;
   private volatile long heapBytes;
   private long beats;
 
@@ -168,6 +170,16 @@ public final class ControlClient implements Controllers {
   /** Tells the controllers this node's heap, by which they limit the catalog. */
   public void reportHeap(long bytes) {
     heapBytes = bytes;
+  }
+
+  /** Call it before the node reports anything of its disk. */
+  public void useFolder(long number) {
+    folder = number;
+  }
+
+  @Override
+  public long folder() {
+    return state().featureVersion() < FeatureVersion.FOLDERS ? 0 : folder;
   }
 
   long heapBytes() {

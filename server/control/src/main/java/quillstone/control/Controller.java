@@ -272,7 +272,7 @@ public final class Controller {
       // Its picture is no better than one without a leader: nothing may be advised or done on it.
       leader = null;
     }
-    return new StatusReport(attendance, publisher.position().era())
+    return new StatusReport(attendance, publisher.position().era(), caretaker.moves())
         .of(leader, ledger, waits, group.problems(leader, ledger != null, waits));
   }
 

@@ -53,6 +53,11 @@ public interface Controllers {
   /** Names the replicas that this node's writes do not reach, where health is kept. */
   default void reportUnreached(List<NodeId> replicas) {}
 
+  /** The number of this node's data folder, or 0 while the controllers record none. */
+  default long folder() {
+    return 0;
+  }
+
   /** Sends the command until it is answered. It may take effect twice, or after the timeout. */
   CompletableFuture<Receipt> submit(ShardCommand command, long timeoutNanos);
 }

@@ -149,14 +149,19 @@ public record Operator(ControlClient client, Requester requester) {
   }
 
   /**
-   * Takes the operator's word that the disk of a node that is away has no text left, and gives the
-   * shards whose receipts were waiting for it.
+   * Takes the operator's word that no text is left in the folders that a node has replaced, or
+   * failing those on the disk of a node that is away. Gives the shards whose receipts were waiting.
    */
   public CompletableFuture<ShardSet> declareWiped(NodeId node) {
     return groundsForOverride()
         .thenCompose(
             grounds -> {
               ClusterState state = client.state();
+              FormerHolders former = state.formerHolders();
+              ShardSet replaced = former.replacedByNode().get(node);
+              if (replaced != null) {
+                return declare(new ShardCommand.Wiped(node, former.serial()), replaced);
+              }
               if (grounds.status().alive().contains(node)) {
                 throw new IllegalArgumentException(node + " is up, and clears its own disk");
               }
@@ -164,12 +169,15 @@ public record Operator(ControlClient client, Requester requester) {
               if (!held(state, node).isEmpty()) {
                 throw new IllegalArgumentException(node + " still has replicas: drain it first");
               }
-              FormerHolders former = state.formerHolders();
-              var purged = new ShardCommand.Purged(node, former.shardsOf(node), former.serial());
-              return Presence.confirm(requester, purged)
-                  .thenCompose(command -> client.submit(command, PATIENCE_NANOS))
-                  .thenApply(_ -> purged.shards());
+              ShardSet shards = former.shardsOf(node);
+              return declare(new ShardCommand.Purged(node, shards, former.serial()), shards);
             });
+  }
+
+  private CompletableFuture<ShardSet> declare(ShardCommand fact, ShardSet shards) {
+    return Presence.confirm(requester, fact)
+        .thenCompose(command -> client.submit(command, PATIENCE_NANOS))
+        .thenApply(_ -> shards);
   }
 
   private static void requireAway(Grounds grounds, List<NodeId> nodes) {

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import quillstone.api.CollectionApi;
 import quillstone.api.index.AliasApi;
@@ -34,6 +36,7 @@ import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.records.api.BackupApi;
@@ -60,6 +63,7 @@ import quillstone.scatter.SearchCoordinator;
 /** Runs clients' writes and searches. Each has its own loop, so that a bulk delays no query. */
 final class CoordinatorRole {
   private static final long STATUS_NANOS = SECONDS.toNanos(5);
+  private static final long PROBE_NANOS = SECONDS.toNanos(1);
   private static final int SILENT_NODES_NAMED = 3;
 
   private CoordinatorRole() {}
@@ -87,6 +91,7 @@ final class CoordinatorRole {
       Machine machine,
       ControlClient controllers,
       Authenticator keys,
+      CatchUpProbe catchUp,
       NodeUsage.Source usages,
       CollectionSpec collection,
       Duration eraseWithin,
@@ -152,11 +157,18 @@ final class CoordinatorRole {
         .name("rehearsal")
         .daemon()
         .start(() -> readiness.rehearse(probed.mapping(), longest));
+    Supplier<CompletableFuture<ShardSet>> served =
+        () -> controllers.recentStatus(PROBE_NANOS).thenApply(now -> now.servedBy(1));
     return Stream.of(
             List.of(
                 StatusApi.root(
                     network.self(),
-                    () -> readiness.obstacle().thenApply(why -> why.or(keys::obstacle)))),
+                    () ->
+                        readiness
+                            .obstacle()
+                            .thenCombine(
+                                catchUp.obstacleAmong(served),
+                                (why, lag) -> why.or(() -> lag).or(keys::obstacle)))),
             CollectionApi.routes(
                 indices,
                 () -> SearchDefaults.of(new Parameters(controllers.state().settings())),

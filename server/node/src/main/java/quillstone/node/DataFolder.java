@@ -9,6 +9,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import quillstone.consensus.ControllerFiles;
 import quillstone.control.client.MemoryFile;
 import quillstone.control.log.StoredFormat;
+import quillstone.control.shards.ShardLedger.NodeLog;
 import quillstone.model.cluster.ClusterIds;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.DurableFiles;
@@ -36,11 +38,19 @@ public final class DataFolder implements AutoCloseable {
   private static final StoredFormat<NodeId> LABEL =
       new StoredFormat<>("the owner file", 1, 3, Codec.of(NodeId.class));
 
+  /** A replaced folder may still have text, so the controllers must tell it from its successor. */
+  private record Identity(long number) {}
+
+  private static final StoredFormat<Identity> IDENTITY =
+      new StoredFormat<>("the folder's number", 1, Codec.of(Identity.class));
+
   private static final String OWNER = "owner";
+  private static final String NUMBER = "number";
   private static final String MEMBERSHIP = "membership";
 
   private final Path root;
   private final FileChannel lock;
+  private final long number;
 
   DataFolder(Path root, NodeId owner) throws IOException {
     this.root = root;
@@ -52,6 +62,7 @@ public final class DataFolder implements AutoCloseable {
     }
     try {
       BadSectors.zeroInEach(smallFiles(), StoreSettings.BAD_SECTOR_AGE);
+      number = readOrDrawNumber(root);
       claim(root.resolve(OWNER), owner);
     } catch (IOException | RuntimeException e) {
       lock.close();
@@ -67,9 +78,28 @@ public final class DataFolder implements AutoCloseable {
 
   /** Those that are read whole at a start, and whose readers can do without a damaged one. */
   private List<Path> smallFiles() {
-    var files = new ArrayList<>(List.of(root.resolve(OWNER), MemoryFile.in(membership())));
+    var files =
+        new ArrayList<>(
+            List.of(root.resolve(OWNER), root.resolve(NUMBER), MemoryFile.in(membership())));
     files.addAll(ControllerFiles.smallOnesIn(raft()));
     return files;
+  }
+
+  /** Call it before the owner is written, since only an earlier release's folder has that alone. */
+  private static long readOrDrawNumber(Path root) throws IOException {
+    Path file = root.resolve(NUMBER);
+    try {
+      return IDENTITY.decode(Files.readAllBytes(file)).number();
+    } catch (NoSuchFileException _) {
+      if (Files.exists(root.resolve(OWNER))) {
+        return NodeLog.UNNUMBERED_FOLDER;
+      }
+    } catch (MalformedException _) {
+      // It passes for a new folder, which can only make receipts wait.
+    }
+    long drawn = new SecureRandom().nextLong(NodeLog.UNNUMBERED_FOLDER + 1, Long.MAX_VALUE);
+    DurableFiles.replace(file, IDENTITY.encode(new Identity(drawn)));
+    return drawn;
   }
 
   private static void claim(Path label, NodeId owner) throws IOException {
@@ -88,6 +118,11 @@ public final class DataFolder implements AutoCloseable {
       // The folder is new, or the label is damaged.
     }
     DurableFiles.replace(label, current);
+  }
+
+  /** Tells this folder from any other that has been used under the node's name. */
+  long number() {
+    return number;
   }
 
   /** What this node remembers of its cluster. */

@@ -35,6 +35,9 @@ final class DataRole {
   private static final Logger LOG = LoggerFactory.getLogger(DataRole.class);
   private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A data role that takes searches. Its replicas may still be catching up. */
+  record Started(IndexRouter index, CatchUpProbe catchUp) {}
+
   private DataRole() {}
 
   /**
@@ -49,8 +52,7 @@ final class DataRole {
     }
   }
 
-  /** Returns the index once the node takes searches. Its replicas may still be catching up. */
-  static IndexRouter start(
+  static Started start(
       Machine machine,
       ControlClient controllers,
       Duration eraseWithin,
@@ -131,6 +133,15 @@ final class DataRole {
     priorities.ifPresent(
         threads -> threads.hurryWith(() -> Math.max(eraser.haste(), index.haste())));
     Purger.start(loop, network.self(), controllers, copies, eraseWithin);
-    return index;
+    var catchUp =
+        new CatchUpProbe(
+            () ->
+                controllers
+                    .state()
+                    .groups()
+                    .shardsByNode()
+                    .getOrDefault(network.self(), ShardSet.EMPTY),
+            () -> replica.status().serving());
+    return new Started(index, catchUp);
   }
 }

@@ -67,6 +67,7 @@ final class Membership {
     var client =
         ControlClient.start(
             loop, machine.network(), disk, config.self(), controllers, settings, machine.metrics());
+    client.useFolder(machine.folder().number());
     client.reportHeap(Runtime.getRuntime().maxMemory());
     TcpNetwork tcp = machine.tcp();
     client.watch(loop, new AddressWatcher(tcp, members -> moved.follow(members, loop)));

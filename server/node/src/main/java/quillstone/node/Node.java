@@ -17,7 +17,6 @@ import quillstone.console.Console;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
 import quillstone.control.state.ClusterState;
-import quillstone.engine.IndexRouter;
 import quillstone.http.AllowedOrigins;
 import quillstone.http.Authenticator;
 import quillstone.http.HttpServer;
@@ -27,6 +26,7 @@ import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.node.warmup.WarmUp;
@@ -81,10 +81,17 @@ public final class Node {
     CollectionSpec collection = joined.founding();
 
     var usages = new UsageExchange(machine, controlLoop);
+    var catchUp = new CatchUpProbe(() -> ShardSet.EMPTY, () -> ShardSet.EMPTY);
     if (config.self().has(Role.DATA)) {
-      IndexRouter index =
+      DataRole.Started data =
           DataRole.start(machine, control, config.eraseWithin(), priorities, warmUp);
-      usages.answerOn(machine.network(), index::sizes);
+      usages.answerOn(machine.network(), data.index()::sizes);
+      catchUp = data.catchUp();
+      http.serve(
+          List.of(
+              StatusApi.root(
+                  config.self().id(),
+                  () -> CompletableFuture.completedFuture(data.catchUp().obstacle()))));
     } else {
       usages.answerOn(machine.network(), Map::of);
       NodeId self = config.self().id();
@@ -109,7 +116,7 @@ public final class Node {
       http.serve(MembershipApi.afterJoining(new Operator(control)));
       http.serve(
           CoordinatorRole.start(
-              machine, control, keys, usages, collection, config.eraseWithin(), scatter));
+              machine, control, keys, catchUp, usages, collection, config.eraseWithin(), scatter));
     }
     if (config.faults()) {
       serveRackPauses(machine, control, http);

@@ -1,5 +1,7 @@
 package quillstone.node;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +64,7 @@ record StatusView(ControlClient control, CollectionSpec configured) implements C
         node.alive(),
         id.equals(leader),
         assigned,
-        node.replicas().serving().intersect(assigned));
+        node.replicas().serving().intersect(assigned),
+        requireNonNullElse(node.leaving(), ShardSet.EMPTY));
   }
 }

@@ -296,6 +296,27 @@ class FoundBySimulationTest {
   }
 
   @Test
+  void anEmptyDiskIsNoWitnessThoughAnAcceptedLossDroppedItsStart() {
+    script.acknowledge(script.put());
+    Write takedown = script.takedown();
+    script.acknowledgeWithout(C, takedown);
+    Runnable returnOfB = script.cluster.keepAway(B);
+    script.world.runFor(SECONDS);
+    int kept = script.cluster.register().length();
+    script.restartEmpty(A);
+    fabric.heal();
+    assertThat(script.comesToServe(A)).isFalse();
+
+    script.cluster.acceptLoss(kept);
+
+    assertThat(script.comesToServe(C)).as("from A alone, who lost the takedown").isFalse();
+    assertThat(script.group().seatOf(A).blank()).isTrue();
+    returnOfB.run();
+    script.healAndRecover();
+    assertThat(script.get().body()).isEqualTo(takedown.body());
+  }
+
+  @Test
   void aSearchWithAlmostNoTimeLeftIsStillAnsweredInTime() {
     fabric.drop(sent -> sent.protocol().traffic() == Traffic.SEARCH);
     for (long micros = 250; micros <= 5_000; micros += 250) {

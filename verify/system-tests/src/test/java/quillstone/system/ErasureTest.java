@@ -106,7 +106,32 @@ class ErasureTest {
       await().atMost(PATIENCE).until(() -> receipt(api, later).hasNonNull("erased"));
       assertThat(receipt(api, later).has("unreached")).isFalse();
       cluster.awaitGreen("n1");
+
+      expectAWaitForTheFolderOfAReplacedController(cluster);
     }
+  }
+
+  private void expectAWaitForTheFolderOfAReplacedController(RunningCluster cluster)
+      throws IOException {
+    Http api = cluster.http("n1");
+    String id = "sealed-on-a-controller";
+    String secret = fileSecret(cluster, id);
+    Path lost = folder.resolve("lost");
+    cluster.kill("n3");
+    Files.move(cluster.data("n3"), lost);
+    cluster.start("n3");
+    cluster.awaitGreen("n1");
+
+    assertThat(api.takedown(id).status()).isEqualTo(200);
+    await().atMost(PATIENCE).until(() -> holders(cluster, secret).isEmpty());
+    expectNoClaim(api, id);
+    assertThat(decoded(lost)).contains(secret);
+    assertThat(receipt(api, id).get("unreached").toString()).isEqualTo("[\"n3\"]");
+    assertThat(api.get("/_cluster/health").text()).contains("green", "override wiped n3");
+
+    IOUtils.rm(lost);
+    quillstone("override", "wiped", "--dir", cluster.folder(), "n3").expectSuccess();
+    awaitErased(cluster, id, secret);
   }
 
   private RunningCluster start(int repairAfterSeconds) {
@@ -164,12 +189,16 @@ class ErasureTest {
     Http api = cluster.http("n1");
     assertThat(api.takedown(id).status()).isEqualTo(200);
     await().atMost(PATIENCE).until(() -> holders(cluster, secret).equals(List.of(absent)));
+    expectNoClaim(api, id);
+    assertThat(holders(cluster, secret)).containsExactly(absent);
+  }
+
+  private static void expectNoClaim(Http api, String id) {
     await()
         .during(Duration.ofSeconds(3))
         .atMost(PATIENCE)
         .failFast(() -> receipt(api, id).hasNonNull("erased"))
         .until(() -> receipt(api, id).required("erased").isNull());
-    assertThat(holders(cluster, secret)).containsExactly(absent);
   }
 
   private static void awaitErased(RunningCluster cluster, String id, String secret) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Locale;
 import quillstone.api.status.ClusterStatus.Node;
+import quillstone.api.status.ClusterStatus.ReplicaState;
 import quillstone.api.status.ClusterStatus.Snapshot;
 import quillstone.http.AnswerRoom;
 import quillstone.model.cluster.Member;
@@ -37,6 +38,13 @@ final class CatTables {
     return table;
   }
 
+  private static String stateOf(int shard, Node node) {
+    ReplicaState state = node.stateOf(shard);
+    return state == ReplicaState.STARTED && node.leaving().contains(shard)
+        ? "RELOCATING"
+        : state.name();
+  }
+
   static Table shards(Snapshot snapshot, List<CollectionEntry> collections, AnswerRoom.Part held) {
     var table = new Table("index", "shard", "state", "node", "rack", "number").hidingLast();
     for (CollectionEntry collection : collections) {
@@ -47,7 +55,7 @@ final class CatTables {
             table.add(
                 collection.name(),
                 Integer.toString(shard - collection.id()),
-                node.stateOf(shard).name(),
+                stateOf(shard, node),
                 node.id().name(),
                 node.member().rack(),
                 Integer.toString(shard));

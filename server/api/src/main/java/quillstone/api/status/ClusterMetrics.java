@@ -39,6 +39,7 @@ public final class ClusterMetrics {
     }
     gauge("nodes", Tags.of("state", "up"), ifKnown(Health::nodesUp));
     gauge("nodes", Tags.of("state", "down"), ifKnown(Health::nodesDown));
+    gauge("shards.relocating", Tags.empty(), ifKnown(Health::relocating));
     gauge("shards.without.majority", Tags.empty(), ifKnown(Health::shardsWithoutMajority));
   }
 
@@ -81,8 +82,7 @@ public final class ClusterMetrics {
   }
 
   private static ToDoubleFunction<Health> ifKnown(ToDoubleFunction<Health> figure) {
-    return health ->
-        health.nodesUp() + health.nodesDown() == 0 ? Double.NaN : figure.applyAsDouble(health);
+    return health -> health.isKnown() ? figure.applyAsDouble(health) : Double.NaN;
   }
 
   private static String label(Enum<?> constant) {

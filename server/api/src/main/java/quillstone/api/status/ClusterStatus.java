@@ -70,8 +70,15 @@ public interface ClusterStatus {
    * @param leader whether it leads the controllers
    * @param assigned the shards of which it should hold a replica
    * @param started those that have recovered, and so vote and answer if the node is up
+   * @param leaving the shards whose replicas are moving off it
    */
-  record Node(Member member, boolean up, boolean leader, ShardSet assigned, ShardSet started) {
+  record Node(
+      Member member,
+      boolean up,
+      boolean leader,
+      ShardSet assigned,
+      ShardSet started,
+      ShardSet leaving) {
     public NodeId id() {
       return member.id();
     }

@@ -94,6 +94,15 @@ final class Health {
         .count();
   }
 
+  /** Whether a controller has answered. */
+  boolean isKnown() {
+    return !snapshot.nodes().isEmpty();
+  }
+
+  int relocating() {
+    return ShardSet.unionOf(snapshot.nodes(), Node::leaving).intersect(shards).size();
+  }
+
   long nodesDown() {
     return snapshot.nodes().size() - nodesUp();
   }
@@ -124,8 +133,8 @@ final class Health {
         shards.isEmpty()
             ? 100.0
             : 100.0 * started / Math.max(1, Arrays.stream(assignedByShard).sum()));
-    // Stock clients require these. A moving replica counts as initializing, and no task queues.
-    json.writeNumberField("relocating_shards", 0);
+    json.writeNumberField("relocating_shards", relocating());
+    // Stock clients require these, though no task queues.
     json.writeNumberField("delayed_unassigned_shards", 0);
     json.writeNumberField("number_of_pending_tasks", 0);
     json.writeNumberField("number_of_in_flight_fetch", 0);

@@ -49,6 +49,7 @@ public final class StatusApi {
         root(self, () -> CompletableFuture.completedFuture(Optional.empty())),
         Route.of("GET", "/_cluster/health /_cluster/health/{index}", Access.READ, api::health)
             .taking("wait_for_status wait_for_nodes wait_for_active_shards timeout local")
+            .taking("wait_for_no_relocating_shards wait_for_no_initializing_shards")
             .taking("cluster_manager_timeout master_timeout")
             .evenBeforeReady(),
         Route.of("GET", "/_cat/nodes", Access.READ, api::nodes)
@@ -118,10 +119,16 @@ public final class StatusApi {
     }
     int count = Integer.parseInt(nodes.replace(">=", ""));
     boolean whole = url.choice("wait_for_active_shards", "0", "all").equals("all");
+    boolean settled = url.flag("wait_for_no_relocating_shards", false);
+    boolean caughtUp = url.flag("wait_for_no_initializing_shards", false);
     return await(
         request,
         health ->
             (!whole || health.isEveryReplicaStarted())
+                && (!settled || health.isKnown() && health.relocating() == 0)
+                && (!caughtUp
+                    || health.isKnown()
+                        && health.replicas(ClusterStatus.ReplicaState.INITIALIZING) == 0)
                 && health.colour().compareTo(worst) <= 0
                 && (nodes.startsWith(">=") ? health.nodesUp() >= count : health.nodesUp() == count),
         request.arrivalNanos() + url.timeout(DEFAULT_WAIT).toNanos());

@@ -37,7 +37,7 @@ class ClusterMetricsTest {
         .isOne();
 
     var member = new Member(new NodeId("n1"), "r1", List.of(Role.DATA), "h:1", "http://h:2");
-    var node = new Node(member, true, true, ShardSet.of(0), ShardSet.of(0));
+    var node = new Node(member, true, true, ShardSet.of(0), ShardSet.of(0), ShardSet.EMPTY);
     answer.get().complete(new Snapshot(ARCHIVE, List.of(node), List.of(), List.of()));
     metrics.refresh();
     assertThat(meters.get("quillstone.cluster.nodes").tag("state", "up").gauge().value()).isOne();

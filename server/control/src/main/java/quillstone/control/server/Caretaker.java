@@ -3,6 +3,7 @@ package quillstone.control.server;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -13,6 +14,7 @@ import quillstone.control.log.Memory;
 import quillstone.control.placement.Layout;
 import quillstone.control.placement.Planner;
 import quillstone.control.shards.Group;
+import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardLedger;
 import quillstone.control.state.Command;
@@ -20,6 +22,7 @@ import quillstone.control.state.Ledger;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
 
@@ -44,6 +47,7 @@ public final class Caretaker {
   private long ticksLed;
   private boolean busy;
   private List<NodeId> stranded = List.of();
+  private Map<NodeId, ShardSet> moves = Map.of();
 
   public Caretaker(
       Loop loop,
@@ -101,6 +105,7 @@ public final class Caretaker {
     boolean knowsWhoIsAlive = ticksLed * settings.heartbeatNanos() > settings.silenceNanos();
     if (ledger == null || !knowsWhoIsAlive) {
       stranded = List.of();
+      moves = Map.of();
     } else if (busy || ticksLed % IDLE_TICKS == 0) {
       Planner.Plan plan =
           Planner.plan(ledger, attendance::silentNanos, attendance::unansweredNanos, settings);
@@ -109,8 +114,35 @@ public final class Caretaker {
         propose.accept(command);
       }
       stranded = List.copyOf(plan.stranded());
-      busy = !plan.commands().isEmpty() || ledger.groups().list().stream().anyMatch(Group::moving);
+      moves = movesIn(ledger.groups());
+      for (Command command : plan.commands()) {
+        if (command instanceof Command.OnShards(ShardCommand.BeginMove move)) {
+          moves.merge(move.from(), move.shards(), ShardSet::union);
+        }
+      }
+      busy = !plan.commands().isEmpty() || !moves.isEmpty();
     }
+  }
+
+  /**
+   * The moves that the last plan began or found under way, by their sources. They count until the
+   * next plan, so that the gap between two moves does not pass for the end of them all.
+   */
+  public Map<NodeId, ShardSet> moves() {
+    return moves;
+  }
+
+  /** The moves that are under way, by their sources. */
+  static Map<NodeId, ShardSet> movesIn(Groups groups) {
+    var bySource = new TreeMap<NodeId, ShardSet>();
+    for (Group group : groups.list()) {
+      if (group.move() != null) {
+        bySource.merge(group.move().from(), group.shards(), ShardSet::union);
+      } else if (group.leaving() != null) {
+        bySource.merge(group.leaving().former(), group.shards(), ShardSet::union);
+      }
+    }
+    return bySource;
   }
 
   public List<String> waits(@Nullable Ledger ledger) {

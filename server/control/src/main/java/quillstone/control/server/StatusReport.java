@@ -37,7 +37,13 @@ public final class StatusReport {
   private final Attendance attendance;
   private final long era;
 
-  public StatusReport(Attendance attendance, long era) {
+  private final Map<NodeId, ShardSet> plannedMoves;
+
+  /**
+   * @param plannedMoves by their sources, those that the planner last knew of
+   */
+  public StatusReport(Attendance attendance, long era, Map<NodeId, ShardSet> plannedMoves) {
+    this.plannedMoves = plannedMoves;
     this.attendance = attendance;
     this.era = era;
   }
@@ -62,11 +68,13 @@ public final class StatusReport {
     if (ledger == null) {
       List<NodeStatus> heard =
           attendance.alive().stream()
-              .map(member -> describe(new Enrolment(member, false), ReplicaReport.NONE, null))
+              .map(member -> describe(new Enrolment(member, false), ReplicaReport.NONE, null, null))
               .toList();
       return PackedStatus.of(new ClusterStatus(leader, heard, waits, problems), List.of());
     }
     Map<NodeId, ReplicaReport> replicas = replicas(ledger);
+    Map<NodeId, ShardSet> moves = Caretaker.movesIn(ledger.groups());
+    plannedMoves.forEach((node, shards) -> moves.merge(node, shards, ShardSet::union));
     List<NodeStatus> nodes =
         ledger.roster().values().stream()
             .map(
@@ -74,7 +82,8 @@ public final class StatusReport {
                     describe(
                         e,
                         replicas.getOrDefault(e.member().id(), ReplicaReport.NONE),
-                        unexaminedAt(e.member().id(), ledger)))
+                        unexaminedAt(e.member().id(), ledger),
+                        moves.get(e.member().id())))
             .toList();
     var all = new ArrayList<>(waits);
     var advice = new ArrayList<Advice>();
@@ -88,7 +97,11 @@ public final class StatusReport {
           .flatMap(member -> waitsOf(member.id()))
           .limit(MAX_OF_A_KIND)
           .forEach(all::add);
-      all.addAll(describeMoves(ledger));
+      all.addAll(describeMoves(ledger, moves));
+      ledger.shards().formerHolders().replacedByNode().keySet().stream()
+          .limit(MAX_OF_A_KIND)
+          .map(StatusReport::describeReplacement)
+          .forEach(all::add);
       ledger.shards().formerHolders().byNode().keySet().stream()
           .filter(node -> !attendance.isAlive(node))
           .limit(MAX_OF_A_KIND)
@@ -260,20 +273,21 @@ public final class StatusReport {
         List.of(node));
   }
 
+  private static String describeReplacement(NodeId node) {
+    return "%1$s has a new data folder, and new receipts of shards that the old one held do not say erased while that may have the text: wipe or destroy it, and run `quillstone override wiped %1$s`"
+        .formatted(node);
+  }
+
   private Stream<String> waitsOf(NodeId node) {
     return requireNonNull(attendance.of(node)).waits.stream().map(wait -> node + ": " + wait);
   }
 
-  private static List<String> describeMoves(Ledger ledger) {
+  private static List<String> describeMoves(Ledger ledger, Map<NodeId, ShardSet> moves) {
     var sentences = new ArrayList<String>();
     ledger.roster().values().stream()
         .filter(Enrolment::draining)
         .forEach(node -> sentences.add(node.member().id() + " is marked for draining"));
-    int moving =
-        ledger.groups().list().stream()
-            .filter(Group::moving)
-            .mapToInt(g -> g.shards().size())
-            .sum();
+    int moving = moves.values().stream().mapToInt(ShardSet::size).sum();
     if (moving > 0) {
       sentences.add(moving + " replicas are moving");
     }
@@ -288,7 +302,10 @@ public final class StatusReport {
   }
 
   private NodeStatus describe(
-      Enrolment enrolment, ReplicaReport replicas, @Nullable ShardSet unexamined) {
+      Enrolment enrolment,
+      ReplicaReport replicas,
+      @Nullable ShardSet unexamined,
+      @Nullable ShardSet leaving) {
     NodeId node = enrolment.member().id();
     return new NodeStatus(
         enrolment.member(),
@@ -296,7 +313,8 @@ public final class StatusReport {
         NANOSECONDS.toMillis(attendance.silentNanos(node)),
         enrolment.draining(),
         replicas,
-        unexamined);
+        unexamined,
+        leaving);
   }
 
   private Map<NodeId, ReplicaReport> replicas(Ledger ledger) {

@@ -8,28 +8,38 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.wire.Added;
 
 /**
  * The nodes whose disks may still have text of shards that no longer concern them. A node stays
  * here until it reports that it has purged them, whatever its roles, and though it leaves the
- * roster.
+ * roster. A data folder that a node has replaced by another reports nothing, so it stays until the
+ * operator says that it is wiped.
  *
  * @param serial rises with each departure, so that a late report cannot clear a later one
+ * @param replaced what may be in the folders that nodes have replaced
  */
-public record FormerHolders(long serial, List<Departure> departures) {
+public record FormerHolders(
+    long serial, List<Departure> departures, @Added(1) List<Departure> replaced) {
   /** Before the record was begun, when any node may have held any shard. */
-  public static final FormerHolders UNKNOWN = new FormerHolders(0, List.of());
+  public static final FormerHolders UNKNOWN = new FormerHolders(0, List.of(), List.of());
 
   /** Shards that left a node together. */
   public record Departure(NodeId node, ShardSet shards, long serial) {}
 
   /** Begins the record: each node that has ever started as a data node may have had any shard. */
-  static FormerHolders assumingTheWorst(Collection<NodeId> everStarted, Groups groups) {
-    ShardSet all = ShardSet.unionOf(groups.list(), Group::shards);
+  FormerHolders assumingTheWorst(Collection<NodeId> everStarted, Groups groups) {
+    ShardSet all = shardsIn(groups);
     Map<NodeId, ShardSet> before = new TreeMap<>();
     everStarted.forEach(node -> before.put(node, all));
     // A revision is above every serial of an earlier era.
-    return new FormerHolders(groups.revision(), List.of()).after(before, groups.holders(all));
+    return new FormerHolders(groups.revision(), List.of(), replaced)
+        .after(before, groups.holders(all));
+  }
+
+  /** No node can declare what a replaced folder has, so that part is not begun anew. */
+  FormerHolders afterLostEntries() {
+    return new FormerHolders(0, List.of(), replaced);
   }
 
   public boolean isKnown() {
@@ -38,13 +48,25 @@ public record FormerHolders(long serial, List<Departure> departures) {
 
   /** The shards of which some former holder may still have text. */
   public ShardSet shards() {
-    return isKnown() ? ShardSet.unionOf(departures, Departure::shards) : ShardSet.ALL;
+    return isKnown()
+        ? ShardSet.unionOf(departures, Departure::shards)
+            .union(ShardSet.unionOf(replaced, Departure::shards))
+        : ShardSet.ALL;
   }
 
-  /** In order of name. */
+  /** What each node must clear from its present folder, in order of name. */
   public Map<NodeId, ShardSet> byNode() {
+    return byNode(departures);
+  }
+
+  /** What may be in the folders that each node has replaced, in order of name. */
+  public Map<NodeId, ShardSet> replacedByNode() {
+    return byNode(replaced);
+  }
+
+  private static Map<NodeId, ShardSet> byNode(List<Departure> some) {
     var left = new TreeMap<NodeId, ShardSet>();
-    departures.forEach(each -> left.merge(each.node, each.shards, ShardSet::union));
+    some.forEach(each -> left.merge(each.node, each.shards, ShardSet::union));
     return left;
   }
 
@@ -76,7 +98,43 @@ public record FormerHolders(long serial, List<Departure> departures) {
             all.add(new Departure(node, gone, serial + 1));
           }
         });
-    return all.equals(departures) ? this : new FormerHolders(serial + 1, List.copyOf(all));
+    return all.equals(departures)
+        ? this
+        : new FormerHolders(serial + 1, List.copyOf(all), replaced);
+  }
+
+  /** The record once the node runs in another folder. */
+  FormerHolders afterReplacing(NodeId node, Groups groups) {
+    ShardSet had =
+        isKnown()
+            ? groups
+                .holders(ShardSet.ALL)
+                .getOrDefault(node, ShardSet.EMPTY)
+                .union(shardsOf(node))
+                .union(groups.leftOutAt(node))
+            : shardsIn(groups);
+    if (had.isEmpty()) {
+      return this;
+    }
+    long next = isKnown() ? serial + 1 : 0;
+    var all = new ArrayList<>(replaced);
+    all.removeIf(each -> each.node.equals(node));
+    all.add(
+        new Departure(node, had.union(replacedByNode().getOrDefault(node, ShardSet.EMPTY)), next));
+    return new FormerHolders(next, departures, List.copyOf(all));
+  }
+
+  FormerHolders after(ShardCommand.Wiped wiped) {
+    return new FormerHolders(
+        serial,
+        departures,
+        replaced.stream()
+            .filter(each -> !each.node.equals(wiped.node()) || each.serial > wiped.serial())
+            .toList());
+  }
+
+  private static ShardSet shardsIn(Groups groups) {
+    return ShardSet.unionOf(groups.list(), Group::shards);
   }
 
   FormerHolders after(ShardCommand.Purged purged) {
@@ -93,6 +151,7 @@ public record FormerHolders(long serial, List<Departure> departures) {
         departures.stream()
             .map(d -> new Departure(d.node, d.shards.minus(cleared.apply(d)), d.serial))
             .filter(departure -> !departure.shards.isEmpty())
-            .toList());
+            .toList(),
+        replaced);
   }
 }

@@ -25,6 +25,7 @@ public sealed interface ShardCommand {
    * @param damaged the shards of which it found only a part, or null if there are none
    * @param leftOut the shards that, by its log, this disk has yet to hand over, or null if none
    * @param traces the shards of which this disk may have any text, or null if it cannot tell
+   * @param folder tells its data folder from others of its name, or is 0 if that is not recorded
    */
   @Tag(4238)
   record Boot(
@@ -35,7 +36,8 @@ public sealed interface ShardCommand {
       @Added(1) long clockMillis,
       @Added(2) @Nullable ShardSet damaged,
       @Added(3) @Nullable ShardSet leftOut,
-      @Added(4) @Nullable ShardSet traces)
+      @Added(4) @Nullable ShardSet traces,
+      @Added(5) long folder)
       implements ShardCommand {
     public Boot {
       damaged = damaged == null || damaged.isEmpty() ? null : damaged;
@@ -43,7 +45,7 @@ public sealed interface ShardCommand {
 
     /** As a release without epochs gave it. */
     public Boot(NodeId node, long after, LogPosition logEnd, ShardSet intact) {
-      this(node, after, logEnd, intact, 0, null, null, null);
+      this(node, after, logEnd, intact, 0, null, null, null, 0);
     }
   }
 
@@ -119,9 +121,24 @@ public sealed interface ShardCommand {
    * A node's disk has nothing left of shards that it once held.
    *
    * @param serial of the {@link FormerHolders} that were known before it was cleared
+   * @param folder as in {@link Boot}
    */
   @Tag(2)
-  record Purged(NodeId node, ShardSet shards, long serial) implements ShardCommand {}
+  record Purged(NodeId node, ShardSet shards, long serial, @Added(1) long folder)
+      implements ShardCommand {
+    /** Of the folder that the node last used. */
+    public Purged(NodeId node, ShardSet shards, long serial) {
+      this(node, shards, serial, 0);
+    }
+  }
+
+  /**
+   * The operator's word that no text is left in the folders that a node has replaced.
+   *
+   * @param serial of the {@link FormerHolders} that the operator was shown
+   */
+  @Tag(7)
+  record Wiped(NodeId node, long serial) implements ShardCommand {}
 
   /** A node without the data role has found files, so it may again have what it once purged. */
   @Tag(4)

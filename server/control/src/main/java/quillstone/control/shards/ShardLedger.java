@@ -32,13 +32,39 @@ public record ShardLedger(
    * @param purged the shards that it has ever cleared off its disk, or null for none
    * @param declared whether it has said which of its copies {@link ShardCommand.Predates predate}
    *     the record of overrides
+   * @param folder the data folder that it last used, or 0 if it has named none
    */
   public record NodeLog(
       long boot,
       LogPosition reported,
       @Added(1) @Nullable ShardSet purged,
-      @Added(2) boolean declared) {
-    static final NodeLog UNSEEN = new NodeLog(0, LogPosition.START, null, false);
+      @Added(2) boolean declared,
+      @Added(3) long folder) {
+    /** The number of each folder that was made before folders had numbers. */
+    public static final long UNNUMBERED_FOLDER = 1;
+
+    static final NodeLog UNSEEN = new NodeLog(0, LogPosition.START, null, false, 0);
+
+    NodeLog at(long newBoot, LogPosition newReport) {
+      return new NodeLog(newBoot, newReport, purged, declared, folder);
+    }
+
+    NodeLog withPurged(ShardSet more) {
+      return new NodeLog(boot, reported, purgedAnd(more), declared, folder);
+    }
+
+    NodeLog withDeclared(boolean hasDeclared) {
+      return new NodeLog(boot, reported, purged, hasDeclared, folder);
+    }
+
+    NodeLog in(long newFolder) {
+      return new NodeLog(boot, reported, purged, declared, newFolder);
+    }
+
+    /** Whether it has had the data role in another folder than this. */
+    boolean hasRunOutside(long other) {
+      return boot != 0 && other != (folder == 0 ? UNNUMBERED_FOLDER : folder);
+    }
 
     ShardSet purgedAnd(ShardSet more) {
       return purged == null ? more : purged.union(more);
@@ -77,10 +103,11 @@ public record ShardLedger(
    */
   public ShardLedger afterLostEntries(Groups renewed) {
     var undeclared = new TreeMap<>(logs);
-    undeclared.replaceAll((_, log) -> new NodeLog(log.boot(), log.reported(), log.purged(), false));
+    undeclared.replaceAll((_, log) -> log.withDeclared(false));
     long view = Math.max(renewed.revision(), ViewFloors.beyond(groups.revision()));
     var lifted = new Groups(view, renewed.list().stream().map(g -> g.inView(view)).toList());
-    return new ShardLedger(lifted, Collections.unmodifiableMap(undeclared), null, false);
+    return new ShardLedger(lifted, Collections.unmodifiableMap(undeclared), null, false)
+        .with(formerHolders().afterLostEntries());
   }
 
   /** Whether an override has left out the node's copies, or may have before any was recorded. */
@@ -108,8 +135,7 @@ public record ShardLedger(
     logEnds.forEach(
         (node, end) -> {
           if (isNews(node, end)) {
-            NodeLog log = logOf(node);
-            edited.put(node, new NodeLog(end.boot(), end, log.purged(), log.declared()));
+            edited.put(node, logOf(node).at(end.boot(), end));
           }
         });
     return new ShardLedger(groups, Collections.unmodifiableMap(edited), former, epochsAreCurrent);

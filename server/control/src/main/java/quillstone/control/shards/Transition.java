@@ -29,6 +29,7 @@ import quillstone.control.shards.ShardCommand.Suspect;
 import quillstone.control.shards.ShardCommand.TakeSeat;
 import quillstone.control.shards.ShardCommand.TrackHolders;
 import quillstone.control.shards.ShardCommand.Trust;
+import quillstone.control.shards.ShardCommand.Wiped;
 import quillstone.control.shards.ShardLedger.Applied;
 import quillstone.control.shards.ShardLedger.NodeLog;
 import quillstone.control.shards.ShardOutcome.Booted;
@@ -73,6 +74,7 @@ final class Transition {
               endLeavingOut(node, shards, group -> group.view() == view);
           case TrackHolders _ -> trackHolders();
           case Purged purged -> purged(purged);
+          case Wiped wiped -> note(ledger.formerHolders().after(wiped));
           case Suspect(NodeId node) -> suspect(node, ledger.logOf(node).purgedAnd(ShardSet.EMPTY));
         };
     return new Applied(ledger, outcome);
@@ -99,7 +101,8 @@ final class Transition {
         ShardSet.ALL.minus(intact),
         seated,
         g -> g.inView(nextView).withSeat(node, s -> s.booted(nextView, false)));
-    ledger = ledger.with(node, new NodeLog(nextView, log.reported(), log.purged(), log.declared()));
+    noteFolder(node, boot.folder());
+    ledger = ledger.with(node, ledger.logOf(node).at(nextView, log.reported()));
     if (diskIsOld) {
       leaveOutAgain(boot);
     }
@@ -168,6 +171,18 @@ final class Transition {
     }
     ShardSet departed = log.purgedAnd(ledger.formerHolders().shardsOf(boot.node()));
     return departed.intersect(boot.traces()).union(boot.intact());
+  }
+
+  /** The folder that a node has left may be intact, on a machine that is only switched off. */
+  private void noteFolder(NodeId node, long folder) {
+    NodeLog log = ledger.logOf(node);
+    if (folder == 0 || folder == log.folder()) {
+      return;
+    }
+    if (log.hasRunOutside(folder)) {
+      note(ledger.formerHolders().afterReplacing(node, ledger.groups()));
+    }
+    ledger = ledger.with(node, log.in(folder));
   }
 
   /** Makes the node a former holder of those of the shards that it does not hold now. */
@@ -324,7 +339,7 @@ final class Transition {
     if (log.declared()) {
       return new Changed(ShardSet.EMPTY);
     }
-    ledger = ledger.with(node, new NodeLog(log.boot(), log.reported(), log.purged(), true));
+    ledger = ledger.with(node, log.withDeclared(true));
     ledger = ledger.with(ledger.groups().leavingOut(node, shards));
     return new Changed(shards);
   }
@@ -349,19 +364,13 @@ final class Transition {
   private ShardOutcome trackHolders() {
     FormerHolders known = ledger.formerHolders();
     return note(
-        known.isKnown()
-            ? known
-            : FormerHolders.assumingTheWorst(ledger.logs().keySet(), ledger.groups()));
+        known.isKnown() ? known : known.assumingTheWorst(ledger.logs().keySet(), ledger.groups()));
   }
 
   private ShardOutcome purged(Purged purged) {
-    NodeLog log = ledger.logOf(purged.node());
+    noteFolder(purged.node(), purged.folder());
     if (!purged.shards().isEmpty()) {
-      ledger =
-          ledger.with(
-              purged.node(),
-              new NodeLog(
-                  log.boot(), log.reported(), log.purgedAnd(purged.shards()), log.declared()));
+      ledger = ledger.with(purged.node(), ledger.logOf(purged.node()).withPurged(purged.shards()));
     }
     ShardSet awaited = ledger.formerHolders().shardsOf(purged.node());
     ShardOutcome outcome = note(ledger.formerHolders().after(purged));

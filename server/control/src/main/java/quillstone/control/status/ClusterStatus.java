@@ -34,6 +34,7 @@ public record ClusterStatus(
    * @param replicas say nothing of the present unless it is alive
    * @param unexamined null unless it is a data node that is up and has yet to say what its disk
    *     has. Then the shards that it once purged, since that disk may be an old one
+   * @param leaving the shards whose replicas are moving off it, or null if there are none
    */
   public record NodeStatus(
       Member member,
@@ -41,7 +42,8 @@ public record ClusterStatus(
       long silentMillis,
       boolean draining,
       ReplicaReport replicas,
-      @Added(1) @Nullable ShardSet unexamined) {}
+      @Added(1) @Nullable ShardSet unexamined,
+      @Added(2) @Nullable ShardSet leaving) {}
 
   /** The shards whose text a starting node may have, though it is no former holder of them yet. */
   public ShardSet unexamined() {

@@ -119,7 +119,7 @@ class InspectionsTest {
     boolean alive = silentMillis < 2_000;
     var seen =
         new NodeStatus(
-            member(7, 1, Role.DATA), alive, silentMillis, false, ReplicaReport.NONE, null);
+            member(7, 1, Role.DATA), alive, silentMillis, false, ReplicaReport.NONE, null, null);
     var advice = new Advice("n7 is away", ": override", List.of(node(7)));
     answer(
         controller,

@@ -239,7 +239,7 @@ class ShardLedgerTest {
     apply(new Report(C, at(C, 1)));
     apply(new ShardCommand.Pooled(C, view(0), ALL));
 
-    apply(new Boot(C, Long.MAX_VALUE, takenOut, ShardSet.of(0), 1, ShardSet.of(1), null, null));
+    apply(new Boot(C, Long.MAX_VALUE, takenOut, ShardSet.of(0), 1, ShardSet.of(1), null, null, 0));
 
     assertThat(ledger.groups().leftOutAt(C)).isEqualTo(ShardSet.range(0, 2));
   }
@@ -304,7 +304,7 @@ class ShardLedgerTest {
 
   private ShardOutcome bootAt(long clockMillis, NodeId node, LogPosition logEnd) {
     return apply(
-        new Boot(node, ledger.groups().revision(), logEnd, ALL, clockMillis, null, null, null));
+        new Boot(node, ledger.groups().revision(), logEnd, ALL, clockMillis, null, null, null, 0));
   }
 
   private ShardOutcome apply(ShardCommand command) {

@@ -46,6 +46,11 @@ public final class FeatureVersion {
   /** From here on new collections get the third revision of the analyzers. */
   public static final int THIRD_READING = 8;
 
+  /**
+   * From here on the controllers know each node's data folder, and wait for one that it has left.
+   */
+  public static final int FOLDERS = 8;
+
   private FeatureVersion() {}
 
   /**

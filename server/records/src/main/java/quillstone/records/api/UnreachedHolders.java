@@ -58,7 +58,16 @@ final class UnreachedHolders {
 
   private static Found among(ClusterState state, ClusterStatus status) {
     Map<NodeId, ShardSet> holders = state.groups().holders(state.shardMap().allShards());
-    Map<NodeId, ShardSet> former = state.formerHolders().byNode();
+    addFormer(state.formerHolders().byNode(), state, holders);
+    status.nodes().stream()
+        .filter(node -> node.alive() && node.member().has(Role.DATA))
+        .forEach(node -> holders.remove(node.member().id()));
+    addFormer(state.formerHolders().replacedByNode(), state, holders);
+    return new Found(holders);
+  }
+
+  private static void addFormer(
+      Map<NodeId, ShardSet> former, ClusterState state, Map<NodeId, ShardSet> holders) {
     former.forEach((node, shards) -> holders.merge(node, shards, ShardSet::union));
     for (CollectionEntry collection : state.catalog().entries()) {
       ShardSet unpurged = UnpurgedShards.of(collection.lineage(), state);
@@ -69,9 +78,5 @@ final class UnreachedHolders {
             }
           });
     }
-    status.nodes().stream()
-        .filter(node -> node.alive() && node.member().has(Role.DATA))
-        .forEach(node -> holders.remove(node.member().id()));
-    return new Found(holders);
   }
 }

@@ -71,6 +71,7 @@ public final class Purger {
   private CompletableFuture<?> report(ShardSet purged, long serial) {
     return purged.isEmpty()
         ? completedFuture(purged)
-        : controllers.submit(new ShardCommand.Purged(self, purged, serial), SUBMIT_NANOS);
+        : controllers.submit(
+            new ShardCommand.Purged(self, purged, serial, controllers.folder()), SUBMIT_NANOS);
   }
 }

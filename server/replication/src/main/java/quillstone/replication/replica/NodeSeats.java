@@ -7,6 +7,8 @@ import quillstone.control.shards.Groups;
 import quillstone.control.shards.Seat;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
+import quillstone.replication.log.CopyClaims;
 
 /**
  * This node's part in the groups.
@@ -45,6 +47,22 @@ record NodeSeats(
         seated(groups, self, Seat::serving),
         seated(groups, self, Seat::blank),
         false);
+  }
+
+  /**
+   * Where an accepted loss may have dropped the entry that made its seat blank. The log shows that:
+   * it is of a later boot than the seat's, or of the boot that is said to serve, and yet has no
+   * record of a recovery.
+   */
+  static ShardSet perhapsBlank(Groups all, NodeId self, LogPosition logEnd, CopyClaims claims) {
+    return all.followAcceptedLoss()
+        ? seated(
+                all.list(),
+                self,
+                seat ->
+                    seat.boot() < logEnd.boot() || (seat.boot() == logEnd.boot() && seat.serving()))
+            .minus(claims.recovered())
+        : ShardSet.EMPTY;
   }
 
   /** Where it has a seat that is not blank, or is the former member, whom marks may still name. */

@@ -230,16 +230,20 @@ public final class Replica implements Prover {
             .thenCompose(
                 state -> {
                   NodeId self = outside.network().self();
+                  ShardSet unproven =
+                      intact.intersect(
+                          NodeSeats.perhapsBlank(state.groups(), self, end, log.knowledge()));
                   return controllers.submit(
                       new ShardCommand.Boot(
                           self,
                           state.groups().revision(),
                           end,
-                          intact,
+                          intact.minus(unproven),
                           Math.max(1, outside.clock().millis()),
-                          outside.store().incomplete(),
+                          outside.store().incomplete().union(unproven),
                           log.knowledge().leftOut(),
-                          state.featureVersion() < FeatureVersion.SUCCESSION ? null : traces(log)),
+                          state.featureVersion() < FeatureVersion.SUCCESSION ? null : traces(log),
+                          controllers.folder()),
                       ATTEMPT_NANOS);
                 }),
         receipt -> {

@@ -17,10 +17,10 @@ public final class Filing {
 
   private Filing() {}
 
-  /** A source that no other serial number gives. */
+  /** A source that no other serial number gives, even once a disk has flipped a bit of it. */
   public static byte[] source(int serial, int occurrences) {
     String body = "x ".repeat(occurrences) + "z ".repeat(WORDS - occurrences);
-    return ("{\"n\":" + serial + ",\"body\":\"" + body + "\"}").getBytes(UTF_8);
+    return ("{\"n\":" + serial + serial % 9 + ",\"body\":\"" + body + "\"}").getBytes(UTF_8);
   }
 
   /** A takedown whose receipt no other serial number gives. */
