@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.system.harness.JsonCalls;
@@ -15,18 +17,22 @@ import quillstone.system.harness.RunningCluster;
 
 /**
  * The copies and lineages that a release stored go on in this build. {@code
- * released/make-indices-sample.sh} made the sample, which is never made again.
+ * released/make-indices-sample.sh} made each sample, which is never made again.
  */
+@ParameterizedClass
+@ValueSource(strings = {"5c2822c0", "622e13dd"})
 class ReleasedIndicesTest {
-  private static final Path SAMPLE = Path.of("src/test/resources/released/5c2822c0-indices.tar.xz");
+  private static final Path SAMPLES = Path.of("src/test/resources/released");
 
+  @Parameter String release;
   @TempDir Path sample;
   private JsonCalls calls;
 
   @ParameterizedTest
   @ValueSource(strings = {"cluster", "cluster-with-snapshot"})
   void aCatalogOpensWhole(String image) throws IOException {
-    Program.run("tar", "-xf", SAMPLE, "-C", sample).expectSuccess();
+    Program.run("tar", "-xf", SAMPLES.resolve(release + "-indices.tar.xz"), "-C", sample)
+        .expectSuccess();
     try (var cluster = RunningCluster.reopen(ReleasedDataTest.relocate(sample.resolve(image)))) {
       cluster.awaitGreen("n1");
       calls = new JsonCalls(cluster.http("n1"));
