@@ -99,6 +99,14 @@ final class Health {
     return !snapshot.nodes().isEmpty();
   }
 
+  boolean hasNoMoves() {
+    return isKnown() && relocating() == 0;
+  }
+
+  boolean hasNoRecoveries() {
+    return isKnown() && replicas(ReplicaState.INITIALIZING) == 0;
+  }
+
   int relocating() {
     return ShardSet.unionOf(snapshot.nodes(), Node::leaving).intersect(shards).size();
   }

@@ -125,10 +125,8 @@ public final class StatusApi {
         request,
         health ->
             (!whole || health.isEveryReplicaStarted())
-                && (!settled || health.isKnown() && health.relocating() == 0)
-                && (!caughtUp
-                    || health.isKnown()
-                        && health.replicas(ClusterStatus.ReplicaState.INITIALIZING) == 0)
+                && (!settled || health.hasNoMoves())
+                && (!caughtUp || health.hasNoRecoveries())
                 && health.colour().compareTo(worst) <= 0
                 && (nodes.startsWith(">=") ? health.nodesUp() >= count : health.nodesUp() == count),
         request.arrivalNanos() + url.timeout(DEFAULT_WAIT).toNanos());
