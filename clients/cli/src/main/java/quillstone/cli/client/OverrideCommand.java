@@ -51,8 +51,8 @@ public final class OverrideCommand {
   @Command(
       name = "wiped",
       description =
-          "Your word that a node's former data folder, or the disk of one that is away, has been"
-              + " wiped or destroyed. Receipts then say erased without waiting for it.")
+          "Your word that the disk of a node that is away has been wiped or destroyed. Receipts then"
+              + " say erased without waiting for it.")
   void wiped(@Mixin Connection connection, @Parameters(paramLabel = "NODE") String node)
       throws IOException {
     String shards = post(connection, "wiped/" + Request.escape(node)).path("shards").asText();
