@@ -159,7 +159,11 @@ public final class BulkApi {
       rows.add(
           switch (item) {
             case Sendable sent ->
-                new Row(sent.action(), sent.index().name(), sent.id(), results.next());
+                new Row(
+                    sent.action(),
+                    sent.index().name(),
+                    sent.id(),
+                    results.next().toldThrough(sent.index(), sent.id()));
             case Invalid bad ->
                 new Row(bad.action(), bad.index(), bad.id(), new WriteResult.Failed(bad.error()));
           });

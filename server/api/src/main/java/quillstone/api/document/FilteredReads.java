@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -39,17 +40,50 @@ final class FilteredReads {
   /** Of a document that is written between the read and the search. */
   private static final int MAX_TRIES = 8;
 
-  private FilteredReads() {}
+  private final Index index;
+  private final LongSupplier clock;
+  private final long deadlineNanos;
+  private final BiFunction<Change, Answer, Outcome> ifHidden;
+
+  private FilteredReads(
+      Index index,
+      LongSupplier clock,
+      long timeoutNanos,
+      BiFunction<Change, Answer, Outcome> ifHidden) {
+    this.index = index;
+    this.clock = clock;
+    this.deadlineNanos = clock.getAsLong() + timeoutNanos;
+    this.ifHidden = ifHidden;
+  }
 
   /** A document that the filter hides is absent. */
   static CompletableFuture<List<Outcome>> get(
       Index index, List<String> ids, LongSupplier clock, long timeoutNanos) {
-    return get(index, ids, clock, clock.getAsLong() + timeoutNanos, 1);
+    return new FilteredReads(index, clock, timeoutNanos, FilteredReads::asAbsent).get(ids, 1);
   }
 
-  private static CompletableFuture<List<Outcome>> get(
-      Index index, List<String> ids, LongSupplier clock, long deadlineNanos, int tries) {
-    return readAndScreen(index, ids, deadlineNanos - clock.getAsLong(), deadlineNanos)
+  /**
+   * For an update, whose answer rests on the version of a hidden document too. It is told of those.
+   */
+  static CompletableFuture<List<Outcome>> get(
+      Index index,
+      List<String> ids,
+      LongSupplier clock,
+      long timeoutNanos,
+      Consumer<String> hidden) {
+    return new FilteredReads(
+            index,
+            clock,
+            timeoutNanos,
+            (read, _) -> {
+              hidden.accept(read.key().id());
+              return new Outcome.Found(read);
+            })
+        .get(ids, 1);
+  }
+
+  private CompletableFuture<List<Outcome>> get(List<String> ids, int tries) {
+    return readAndScreen(ids, deadlineNanos - clock.getAsLong())
         .thenComposeAsync(
             outcomes -> {
               List<String> changed =
@@ -62,7 +96,7 @@ final class FilteredReads {
                   || clock.getAsLong() - deadlineNanos >= 0) {
                 return completedFuture(outcomes);
               }
-              return get(index, changed, clock, deadlineNanos, tries + 1)
+              return get(changed, tries + 1)
                   .thenApply(List::iterator)
                   .thenApply(
                       again ->
@@ -73,8 +107,7 @@ final class FilteredReads {
             Indices.OFF_LOOP);
   }
 
-  private static CompletableFuture<List<Outcome>> readAndScreen(
-      Index index, List<String> ids, long leftNanos, long deadlineNanos) {
+  private CompletableFuture<List<Outcome>> readAndScreen(List<String> ids, long leftNanos) {
     Query all = new Query.Ids(ids.stream().distinct().toList());
     Query shown =
         new QueryParser(index.spec().mapping(), System.currentTimeMillis())
@@ -99,7 +132,8 @@ final class FilteredReads {
                 screen.outcomes.contains(CHANGED)
                     ? search
                         .apply(hidden, deadlineNanos)
-                        .thenApply(answer -> screen.by(answer, read -> asAbsent(read, answer)))
+                        .thenApply(
+                            answer -> screen.by(answer, read -> ifHidden.apply(read, answer)))
                     : completedFuture(screen))
         .thenApply(screen -> screen.outcomes);
   }

@@ -96,7 +96,7 @@ record Update(
     }
     if (read.action() == Action.DELETE) {
       if (upsert == null) {
-        throw new ApiException(404, "document_missing_exception", "[" + id + "]: document missing");
+        throw missing();
       }
       return put(upsert.toBytes(), new Condition.Absent());
     }
@@ -108,6 +108,15 @@ record Update(
     return merged == null && detectNoop
         ? Write.keeping(read)
         : put(merged == null ? read.body() : merged, Condition.Unchanged.since(read.version()));
+  }
+
+  /** Its answer if an alias's filter hides the document, which an upsert must not replace. */
+  ApiException refusalIfHidden() {
+    return upsert == null ? missing() : WriteResult.conflictBehindFilter(id);
+  }
+
+  private ApiException missing() {
+    return new ApiException(404, "document_missing_exception", "[" + id + "]: document missing");
   }
 
   /** About the most heap that merging it into so long a source, and checking the result, take. */

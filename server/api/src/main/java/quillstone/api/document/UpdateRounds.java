@@ -1,6 +1,7 @@
 package quillstone.api.document;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,7 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.BulkParser.Sendable;
@@ -28,7 +31,7 @@ import quillstone.model.document.WriteTerms;
  * Runs actions on one index among which are updates. An update is a read, and then a put on the
  * condition that nothing has changed. One that loses a race starts again, for as long as there is
  * time. One that changes nothing, or cannot follow what it read, goes the way of a write too, so no
- * answer rests on the read alone.
+ * answer rests on the read alone. One that names a filtered alias reads through that filter.
  *
  * <p>Each round takes the next update of an id, or all its other actions up to one, so the actions
  * of an id keep their order. One step runs at a time, on any thread but a core's loop.
@@ -53,6 +56,9 @@ final class UpdateRounds {
 
   /** For each id, the places of its actions that have no final result yet. */
   private final Map<String, Queue<Integer>> waiting = new LinkedHashMap<>();
+
+  /** The ids that this round has found outside the filters of their updates' aliases. */
+  private final Set<String> hidden = ConcurrentHashMap.newKeySet();
 
   private int mostReads = MOST_READS;
   private long startNanos;
@@ -123,10 +129,7 @@ final class UpdateRounds {
         steps.add(new Step(place, valid.write(), NOTHING, null));
       }
     }
-    // A shard that does not answer must leave the others time for their puts.
-    return index
-        .documents()
-        .get(updates.stream().map(place -> items.get(place).id()).toList(), leftNanos() / 2)
+    return read(updates)
         .thenCompose(
             read -> {
               long bytes = bytesToMerge(updates, read);
@@ -138,6 +141,36 @@ final class UpdateRounds {
                   : CompletableFuture.runAsync(
                       () -> room.await(bytes, leftNanos() - lastStartNanos()), Indices.OFF_LOOP);
             });
+  }
+
+  private CompletableFuture<List<Outcome>> read(List<Integer> updates) {
+    hidden.clear();
+    // A shard that does not answer must leave the others time for their puts.
+    long nanos = leftNanos() / 2;
+    var outcomes = new ConcurrentHashMap<Integer, Outcome>();
+    var reads = new ArrayList<CompletableFuture<Void>>();
+    for (List<Integer> places :
+        updates.stream().collect(groupingBy(place -> items.get(place).index().filter())).values()) {
+      Index named = items.get(places.getFirst()).index();
+      List<String> ids = places.stream().map(place -> items.get(place).id()).toList();
+      try {
+        reads.add(
+            (named.filter().isEmpty()
+                    ? named.documents().get(ids, nanos)
+                    : FilteredReads.get(named, ids, clock, nanos, hidden::add))
+                .thenAccept(
+                    read -> {
+                      for (int i = 0; i < places.size(); i++) {
+                        outcomes.put(places.get(i), read.get(i));
+                      }
+                    }));
+      } catch (ApiException unusableFilter) {
+        places.forEach(place -> end(place, new WriteResult.Failed(unusableFilter)));
+        updates.removeAll(Set.copyOf(places));
+      }
+    }
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> updates.stream().map(outcomes::get).toList());
   }
 
   /** Each source and its successor, and the work on one at a time. */
@@ -179,6 +212,10 @@ final class UpdateRounds {
 
   private void merge(int place, Change read, List<Step> steps) {
     Update update = updateAt(place);
+    if (hidden.contains(update.id())) {
+      steps.add(new Step(place, Write.checking(read.head()), NOTHING, update.refusalIfHidden()));
+      return;
+    }
     try {
       Write merged = update.putAfter(read);
       Write put =

@@ -153,7 +153,7 @@ public final class WriteApi {
     if (result.indexChanged()) {
       throw Indices.changed();
     }
-    return switch (result) {
+    return switch (result.toldThrough(index, id)) {
       case WriteResult.Failed failed -> failed.error().toResponse();
       case WriteResult.Acknowledged done ->
           Response.json(

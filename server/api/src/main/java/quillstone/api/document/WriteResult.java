@@ -3,6 +3,7 @@ package quillstone.api.document;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.function.BiFunction;
+import quillstone.api.index.Index;
 import quillstone.http.ApiException;
 import quillstone.http.Response;
 import quillstone.model.document.Outcome;
@@ -18,6 +19,20 @@ public sealed interface WriteResult {
     return this instanceof Acknowledged done
         ? new Acknowledged(done.status, done.result, done.written, source, done.repeated)
         : this;
+  }
+
+  /** As it is told through this name. A conflict may be with a version that its filter hides. */
+  default WriteResult toldThrough(Index index, String id) {
+    return status() == 409 && !index.filter().isEmpty()
+        ? new Failed(conflictBehindFilter(id))
+        : this;
+  }
+
+  static ApiException conflictBehindFilter(String id) {
+    return errorOf(
+        new Outcome.Refused(
+            Outcome.Reason.VERSION_CONFLICT,
+            "[" + id + "]: version conflict, of which a filtered alias gives no details"));
   }
 
   /** Whether it is to be tried again, once its name has been looked up again. */

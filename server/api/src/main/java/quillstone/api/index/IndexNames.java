@@ -173,7 +173,13 @@ public final class IndexNames {
 
   /** For a call that no filter can limit, such as a backup. */
   public Index toExport(@Nullable String name, Caller caller) {
-    return whole(single(name, caller), caller);
+    Index index = whole(single(name, caller), caller);
+    if (!index.filter().isEmpty()) {
+      throw ApiException.badRequest(
+          "alias [%s] has a filter, which cannot limit a backup or a restore: name the index"
+              .formatted(name));
+    }
+    return index;
   }
 
   /**
