@@ -6,12 +6,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.wire.WireReader;
 import quillstone.system.harness.JsonCalls;
@@ -72,6 +75,120 @@ class AliasFiltersTest {
     assertThat(refusal.status()).isEqualTo(400);
     assertThat(refusal.text()).contains("alias [" + index + "-open]");
     assertThat(calls.ids(index + "-open", "{}")).isEmpty();
+  }
+
+  private static Stream<String> widenedBySlips() {
+    return Stream.of(
+        "{'bool': {'must_not': {'term': {'hled': true}}}}",
+        "{'bool': {'must_not': {'exists': {'field': 'hled'}}}}",
+        "{'bool': {'must_not': {'term': {'notes.held': true}}}}",
+        "{'query_string': {'query': 'motion -hled:true', 'lenient': true}}",
+        "{'search_box': {'query': 'motion -hled:true'}}");
+  }
+
+  @ParameterizedTest
+  @MethodSource("widenedBySlips")
+  void aMisspelledFieldWidensNoJobAndNoAlias(String query) {
+    String name = "slip-" + Integer.toHexString(query.hashCode());
+    String definition =
+        "{'mappings': {'properties': {'notes': {'enabled': false}}}, 'aliases': {'%s': {'filter': %s}}}";
+    calls.ok("PUT /" + name, definition.formatted(name + "-early", query));
+    calls.ok(
+        "PUT /_index_template/" + name,
+        "{'index_patterns': ['%s-t'], 'template': %s}"
+            .formatted(name, definition.formatted(name + "-templated", query)));
+    calls.ok("PUT /" + name + "-t", "");
+    String held = "{'title': 'motion', 'held': true, 'notes': {'held': true}}";
+    calls.ok("PUT /" + name + "/_doc/1", held);
+    calls.ok("PUT /" + name + "-t/_doc/1", held);
+    String body = "{'query': " + query + "}";
+
+    assertThat(
+            List.of(
+                calls.send("POST /" + name + "/_takedown_by_query", body),
+                calls.send("POST /" + name + "/_takedown_by_query?dry_run=true", body),
+                calls.send("POST /" + name + "*/_delete_by_query", body),
+                calls.send("POST /" + name + "/_update_by_query", body),
+                calls.send("POST /" + name + "/_delete_by_query?q=-hled:true", ""),
+                calls.send("POST /" + name + "-early/_delete_by_query?q=motion", ""),
+                calls.send(
+                    "POST /_reindex",
+                    "{'source': {'index': '%s', 'query': %s}, 'dest': {'index': '%1$s-t'}}"
+                        .formatted(name, query)),
+                calls.send("PUT /" + name + "/_alias/late", "{'filter': " + query + "}"),
+                calls.send("GET /" + name + "-early/_search", ""),
+                calls.send("GET /" + name + "-early/_doc/1", ""),
+                calls.send("GET /" + name + "-templated,news/_count?ignore_unmapped=true", "")))
+        .allSatisfy(
+            reply -> {
+              assertThat(reply.status()).as(reply.text()).isEqualTo(400);
+              assertThat(reply.text()).containsAnyOf("[hled]", "[notes.held]");
+            });
+    assertThat(calls.ids(name + "," + name + "-t", "{}")).hasSize(2);
+  }
+
+  @Test
+  void aJobTakesAFieldThatOnlySomeOfItsIndicesHaveUnlessThatWidensIt() {
+    calls.ok("PUT /part-1", "{}");
+    calls.ok("PUT /part-2", "{}");
+    calls.ok("POST /part-1/_delete_by_query?q=held:false", "");
+    calls.ok("PUT /part-1/_doc/free", "{'held': false}");
+    calls.ok("PUT /part-2/_doc/other", "{'hold': true}");
+
+    assertThat(calls.send("POST /part-*/_takedown_by_query?q=hled:false", "").status())
+        .isEqualTo(400);
+    assertThat(calls.send("POST /part-*/_delete_by_query?q=-held:true", "").status())
+        .isEqualTo(400);
+    calls.ok("POST /part-*/_delete_by_query?q=held:false", "");
+    assertThat(calls.ids("part-*", "{}")).containsExactly("other");
+    calls.ok("POST /part-*/_delete_by_query?q=-held:true&ignore_unmapped=true", "");
+    assertThat(calls.ids("part-*", "{}")).isEmpty();
+  }
+
+  @Test
+  void noUpdateOrConflictTellsOfAHiddenDocument() {
+    String version = calls.ok("GET /news/_doc/hidden", "").path("_version").asText();
+    for (String update :
+        List.of(
+            "/_update/%s?_source=true {'doc': {}}",
+            "/_update/%s {'doc': {'body': 'seals buys zorba'}}",
+            "/_update/%s {'doc': {'at': '2020-01-01'}}",
+            "/_update/%s?if_seq_no=1&if_primary_term=1 {'doc': {}}",
+            "/_bulk {'update': {'_id': '%s', '_source': true}}\n{'doc': {}}\n")) {
+      assertThat(answerOf(update.formatted("hidden")))
+          .isEqualTo(answerOf(update.formatted("absent")).replace("absent", "hidden"))
+          .contains("document_missing_exception");
+    }
+    for (String write :
+        List.of(
+            "/_update/hidden {'doc': {}, 'doc_as_upsert': true, '_source': true}",
+            "/_create/hidden {}",
+            "/_doc/hidden?if_seq_no=1&if_primary_term=1 {}",
+            "/_bulk {'create': {'_id': 'hidden'}}\n{}\n")) {
+      assertThat(answerOf(write))
+          .contains("version_conflict_engine_exception")
+          .doesNotContain(version, "zorba", "current document");
+    }
+    assertThat(calls.send("GET /public/_backup", "").status()).isEqualTo(400);
+    assertThat(calls.ok("GET /news/_doc/hidden", "").path("_version").asText()).isEqualTo(version);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"news, public, 200 404 200", "public, news, 404 200 200"})
+  void eachUpdateOfABulkGoesByItsOwnName(String first, String second, String statuses) {
+    String update = "{'update': {'_index': '%s', '_id': '%s'}}\n{'doc': {}}\n";
+    String bulk =
+        update.formatted(first, "hidden")
+            + update.formatted(second, "hidden")
+            + update.formatted("public", "open");
+
+    assertThat(calls.ok("POST /_bulk", bulk).findValuesAsText("status"))
+        .containsExactly(statuses.split(" "));
+  }
+
+  private static String answerOf(String pathAndBody) {
+    String[] parts = pathAndBody.split(" ", 2);
+    return calls.send("POST /public" + parts[0], parts[1]).text().replaceAll("\"took\":\\d+", "");
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import quillstone.api.input.Options;
+import quillstone.api.query.AliasFilters;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
@@ -219,10 +220,11 @@ public record AliasApi(Indices indices, Switch aliases) {
           "a cluster may have at most %d aliases".formatted(Alias.MAX_ALIASES));
     }
     List<CollectionSpec> specs = chosen.stream().map(CollectionEntry::spec).toList();
-    return aliases.stream()
-        .map(name -> AliasJson.parse(name, options, specs))
-        .flatMap(alias -> chosen.stream().map(alias::addTo))
-        .toList();
+    List<AliasJson> added =
+        aliases.stream().map(name -> AliasJson.parse(name, options, specs)).toList();
+    // Only those that come with their index may wait for a field.
+    specs.forEach(spec -> AliasFilters.requireUsable(spec.mapping(), added.getFirst().filter()));
+    return added.stream().flatMap(alias -> chosen.stream().map(alias::addTo)).toList();
   }
 
   private static List<Alias.Action> removals(

@@ -21,7 +21,8 @@ import quillstone.model.search.QueryDraft;
 
 /**
  * Reads the filters of aliases. One may be older than the fields that it names, and it guards
- * documents, so it is refused where a field's type would change its meaning.
+ * documents, so it is refused where a field's type would change its meaning, and shows nothing
+ * while {@linkplain MissingFields a field's absence} might widen it.
  */
 public final class AliasFilters {
   private static final Pattern DATE_MATH = Pattern.compile("(?i)now([-+/].*)?|\\d.*\\|\\|.*");
@@ -29,7 +30,14 @@ public final class AliasFilters {
 
   private AliasFilters() {}
 
-  /** Throws unless the mapping can run the filter. */
+  /** Throws unless the mapping can run the filter as it is now. */
+  public static void requireUsable(Mapping mapping, String filter) {
+    var _ = new QueryParser(mapping, System.currentTimeMillis()).limited(Queries.ALL, filter);
+  }
+
+  /**
+   * Throws unless the mapping can run the filter, now or once it has the fields that this names.
+   */
   public static void requireReadable(Mapping mapping, String filter) {
     var _ = read(mapping, filter, System.currentTimeMillis());
   }
@@ -45,7 +53,10 @@ public final class AliasFilters {
   }
 
   private static Query read(Mapping mapping, String filter, long nowMillis) {
-    return new QueryParser(mapping, nowMillis).limited(Queries.ALL, filter);
+    return filter.isEmpty()
+        ? Queries.ALL
+        : new QueryParser(mapping, nowMillis)
+            .limitedUnchecked(Queries.ALL, filter, /* secret= */ false);
   }
 
   /** Gives the later mapping, unless it would spoil a filter that the earlier one can run. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import quillstone.api.input.Options;
+import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.Values;
 import quillstone.model.schema.DateFormat;
 import quillstone.model.schema.Mapping;
@@ -58,6 +59,12 @@ record Context(
   /** The same, where a name that the mapping lacks is a field that no document has. */
   Context allowingUnmapped() {
     return new Context(mapping.allowingUnmapped(), expansion, text, dates, regexps);
+  }
+
+  /** For a name or pattern that fits no field. Throws unless it is to be ignored. */
+  void takeAsEmpty(String name) {
+    UnmappedFields.requireIgnored(mapping, name);
+    expansion.missing().note(name);
   }
 
   static String quoteSuffix(Values options) {

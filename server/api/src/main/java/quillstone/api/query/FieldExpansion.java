@@ -29,6 +29,7 @@ public final class FieldExpansion {
 
   private final Mapping mapping;
   private final Set<String> regexps = new HashSet<>();
+  private final MissingFields missing = new MissingFields();
   private int rules;
   private int clauses;
   private long chars;
@@ -54,6 +55,10 @@ public final class FieldExpansion {
     }
     var glob = new Glob(pattern);
     return mapping.fields().stream().filter(field -> glob.matches(field.name())).toList();
+  }
+
+  MissingFields missing() {
+    return missing;
   }
 
   /** Counts a clause for each of so many fields, with this much text in each. */

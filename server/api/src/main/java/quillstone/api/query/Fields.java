@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
@@ -28,7 +27,7 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
 
   /** The field with exactly this name. */
   static Fields named(Context context, String name, boolean lenient) {
-    Field field = lookUp(context.mapping(), name);
+    Field field = lookUp(context, name);
     return new Fields(context.expansion(), field == null ? Map.of() : Map.of(field, 1f), lenient);
   }
 
@@ -58,6 +57,9 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
     }
     // Each look-up goes through the mapping.
     expansion.count(boosts.size(), 0);
+    if (mapping.fields().stream().noneMatch(field -> field.name().endsWith(suffix))) {
+      expansion.missing().note("*" + suffix);
+    }
     var suffixed = new LinkedHashMap<Field, Float>();
     boosts.forEach(
         (field, boost) -> {
@@ -119,28 +121,27 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
   }
 
   private static List<Field> expand(Context context, String pattern) {
-    Mapping mapping = context.mapping();
     if (pattern.contains("*")) {
       List<Field> fitting = context.expansion().fitting(pattern);
       if (fitting.isEmpty()) {
-        UnmappedFields.requireIgnored(mapping, pattern);
+        context.takeAsEmpty(pattern);
       }
       return fitting;
     }
-    Field field = lookUp(mapping, pattern);
+    Field field = lookUp(context, pattern);
     return field == null ? List.of() : List.of(field);
   }
 
-  private static @Nullable Field lookUp(Mapping mapping, String name) {
+  private static @Nullable Field lookUp(Context context, String name) {
     if (name.equals(ID.name())) {
       return ID;
     }
     if (name.isEmpty() || name.startsWith("_")) {
       throw ApiException.badRequest("queries on field [" + name + "] are not supported");
     }
-    Field field = mapping.field(name);
+    Field field = context.mapping().field(name);
     if (field == null) {
-      UnmappedFields.requireIgnored(mapping, name);
+      context.takeAsEmpty(name);
     }
     return field;
   }

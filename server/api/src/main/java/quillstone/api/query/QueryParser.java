@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
+import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.model.search.Rescoring;
@@ -28,6 +29,9 @@ public final class QueryParser {
 
   /** How many of the clauses around the one being read need not match in a hit. */
   private int optionalDepth;
+
+  /** How many of them are excluded. */
+  private int excludedDepth;
 
   private @Nullable ApiException refusalIfNoMatch;
 
@@ -74,6 +78,16 @@ public final class QueryParser {
     return this;
   }
 
+  /** Another for the same request, which takes any name that the mapping lacks as empty. */
+  public QueryParser ignoringUnmapped() {
+    return new QueryParser(
+            context.mapping().allowingUnmapped(),
+            context.dates().nowMillis(),
+            regexps(),
+            likenesses)
+        .among(searched);
+  }
+
   /** The fields of all the indices that the request names. */
   public Mapping searched() {
     return searched;
@@ -90,7 +104,7 @@ public final class QueryParser {
 
   /** Reads {@code ?q=}. */
   public Query parse(Parameters url) {
-    return QueryLimits.normalized(() -> QueryString.fromUrl(context, url));
+    return QueryLimits.normalized(() -> ended(QueryString.fromUrl(context, url)));
   }
 
   /** Reads a further query of the request, whose scores play no part. */
@@ -115,8 +129,44 @@ public final class QueryParser {
     if (filter.isEmpty()) {
       return query;
     }
+    Query limited = limitedUnchecked(query, filter, secret);
+    missing()
+        .requireHarmless(
+            _ -> true,
+            "an alias's filter names [%s], which the index lacks, and so might show what it is to hide: correct the name, or map that field");
+    return limited;
+  }
+
+  /** The same, even if the filter cannot be used until the mapping has gained some field. */
+  Query limitedUnchecked(Query query, String filter, boolean secret) {
     return AliasFilters.limit(
         query, filter, secret, context, node -> clause("filter", node, Share.NOTHING));
+  }
+
+  /**
+   * For a query by which documents are removed or written. Throws if it named a field that is not
+   * indexed, unless that only narrows it and is no slip: another index of the request has it, or
+   * none has any field yet.
+   */
+  public void requireKnownFields() {
+    missing()
+        .requireHarmless(
+            name ->
+                searched.fields().isEmpty()
+                    || searched.fields().stream()
+                        .anyMatch(
+                            field ->
+                                Glob.matches(name, field.name())
+                                    || field.name().startsWith(name + ".")),
+            "the index has no field [%s] to search: correct the name, or set [ignore_unmapped] to take it as empty in every document");
+  }
+
+  private MissingFields missing() {
+    return context.expansion().missing();
+  }
+
+  private Query ended(Query clause) {
+    return missing().endClause(clause, excludedDepth > 0);
   }
 
   /** What is wrong with the query that was read, if it proves to match nothing. */
@@ -180,6 +230,10 @@ public final class QueryParser {
   }
 
   private Query clause(String place, JsonNode node) {
+    return ended(ofType(place, node));
+  }
+
+  private Query ofType(String place, JsonNode node) {
     Options wrapper = Options.of(place, node);
     String type = wrapper.onlyOtherKey("query type");
     Options body = Options.of(type, wrapper.requiredNode(type));
@@ -252,7 +306,9 @@ public final class QueryParser {
     List<Query> must = clauses(body, "must", oneScores ? Share.WHOLE : Share.PART);
     List<Query> should = clauses(body, "should", Share.PART);
     List<Query> filter = clauses(body, "filter", Share.NOTHING);
+    excludedDepth++;
     List<Query> mustNot = clauses(body, "must_not", Share.NOTHING);
+    excludedDepth--;
     String minimum = Queries.minimumOf(body);
     var _ = body.choice("adjust_pure_negative", "true");
     if (must.isEmpty() && should.isEmpty() && filter.isEmpty()) {

@@ -101,6 +101,7 @@ final class SearchBox {
   private static final float ID_BOOST = 1000;
 
   private final Mapping mapping;
+  private final MissingFields missing;
 
   /** What is a field in any index of the request is one in all of them. */
   private final Mapping searched;
@@ -128,9 +129,10 @@ final class SearchBox {
   private int at;
   private MatchResult taken;
 
-  private SearchBox(Mapping mapping, Mapping searched, String text, boolean hasConnectors) {
+  private SearchBox(Context context, Mapping searched, String text, boolean hasConnectors) {
     connectors = hasConnectors ? new ConnectorReader(text) : null;
-    this.mapping = mapping;
+    this.mapping = context.mapping();
+    this.missing = context.expansion().missing();
     this.searched = searched;
     this.text = text;
     lastRangeEnd = Math.max(text.lastIndexOf(']'), text.lastIndexOf('}'));
@@ -149,10 +151,7 @@ final class SearchBox {
     // "+1 555" stay text: turn them on for legal research (journal/proximity.md).
     var box =
         new SearchBox(
-            context.mapping(),
-            searched,
-            CurlyQuotes.straighten(typed),
-            options.flag("connectors", false));
+            context, searched, CurlyQuotes.straighten(typed), options.flag("connectors", false));
     String text = box.queryString();
     if (box.strangeName != null) {
       var refusal =
@@ -260,6 +259,7 @@ final class SearchBox {
     if (!(oneWord || inTitle) || !(take(PHRASE) || take(WORD))) {
       return "";
     }
+    missing.note(name);
     if (strangeName == null && !mapping.ignores(name)) {
       strangeName = name;
     }

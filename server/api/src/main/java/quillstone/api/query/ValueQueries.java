@@ -12,7 +12,6 @@ import java.util.List;
 import org.apache.lucene.index.IndexWriter;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Names;
-import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
@@ -119,7 +118,7 @@ final class ValueQueries {
     }
     context.expansion().count(Math.max(1, clauses.size()), 0);
     if (clauses.isEmpty()) {
-      UnmappedFields.requireIgnored(mapping, pattern);
+      context.takeAsEmpty(pattern);
     }
     return clauses.size() == 1 ? clauses.getFirst() : Queries.anyOf(clauses);
   }

@@ -79,7 +79,7 @@ public record ByQueryApi(
     List<Matches> all =
         Matches.in(
             IndexBinding.all(indices, names, now -> now.toChange(selection, caller)),
-            queryOf(url, body, action));
+            queryOf(url, body, action).compose(options::chosenOver));
     body.finish();
     if (url.flag("dry_run", false)) {
       long maxDocs = options.limits().maxDocs();

@@ -1,6 +1,8 @@
 package quillstone.records.jobs;
 
 import quillstone.api.input.Options;
+import quillstone.api.mapping.UnmappedFields;
+import quillstone.api.query.QueryParser;
 import quillstone.http.Parameters;
 import quillstone.http.Values;
 
@@ -9,9 +11,10 @@ import quillstone.http.Values;
  *
  * @param waits whether the answer is the job's result, and not its name
  */
-public record JobOptions(JobProgress.Limits limits, boolean waits) {
+public record JobOptions(JobProgress.Limits limits, boolean waits, boolean ignoresUnmapped) {
   public static final String PARAMETERS =
-      "wait_for_completion conflicts max_docs requests_per_second slices scroll timeout refresh wait_for_active_shards";
+      "wait_for_completion conflicts max_docs requests_per_second slices scroll timeout refresh wait_for_active_shards "
+          + UnmappedFields.OPTION;
 
   private static final int USUAL_BATCH = 1000;
   private static final int MAX_BATCH = 10_000;
@@ -36,7 +39,13 @@ public record JobOptions(JobProgress.Limits limits, boolean waits) {
             conflicts.choice("conflicts", "abort", "proceed").equals("proceed"),
             maxDocs,
             perSecond),
-        url.flag("wait_for_completion", true));
+        url.flag("wait_for_completion", true),
+        url.flag(UnmappedFields.OPTION, body.flag(UnmappedFields.OPTION, false)));
+  }
+
+  /** What is to read the job's query, in place of a parser that must know each of its fields. */
+  public QueryParser chosenOver(QueryParser strict) {
+    return ignoresUnmapped ? strict.ignoringUnmapped() : strict;
   }
 
   public static int batchSize(Values options, String name) {

@@ -56,7 +56,9 @@ public final class Matches {
         index -> {
           Mapping mapping = index.spec().mapping();
           try {
-            Query query = read.apply(new QueryParser(mapping, nowMillis).among(all));
+            QueryParser parser = new QueryParser(mapping, nowMillis).among(all);
+            Query query = read.apply(parser);
+            parser.requireKnownFields();
             return new QueryParser(mapping, nowMillis).limited(query, index.filter());
           } catch (ApiException refusal) {
             throw indices.size() == 1
