@@ -36,7 +36,7 @@ class ChangingNamesTest {
   private volatile CollectionCatalog known = withAliasAt("archive");
   private volatile boolean controllersAnswer = true;
 
-  /** If set, what the node learns from the marks that the next search reads. */
+  /** If set, what the node learns from the controllers, or from the next search's marks. */
   private volatile CollectionCatalog unheard;
 
   /** If set, what the next write ends with. */
@@ -243,6 +243,9 @@ class ChangingNamesTest {
 
     @Override
     public CompletableFuture<CollectionCatalog> latest(long timeoutNanos) {
+      if (controllersAnswer && unheard != null) {
+        known = unheard;
+      }
       return controllersAnswer
           ? CompletableFuture.completedFuture(known)
           : CompletableFuture.failedFuture(new TimeoutException());

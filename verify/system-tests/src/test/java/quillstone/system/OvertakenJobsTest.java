@@ -115,7 +115,7 @@ class OvertakenJobsTest {
     for (String verb : verbs) {
       tasks.add(
           begin(
-              "POST /%s/_%s_by_query?wait_for_completion=false&scroll_size=2&requests_per_second=0.25"
+              "POST /%s/_%s_by_query?wait_for_completion=false&scroll_size=2&requests_per_second=0.25&ignore_unmapped=true"
                   .formatted(verb, verb),
               "{'query':{'bool':{'filter':{'range':{'n':{'lt':9}}},'must_not':{'term':{'hold':true}}}}}"));
       edits.forEach(
