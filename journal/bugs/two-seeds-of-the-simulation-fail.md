@@ -1,8 +1,17 @@
-# Two seeds of the simulation fail
+# Two seeds of the simulation failed
 
-**Open. Found by** 20,000 fresh seeds of each of five scales, and 10,000 of `COLLECTIONS`, from 8,000,000, after the last fix. Neither has been shown on real nodes, no fix has been tried, and there is no test but the seed.
+**Found by** 20,000 fresh seeds of each of five scales, and 10,000 of `COLLECTIONS`, from 8,000,000, at `15d7ad10`.
 
-| at `15d7ad10` | what it reports | what is known |
-| --- | --- | --- |
-| `simulate --scale ERASURE --trace 8012366` | `ERASED_MEANS_GONE`: a node has the text of a document whose receipt says `erased`. | It fails at `dac385fe` too. Bits had been flipped on that node's disk, and the oracle looks for bytes, so it may be a false alarm. The one such match that we checked does not fit the times. |
-| `simulate --scale OVERRIDE --trace 8009849` | `PROGRESS_AFTER_HEALING`: three shards wait for another override. | No promise of safety broke. It was not traced. |
+## `OVERRIDE` 8009849: an empty disk served as a witness
+
+It showed only as shards that waited for another override, and we first took it to break no promise of safety. That was wrong: a scripted form serves a document whose takedown was acknowledged.
+
+**Cause.** A wiped node starts, and its seat becomes incomplete. `accept-loss` drops that entry. At its next start the node calls its empty shards intact, and so vouches for a peer.
+
+**Fix.** After an accepted loss, `NodeSeats.perhapsBlank` believes a seat only if the node's log bears it out. The trial patch looked only for a log of a later boot than the seat's. A lost entry can also blank a seat within one boot, for damage or a move, so a seat that is said to serve needs the log's record of its recovery too. A sound node that crashed before it recovered, in the lost time, now copies its shards again.
+
+**Test.** `FoundBySimulationTest.anEmptyDiskIsNoWitnessThoughAnAcceptedLossDroppedItsStart`.
+
+## `ERASURE` 8012366: a false alarm
+
+A flipped bit turned `{"n":26,…}` in a log into `{"n":22,…}`, which was exactly the text of a refused put that the oracle sought. A source's number now ends in a check digit. `FilingTest` flips every bit of 2,000 sources.

@@ -1,5 +1,6 @@
 package quillstone.control;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.control.Fleet.member;
 import static quillstone.control.Fleet.node;
@@ -7,6 +8,7 @@ import static quillstone.control.Fleet.node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +87,36 @@ class OperatorTest extends SoloCluster {
     world.await(operator.drain(node(4), true));
     deliver(cancel);
     assertThat(draining()).containsExactly(node(4));
+  }
+
+  @Test
+  void aMoveCountsUntilThePlannerHasFoundThatNoneFollows() {
+    world.await(operator.drain(node(4), true));
+    world.runFor(5 * SECOND);
+    ShardSet held = read().groups().shardsByNode().get(node(4));
+    assertThat(status(0).nodes().getLast().leaving()).isEqualTo(held);
+
+    read().groups().list().stream().filter(Group::moving).forEach(this::finishMove);
+
+    assertThat(read().groups().list()).noneMatch(Group::moving);
+    assertThat(status(0).nodes().getLast().leaving()).isEqualTo(held);
+    world.runFor(SECOND);
+    assertThat(status(0).nodes()).allMatch(node -> node.leaving() == null);
+  }
+
+  private void finishMove(Group group) {
+    NodeId target = requireNonNull(group.move()).to();
+    long boot =
+        read().groups().list().stream()
+            .map(each -> each.seatOf(target))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElseThrow()
+            .boot();
+    var seat = new ShardCommand.TakeSeat(target, boot, group.view(), group.shards());
+    long view = world.await(client(0).submit(seat, SECOND)).state().groups().revision();
+    var done = new ShardCommand.Recovered(target, view, group.shards(), LogPosition.START);
+    world.await(client(0).submit(done, SECOND));
   }
 
   @Test

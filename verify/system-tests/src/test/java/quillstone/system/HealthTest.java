@@ -86,6 +86,27 @@ class HealthTest {
         .contains("quillstone_search_shard_searches_total");
   }
 
+  @Test
+  void aNodeIsNotReadyUntilItsReplicasHaveCaughtUp() {
+    cluster.kill("n1");
+    assertThat(cluster.http("n2").put("missed", "by n1").status()).isEqualTo(201);
+    List<String> peers = List.of("n2", "n3");
+    peers.forEach(peer -> inject(peer, "{\"kind\":\"cut\",\"peers\":[\"n1\"]}"));
+    cluster.launch("n1");
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .untilAsserted(() -> inject("n1", "{\"kind\":\"lag\"}"));
+    peers.forEach(peer -> cluster.http(peer).send("DELETE", "/_faults", ""));
+
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(() -> cluster.http("n1").get("/").text().contains("replicas are catching up"));
+
+    assertThat(cluster.http("n1").get("/").status()).isEqualTo(503);
+  }
+
   private static void inject(String node, String fault) {
     assertThat(cluster.http(node).post("/_faults", fault).status()).isEqualTo(200);
   }
