@@ -73,7 +73,10 @@ public final class Node {
     http.serve(MembershipApi.beforeJoining(control));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
     var priorities = Priorities.keep();
-    var warmUp = warmUp(config.self(), machine.cores());
+    CompletableFuture<Void> warmUp =
+        config.warmUp()
+            ? warmUp(config.self(), machine.cores())
+            : CompletableFuture.completedFuture(null);
     ClusterState joined = Membership.awaitJoined(control, machine);
     protection.joined(control);
     http.belongTo(ClusterIds.textOf(joined.cluster()));

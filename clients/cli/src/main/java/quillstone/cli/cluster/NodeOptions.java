@@ -125,6 +125,13 @@ final class NodeOptions {
   int pilotLeaves = ScatterSettings.DEFAULT.pilotLeaves();
 
   @Option(
+      names = "--warm-up",
+      arity = "1",
+      paramLabel = "true|false",
+      description = "With false it starts sooner, but its first searches may miss their deadline.")
+  boolean warmUp = true;
+
+  @Option(
       names = "--credentials",
       paramLabel = "FOLDER",
       description =
@@ -219,6 +226,7 @@ final class NodeOptions {
         Duration.ofSeconds(repairAfterSeconds),
         Duration.ofSeconds(eraseWithinSeconds),
         new ScatterSettings(MILLISECONDS.toNanos(tickMillis), cellLeaves, pilotLeaves),
+        warmUp,
         credentials,
         insecure,
         faults);
