@@ -10,7 +10,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The cores that no job is using. Any thread may give some back. */
+/** The cores that jobs may use, and which of them no job has to itself. One thread owns it. */
 final class CorePool {
   /** A system test takes up to 6 GiB on four cores. */
   private static final long BYTES_PER_CORE = 3L << 29;
@@ -18,20 +18,18 @@ final class CorePool {
   private static final Path STATUS = Path.of("/proc/self/status");
   private static final String ALLOWED = "Cpus_allowed_list:";
 
-  private final int size;
+  private final List<Integer> all;
   private final TreeSet<Integer> free;
-  private boolean closed;
 
   CorePool(List<Integer> cores) {
-    size = cores.size();
+    all = List.copyOf(cores);
     free = new TreeSet<>(cores);
   }
 
   /** Those that this process may use, as far as its quota and the memory go. */
   static CorePool ofThisMachine() throws IOException {
-    long memory =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    int count = Math.clamp(memory / BYTES_PER_CORE, 1, Runtime.getRuntime().availableProcessors());
+    int count =
+        Math.clamp(memoryBytes() / BYTES_PER_CORE, 1, Runtime.getRuntime().availableProcessors());
     if (!canPin()) {
       return new CorePool(IntStream.range(0, count).boxed().toList());
     }
@@ -41,6 +39,10 @@ final class CorePool {
             .findFirst()
             .orElseThrow();
     return new CorePool(parse(allowed.substring(ALLOWED.length())).stream().limit(count).toList());
+  }
+
+  static long memoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   /** Only Linux keeps a process to given cores. Elsewhere they are merely counted. */
@@ -56,39 +58,26 @@ final class CorePool {
         .toList();
   }
 
-  int size() {
-    return size;
+  List<Integer> all() {
+    return all;
   }
 
-  synchronized boolean hasRoomFor(int wanted) {
-    return free.size() >= Math.min(wanted, size);
-  }
-
-  synchronized void awaitRoomFor(int wanted) throws InterruptedException {
-    while (closed || !hasRoomFor(wanted)) {
-      wait();
-    }
+  boolean hasRoomFor(int wanted) {
+    return free.size() >= Math.min(wanted, all.size());
   }
 
   /**
-   * Waits for so many cores, or for all that there are. A last odd one goes with them, since no job
-   * runs on one core.
+   * So many cores, or all that there are. A last odd one goes with them, since no job runs on one
+   * core.
    */
-  synchronized List<Integer> take(int wanted) throws InterruptedException {
-    awaitRoomFor(wanted);
-    int needed = Math.min(wanted, size);
-    List<Integer> taken = free.stream().limit(free.size() == needed + 1 ? size : needed).toList();
+  List<Integer> take(int wanted) {
+    List<Integer> taken =
+        free.stream().limit(free.size() == wanted + 1 ? all.size() : wanted).toList();
     taken.forEach(free::remove);
     return taken;
   }
 
-  /** No job starts after this, so the process must be about to end. */
-  synchronized void close() {
-    closed = true;
-  }
-
-  synchronized void giveBack(List<Integer> cores) {
+  void giveBack(List<Integer> cores) {
     free.addAll(cores);
-    notifyAll();
   }
 }

@@ -1,12 +1,14 @@
 package quillstone.runner;
 
 /**
- * What a test class or a check needs.
+ * What a job took, with all the processes that it started.
  *
- * @param seconds about how long each of its jobs takes, which only decides their order
- * @param cores for each of its jobs
- * @param parts the number of jobs among which a class's test methods are dealt
- * @param quickCompiler whether the nodes and commands that it starts do without the optimizing
- *     compiler, which halves the cost of a start
+ * @param seconds by the clock
+ * @param megabytes the most memory that it held at once
  */
-record Cost(int seconds, int cores, int parts, boolean quickCompiler) {}
+record Cost(double seconds, double cpuSeconds, long megabytes) {
+  /** The cores that it kept busy, on average. */
+  double load() {
+    return cpuSeconds / Math.max(1, seconds);
+  }
+}

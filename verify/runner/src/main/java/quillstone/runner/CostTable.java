@@ -1,43 +1,59 @@
 package quillstone.runner;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.TreeMap;
 
-/** The lines of {@code costs.txt}. A class without one costs what its module's line says. */
+/** The lines of {@code costs.txt}, which say what the dearer jobs took in an earlier run. */
 final class CostTable {
-  private static final Pattern LINE =
-      Pattern.compile("(\\S+) +(\\d+) +([1-9]\\d*) +([1-9]\\d*)( +quick)?");
-  private static final Cost ORDINARY = new Cost(5, 2, 1, false);
+  private static final String HEAD =
+      "# Made by bin/test, as target/test-logs/costs.txt. Job, seconds, CPU seconds, megabytes.";
 
-  private final Map<String, Cost> byName = new HashMap<>();
+  /** A job that takes fewer, of either kind, gets no line. */
+  private static final int LEAST_SECONDS = 20;
+
+  private static final Cost SMALL = new Cost(5, 6, 700);
+
+  /** A job that asks for more than two cores mostly starts a cluster. */
+  private static final Cost WIDE = new Cost(LEAST_SECONDS, 2 * LEAST_SECONDS, 2000);
+
+  private final Map<String, Cost> byName = new TreeMap<>();
 
   CostTable(List<String> lines) {
     for (String line : lines) {
-      if (line.isBlank() || line.startsWith("#")) {
-        continue;
+      if (!line.startsWith("#")) {
+        String[] words = line.split(" +", -1);
+        byName.put(
+            words[0],
+            new Cost(Long.parseLong(words[1]), Long.parseLong(words[2]), Long.parseLong(words[3])));
       }
-      Matcher words = LINE.matcher(line);
-      if (!words.matches()) {
-        throw new IllegalArgumentException("not a name, seconds, cores and parts: " + line);
-      }
-      byName.put(
-          words.group(1),
-          new Cost(
-              Integer.parseInt(words.group(2)),
-              Integer.parseInt(words.group(3)),
-              Integer.parseInt(words.group(4)),
-              words.group(5) != null));
     }
   }
 
-  Cost of(String name) {
-    return byName.getOrDefault(name, ORDINARY);
+  Cost of(String job, Needs needs) {
+    return byName.getOrDefault(job, needs.cores() > 2 ? WIDE : SMALL);
   }
 
-  Cost of(TestClass test) {
-    return byName.getOrDefault(test.label(), of(test.moduleName()));
+  /** The lines, with the costs of the jobs that have passed in place of their former ones. */
+  List<String> linesAfter(List<Outcome> outcomes) {
+    var costs = new TreeMap<>(byName);
+    outcomes.stream()
+        .filter(outcome -> !outcome.failed())
+        .forEach(outcome -> costs.put(outcome.name(), outcome.cost()));
+    costs.values().removeIf(cost -> Math.max(cost.seconds(), cost.cpuSeconds()) < LEAST_SECONDS);
+    var lines = new ArrayList<>(List.of(HEAD));
+    costs.forEach(
+        (name, cost) ->
+            lines.add(
+                String.format(
+                    Locale.ROOT,
+                    "%-46s %4.0f %5.0f %6d",
+                    name,
+                    cost.seconds(),
+                    cost.cpuSeconds(),
+                    cost.megabytes())));
+    return lines;
   }
 }

@@ -10,29 +10,38 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Runs one job on given cores, and leaves none of its processes behind. */
 final class JobProcess {
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+
   private final Job job;
   private final Path log;
+  private final Usage usage;
+  private final Consumer<String> printer;
 
   /** The job's {@code $TMPDIR}. It is kept only if the job fails. */
   private final Path folder;
 
-  JobProcess(Job job, Path log, Path folder) {
+  JobProcess(Job job, Path log, Usage usage, Consumer<String> printer) {
     this.job = job;
     this.log = log;
-    this.folder = folder;
+    this.usage = usage;
+    this.printer = printer;
+    this.folder = usage.folder();
   }
 
-  Outcome run(List<Integer> cores, Duration limit) throws IOException, InterruptedException {
-    long start = System.nanoTime();
+  Outcome run(List<Integer> cores, Duration limit, UsageMeter meter)
+      throws IOException, InterruptedException {
     Files.createDirectories(folder);
     Files.createDirectories(log.getParent());
     Files.deleteIfExists(log);
     Process process = start(cores);
-    if (!process.waitFor(limit)) {
+    meter.follow(process, usage);
+    var watcher = new LogWatcher(log);
+    if (!endsWithin(limit, process, watcher)) {
       note("It was stopped after " + limit.toSeconds() + " s.");
       process.descendants().forEach(ProcessHandle::destroyForcibly);
       process.destroyForcibly();
@@ -42,32 +51,45 @@ final class JobProcess {
     if (tally.failed() == 0) {
       new ProcessBuilder("rm", "-rf", folder.toString()).inheritIO().start().waitFor();
     }
-    Duration time = Duration.ofNanos(System.nanoTime() - start);
-    return new Outcome(job.name(), cores.size(), time, tally, log);
+    var outcome = new Outcome(job.name(), usage.soFar(), tally, log);
+    printer.accept((outcome.failed() ? watcher.end() : "") + outcome);
+    return outcome;
+  }
+
+  private boolean endsWithin(Duration limit, Process process, LogWatcher watcher)
+      throws IOException, InterruptedException {
+    long endNanos = System.nanoTime() + limit.toNanos();
+    while (!process.waitFor(BETWEEN_LOOKS)) {
+      watcher.newFailures().forEach(line -> printer.accept(job.name() + ": " + line));
+      if (System.nanoTime() - endNanos > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static void stopProcessesUsing(Path folder) {
+    ProcessHandle.allProcesses()
+        .filter(process -> uses(process, folder))
+        .forEach(ProcessHandle::destroyForcibly);
   }
 
   /** A node outlives the command that started it, but names its folder on its command line. */
-  static void stopProcessesUsing(Path folder) {
-    ProcessHandle.allProcesses()
-        .filter(
-            process ->
-                process
-                    .info()
-                    .commandLine()
-                    .filter(line -> line.contains(folder + "/"))
-                    .isPresent())
-        .forEach(ProcessHandle::destroyForcibly);
+  static boolean uses(ProcessHandle process, Path folder) {
+    return process.info().commandLine().filter(line -> line.contains(folder + "/")).isPresent();
   }
 
   private Process start(List<Integer> cores) throws IOException {
     var command = new ArrayList<String>();
     if (CorePool.canPin()) {
       String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
-      command.addAll(List.of("taskset", "--cpu-list", list));
+      // Linux may share the cores among sessions. Each node has one, and would starve the tests.
+      command.addAll(List.of("setsid", "taskset", "--cpu-list", list));
     }
     command.add(job.command().getFirst());
     if (job.isTestClass()) {
       command.add("-Djava.io.tmpdir=" + folder);
+      command.add("-XX:ActiveProcessorCount=" + Math.min(job.needs().cores(), cores.size()));
     }
     command.addAll(job.command().subList(1, job.command().size()));
     var builder =
@@ -77,9 +99,7 @@ final class JobProcess {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     builder.environment().put("TMPDIR", folder.toString());
-    // Each cluster would otherwise map in its heaps as if the machine's memory were all its own.
-    String options =
-        "-XX:-AlwaysPreTouch" + (job.cost().quickCompiler() ? " -XX:TieredStopAtLevel=1" : "");
+    String options = String.join(" ", job.javaOptions());
     builder
         .environment()
         .merge("QUILLSTONE_JAVA_OPTS", options, (theirs, ours) -> ours + " " + theirs);

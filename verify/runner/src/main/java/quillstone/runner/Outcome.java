@@ -1,17 +1,16 @@
 package quillstone.runner;
 
 import java.nio.file.Path;
-import java.time.Duration;
 
 /** How a job ended. */
-record Outcome(String name, int cores, Duration time, Tally tally, Path log) {
+record Outcome(String name, Cost cost, Tally tally, Path log) {
   boolean failed() {
     return tally.failed() > 0;
   }
 
   @Override
   public String toString() {
-    return "%-4s %-50s %4d s on %d cores: %s"
-        .formatted(failed() ? "FAIL" : "ok", name, time.toSeconds(), cores, tally);
+    return "%-4s %-46s %4.0f s, %4.0f s of CPU: %s"
+        .formatted(failed() ? "FAIL" : "ok", name, cost.seconds(), cost.cpuSeconds(), tally);
   }
 }

@@ -1,7 +1,5 @@
 package quillstone.runner;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +14,8 @@ final class Runner {
   /** Several times what the longest job takes on two cores. */
   private static final Duration JOB_LIMIT = Duration.ofMinutes(30);
 
-  private static final int LINES_OF_A_FAILURE = 80;
+  /** What 32 cores get through in ten minutes, with a sixth of them idle. */
+  private static final int BUDGET_CPU_SECONDS = 16_000;
 
   private Runner() {}
 
@@ -34,46 +33,47 @@ final class Runner {
       return;
     }
     var build = new Build(home, selection);
-    Tally total = build.compile() ? run(build.jobs(), home) : Tally.ONE_FAILED;
+    Tally total = build.compile() ? run(build, home) : Tally.ONE_FAILED;
     System.out.println(
         "It took " + Duration.ofNanos(System.nanoTime() - start).toSeconds() + " s.");
     System.out.println(total);
     System.exit(total.failed() == 0 ? 0 : 1);
   }
 
-  private static Tally run(List<Job> jobs, Path home)
+  private static Tally run(Build build, Path home)
       throws IOException, InterruptedException, ExecutionException {
+    var costs = new CostTable(Files.readAllLines(home.resolve(Build.RUNNER).resolve("costs.txt")));
+    List<Job> jobs = build.jobs(costs);
     Path logs = home.resolve("target/test-logs");
     // Short, because Chromium's sockets go here, and a socket's path has at most 107 bytes.
     Path scratch = Files.createTempDirectory("qs");
     // Some tests act as other users, and are skipped if those cannot reach their files.
     Files.setPosixFilePermissions(scratch, PosixFilePermissions.fromString("rwx--x--x"));
     CorePool pool = CorePool.ofThisMachine();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAll(pool, scratch)));
+    var scheduler = new JobScheduler(pool, logs, scratch, JOB_LIMIT, System.out::println);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAll(scheduler, scratch)));
     System.out.printf(
-        "%d jobs on %d cores. Their output is in %s.%n", jobs.size(), pool.size(), logs);
-    List<Outcome> outcomes =
-        new JobScheduler(pool, logs, scratch, JOB_LIMIT).run(jobs, System.out::println);
+        "%d jobs on %d cores. Their output is in %s.%n", jobs.size(), pool.all().size(), logs);
+    List<Outcome> outcomes = scheduler.run(jobs);
+    Files.write(logs.resolve("costs.txt"), costs.linesAfter(outcomes));
     Files.write(
         logs.resolve("times.txt"),
         outcomes.stream()
-            .sorted(Comparator.comparing(Outcome::time).reversed())
+            .sorted(Comparator.comparingDouble((Outcome job) -> job.cost().cpuSeconds()).reversed())
             .map(Outcome::toString)
             .toList());
-    List<Outcome> failures = outcomes.stream().filter(Outcome::failed).toList();
-    for (Outcome failure : failures) {
-      System.out.printf("%n=== The end of %s%n", failure.log());
-      List<String> lines = new String(Files.readAllBytes(failure.log()), UTF_8).lines().toList();
-      lines.stream()
-          .skip(Math.max(0, lines.size() - LINES_OF_A_FAILURE))
-          .forEach(System.out::println);
-    }
-    failures.forEach(System.out::println);
+    outcomes.stream().filter(Outcome::failed).forEach(System.out::println);
+    double used = outcomes.stream().mapToDouble(job -> job.cost().cpuSeconds()).sum();
+    System.out.printf(
+        "The jobs used %.0f s of CPU. The budget of a whole run is %d s%s%n",
+        used,
+        BUDGET_CPU_SECONDS,
+        used > BUDGET_CPU_SECONDS ? ", so make the first jobs in times.txt cheaper." : ".");
     return outcomes.stream().map(Outcome::tally).reduce(Tally.NONE, Tally::plus);
   }
 
-  private static void stopAll(CorePool pool, Path scratch) {
-    pool.close();
+  private static void stopAll(JobScheduler scheduler, Path scratch) {
+    scheduler.close();
     ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
     JobProcess.stopProcessesUsing(scratch);
     var _ = scratch.toFile().delete(); // It stays if a job has left its files.

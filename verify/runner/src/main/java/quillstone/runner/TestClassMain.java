@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.platform.engine.FilterResult;
 import org.junit.platform.engine.TestDescriptor;
@@ -60,6 +61,7 @@ final class TestClassMain {
   /** Deals out the matching methods in JUnit's order, which is the same in every JVM. */
   private static final class Part implements PostDiscoveryFilter {
     private final String pattern;
+    private final List<String> leftOut = List.of(System.getProperty(Job.LEFT_OUT, "").split(","));
     private final int number;
     private final int count;
     private final Map<MethodSource, Integer> turns = new HashMap<>();
@@ -75,7 +77,7 @@ final class TestClassMain {
       if (!(test.getSource().orElse(null) instanceof MethodSource method)) {
         return FilterResult.included("it is no method");
       }
-      if (!method.getMethodName().matches(pattern)) {
+      if (!method.getMethodName().matches(pattern) || leftOut.contains(method.getMethodName())) {
         return FilterResult.excluded("it was not asked for");
       }
       turns.putIfAbsent(method, turns.size());

@@ -2,11 +2,14 @@ package quillstone.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -19,7 +22,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class JobSchedulerTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  private static final Needs SHARING = new Needs(2, 1, Set.of());
+
   @TempDir Path folder;
+  private final List<String> printed = new CopyOnWriteArrayList<>();
 
   /** No build runs these classes by themselves. */
   static class Mixed {
@@ -71,12 +77,40 @@ class JobSchedulerTest {
   }
 
   @Test
-  void aWiderJobStartsBeforeALongerOne() throws Exception {
-    var wide = new Job("wide", new Cost(1, 4, 1, false), folder, List.of("true"), false);
+  void aJobWithADeadlineStartsOnceTheOthersHaveEnded() throws Exception {
+    var needs = new Needs(2, 1, Set.of(Needs.Mark.ALONE));
+    var alone =
+        new Job(
+            "alone",
+            needs,
+            new Cost(9, 1, 1),
+            folder,
+            List.of("test", "-e", "ended"),
+            List.of(),
+            false);
 
-    assertThat(run(PATIENCE, script("long", 9, "true"), wide))
-        .extracting(Outcome::name)
-        .containsExactly("wide", "long");
+    assertThat(run(PATIENCE, alone, script("shares", 1, "sleep 1; touch ended")))
+        .extracting(Outcome::tally)
+        .containsExactly(Tally.ONE_PASSED, Tally.ONE_PASSED);
+  }
+
+  @Test
+  void aFailedTestIsPrintedWhileItsJobStillRuns() throws Exception {
+    run(Duration.ofSeconds(3), script("goes-on", 1, "echo FAILED first; exec sleep 600"));
+
+    assertThat(printed.getFirst()).isEqualTo("goes-on: FAILED first");
+  }
+
+  @Test
+  void theTimeOfAProcessThatOutlivesItsParentCounts() throws Exception {
+    assumeTrue(CorePool.canPin());
+    String orphan =
+        "(bash -c 'until (( $(cut -d\" \" -f14 /proc/$$/stat) > 50 )); do"
+            + " for ((i = 0; i < 9999; i++)); do :; done; done; sleep 2; touch $0' $TMPDIR/done &);"
+            + " until [[ -e $TMPDIR/done ]]; do sleep 0.1; done";
+
+    assertThat(run(PATIENCE, script("leaves", 1, orphan)).getFirst().cost().cpuSeconds())
+        .isGreaterThan(0.5);
   }
 
   @Test
@@ -127,7 +161,7 @@ class JobSchedulerTest {
   }
 
   @Test
-  void noTwoJobsShareACore() throws InterruptedException {
+  void noTwoJobsWithDeadlinesShareACore() {
     var pool = new CorePool(CorePool.parse("0-3,8,10-11"));
 
     List<Integer> first = pool.take(4);
@@ -141,13 +175,23 @@ class JobSchedulerTest {
 
   private List<Outcome> run(Duration limit, Job... jobs) throws Exception {
     return new JobScheduler(
-            CorePool.ofThisMachine(), folder.resolve("logs"), folder.resolve("scratch"), limit)
-        .run(List.of(jobs), _ -> {});
+            CorePool.ofThisMachine(),
+            folder.resolve("logs"),
+            folder.resolve("scratch"),
+            limit,
+            printed::add)
+        .run(List.of(jobs));
   }
 
   private Job script(String name, int seconds, String script) {
     return new Job(
-        name, new Cost(seconds, 2, 1, false), folder, List.of("bash", "-c", script), false);
+        name,
+        SHARING,
+        new Cost(seconds, 1, 1),
+        folder,
+        List.of("bash", "-c", script),
+        List.of(),
+        false);
   }
 
   private Job tests(Class<?> type, String methods, int part, int parts) {
@@ -162,6 +206,6 @@ class JobSchedulerTest {
             Integer.toString(part),
             Integer.toString(parts));
     return new Job(
-        type.getSimpleName() + part, new Cost(1, 2, parts, false), folder, command, true);
+        type.getSimpleName() + part, SHARING, new Cost(1, 1, 1), folder, command, List.of(), true);
   }
 }

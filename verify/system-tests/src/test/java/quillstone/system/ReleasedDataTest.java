@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.api.mapping.MappingJson;
 import quillstone.cli.cluster.ClusterFile;
@@ -53,13 +52,21 @@ class ReleasedDataTest {
     Program.run("tar", "-xf", SAMPLES.resolve(release + ".tar.xz"), "-C", sample).expectSuccess();
   }
 
+  @Test
+  void aClusterGivesTheSameAnswersAndGoesOn() throws IOException {
+    expectSameAnswersBeforeAndAfterWrites("cluster");
+  }
+
+  @Test
+  void soDoesOneWhoseControllersHaveASnapshot() throws IOException {
+    expectSameAnswersBeforeAndAfterWrites("cluster-with-snapshot");
+  }
+
   /**
    * Both are crash images of four nodes, with masked rows in segments, saved rows, fences, and
    * writes that are only in the log. The last of those, takedowns among them, never reached n3.
    */
-  @ParameterizedTest
-  @ValueSource(strings = {"cluster", "cluster-with-snapshot"})
-  void aClusterGivesTheSameAnswersAndGoesOn(String name) throws IOException {
+  private void expectSameAnswersBeforeAndAfterWrites(String name) throws IOException {
     Path folder = relocate(sample.resolve(name));
     try (var cluster = RunningCluster.reopen(folder)) {
       expectSameAnswers(askerOf(cluster.http("n3")), false);

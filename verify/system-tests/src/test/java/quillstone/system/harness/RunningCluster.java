@@ -1,5 +1,7 @@
 package quillstone.system.harness;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static quillstone.system.harness.Program.quillstone;
 
@@ -12,6 +14,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import quillstone.cli.cluster.ClusterFile;
+import quillstone.client.Client;
+import quillstone.client.Request;
 
 /**
  * A cluster of real processes, with {@code /_faults} on. Closing it stops them and prints their
@@ -20,15 +25,25 @@ import java.util.stream.Stream;
 public final class RunningCluster implements AutoCloseable {
   public static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  /** {@code bin/test} sets it, except for the classes that {@code needs.txt} marks as warm. */
+  private static final boolean COLD = Boolean.getBoolean("quillstone.coldNodes");
+
+  private static final String WARM_UP = "--set=warm-up=" + !COLD;
+
   private final Path folder;
 
   /** The options are those of {@code cluster up}. */
   public RunningCluster(Path folder, int nodes, int shards, Object... options) {
     this.folder = folder;
-    var command = new ArrayList<Object>(List.of("cluster", "up", "--dir", folder, "--faults"));
+    var command =
+        new ArrayList<Object>(List.of("cluster", "up", "--dir", folder, "--faults", WARM_UP));
     command.addAll(List.of("--nodes", nodes, "--shards", shards, "--port", FreePorts.block()));
     command.addAll(List.of(options));
     quillstone(command.toArray()).expectSuccess();
+    // A restore brings the settings of its backup.
+    if (COLD && !command.contains("--restoring")) {
+      allowForColdNodes();
+    }
   }
 
   private RunningCluster(Path folder) {
@@ -37,8 +52,19 @@ public final class RunningCluster implements AutoCloseable {
 
   /** Starts the stopped cluster that the folder holds. */
   public static RunningCluster reopen(Path folder) {
-    quillstone("cluster", "up", "--dir", folder, "--faults").expectSuccess();
+    quillstone("cluster", "up", "--dir", folder, "--faults", WARM_UP).expectSuccess();
     return new RunningCluster(folder);
+  }
+
+  /** Their first searches would miss the default deadline. */
+  private void allowForColdNodes() {
+    byte[] patient = "{\"persistent\":{\"search.default_search_timeout\":\"10s\"}}".getBytes(UTF_8);
+    try (var client = new Client(ClusterFile.clientOptions(folder))) {
+      var reply = client.send(Request.write("PUT", "/_cluster/settings", patient)).join();
+      assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public Path folder() {
