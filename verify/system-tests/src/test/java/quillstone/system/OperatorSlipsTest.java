@@ -160,13 +160,13 @@ class OperatorSlipsTest {
     String seal = "{\"format\":1,\"as_of\":\"2027-01-05T10:00:00Z\",\"receipts\":100}";
     var answers = new ArrayList<String>();
     answers.add("200{\"archive\":{}}");
+    answers.add("200{\"archive\":{}}"); // The cluster has no other index.
     answers.add("200{\"cluster_uuid\":\"a\",\"restored_from\":[]}");
     for (int page = 1; page <= 100; page++) {
       answers.add(
           "200{\"receipts\":[%s],\"next\":%s,\"seal\":%s}"
               .formatted(receipt.formatted(page), page < 100 ? "\"0:\"" : "null", seal));
     }
-    answers.add("200{\"archive\":{}}"); // The cluster has no other index.
     Path list = folder.resolve("list.ndjson");
 
     for (int export = 0; export < 2; export++) {

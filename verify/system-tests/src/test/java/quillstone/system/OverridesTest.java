@@ -61,15 +61,12 @@ class OverridesTest {
     assertThat(byQuery("update", "expired").status()).isEqualTo(503);
     Path list = copies.resolve("list");
     Path backup = copies.resolve("backup");
-    for (var export :
-        List.of(
-            quillstone("receipts", "--out", list, "--url", front.url()),
-            quillstone("backup", backup, "--url", front.url()))) {
-      assertThat(export.exitCode()).as(export.output()).isOne();
-      assertThat(export.output()).contains("an override has left out");
-    }
+    Path inParts = copies.resolve("in-parts");
+    String url = "--url=" + front.url();
+    expectLeftOut(quillstone("backup", backup, url));
+    expectLeftOut(quillstone("backup", inParts, "--part=1/1", url));
+    expectLeftOut(quillstone("receipts", "--out", list, url));
     assertThat(list).content().contains("early");
-    quillstone("verify-backup", backup).expectSuccess();
 
     cluster.kill("n1");
     cluster.set("n1", "roles", roles);
@@ -78,7 +75,31 @@ class OverridesTest {
     assertThat(front.match("sealed", "20s").ids()).containsExactly("late");
     await().atMost(PATIENCE).until(() -> byQuery("takedown", "sealed").status() == 200);
     assertThat(front.match("sealed", "20s").ids()).isEmpty();
-    quillstone("receipts", "--out", list, "--url", front.url()).expectSuccess();
+
+    String into = "--collection=copy";
+    expectLeftOut(quillstone("verify-backup", backup));
+    expectLeftOut(quillstone("takedown", "--file", list, url));
+    Path doubtful = Files.copy(list, copies.resolve("doubtful"));
+    Path increment = copies.resolve("increment");
+    quillstone("backup", increment, "--base", backup, url).expectSuccess();
+    quillstone("backup", inParts, "--resume", url).expectSuccess();
+    for (Path whole : List.of(increment, inParts)) {
+      assertThat(quillstone("verify-backup", whole).expectSuccess()).contains("2 takedowns");
+    }
+    quillstone("receipts", "--out", list, url).expectSuccess();
+    expectLeftOut(quillstone("restore", backup, "--takedowns", list, into, url));
+    assertThat(front.get("/copy").status()).isEqualTo(404);
+    // As if the backup had been made before the override.
+    Path manifest = backup.resolve("backup.json");
+    Files.writeString(manifest, Files.readString(manifest).replace("left_out", "other"));
+    expectLeftOut(quillstone("restore", backup, "--takedowns", doubtful, into, url));
+    quillstone("restore", backup, "--takedowns", doubtful, "--even-if-left-out", into, url)
+        .expectSuccess();
+  }
+
+  private static void expectLeftOut(Program.Result result) {
+    assertThat(result.output()).contains("left out the copies on", "n1");
+    assertThat(result.exitCode()).as(result.output()).isOne();
   }
 
   @Test

@@ -204,7 +204,7 @@ class RestoreSafetyTest {
   }
 
   @Test
-  void anExportThatNamesNoIndexSaysThatItLeftOutAClosedOne() {
+  void anExportThatNamesNoIndexIsRefusedBeforeItWritesEvenIfTheOtherIsClosed() {
     one.ok("PUT /shelved", "");
     one.ok("POST /shelved/_close", "");
 
@@ -214,6 +214,8 @@ class RestoreSafetyTest {
             quillstone("receipts", "--dir", cluster.folder(), "--out", folder.resolve("all.ndjson"))
                 .output())
         .contains("The cluster also has", "shelved");
+    assertThat(List.of(folder.resolve("all"), folder.resolve("all.ndjson")))
+        .noneMatch(Files::exists);
   }
 
   private Path backUp(String index, int documents) {

@@ -69,6 +69,7 @@ public final class BackupCommand implements Callable<Integer> {
     var tally = new Tally("copied");
     Backup base = basePath == null ? null : Backup.open(basePath);
     try (var session = new Session(connection)) {
+      session.requireChosen();
       Export export = Export.begin(session, "/_backup", false);
       if (base != null) {
         requireFit(base, export);
@@ -103,7 +104,7 @@ public final class BackupCommand implements Callable<Integer> {
                   session.dataNodes() / NODES_PER_READER / share.of(), 1, ParallelWork.MAX_PARALLEL)
               : parallel,
           shard -> {
-            if (share.has(shard) && notes[shard] == null) {
+            if (share.has(shard) && isToBeRead(notes[shard], export)) {
               if (base != null) {
                 base.verifyIds(shard);
                 base.verify(shard);
@@ -117,8 +118,9 @@ public final class BackupCommand implements Callable<Integer> {
                       (id, known) -> read(export, new Key(shard, id), known, tally));
             }
           });
+      Origin origin = worstOf(export.origin(), notes);
       if (part == null) {
-        seal(folder, export.renewed(), List.of(notes), base);
+        origin = seal(folder, export.renewed(), notes, base);
       } else {
         System.out.println(
             "This part is written. Once all are in the folder, complete the backup with --resume in place of --part.");
@@ -126,10 +128,26 @@ public final class BackupCommand implements Callable<Integer> {
       if (base != null || resume) {
         System.out.println(tally.summary() + " this time.");
       }
-      export.requireAllCopies("the backup");
-      session.requireNoneLeftOut("the backup");
+      // It is worth having all the same.
+      LeftOutCopies.requireNone(origin, "the backup is written, but", LeftOutCopies.EXPORT_AGAIN);
     }
     return 0;
+  }
+
+  /** A shard that lacked a copy's writes is read again, once no copy is left out. */
+  private static boolean isToBeRead(BackupFolder.@Nullable Note note, Export export) {
+    return note == null
+        || (!LeftOutCopies.of(note.origin()).isEmpty() && export.origin().leftOut().isEmpty());
+  }
+
+  private static Origin worstOf(Origin now, BackupFolder.Note[] notes) {
+    Origin origin = now;
+    for (BackupFolder.Note note : notes) {
+      if (note != null && note.origin() != null) {
+        origin = origin.noBetterThan(note.origin());
+      }
+    }
+    return origin;
   }
 
   private void requireFit(Backup base, Export export) throws IOException {
@@ -153,16 +171,12 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private void seal(
-      BackupFolder folder, Export export, List<BackupFolder.Note> notes, @Nullable Backup base)
+  private Origin seal(
+      BackupFolder folder, Export export, BackupFolder.Note[] written, @Nullable Backup base)
       throws IOException, InterruptedException {
     Session session = export.session();
-    Origin origin = export.origin();
-    for (BackupFolder.Note note : notes) {
-      if (note.origin() != null) {
-        origin = origin.noBetterThan(note.origin());
-      }
-    }
+    Origin origin = worstOf(export.origin(), written);
+    List<BackupFolder.Note> notes = List.of(written);
     var manifest =
         new Manifest(
             Manifest.FORMAT,
@@ -185,6 +199,7 @@ public final class BackupCommand implements Callable<Integer> {
                     base.manifest().fingerprint()));
     folder.seal(manifest);
     System.out.println(describe(path, manifest));
+    return origin;
   }
 
   static String describe(Path path, Manifest manifest) {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.client.Request;
@@ -20,7 +19,6 @@ import quillstone.records.listing.KnownVersions;
  * @param settings the cluster's. Null for a list, or if a coordinator of an earlier release
  *     answered
  * @param mapping the index's, with every field that was acknowledged. Null in the same cases
- * @param leftOut the nodes whose copies an override had left out when it began
  */
 record Export(
     Session session,
@@ -28,8 +26,7 @@ record Export(
     String indexUuid,
     boolean incomplete,
     @Nullable Map<String, String> settings,
-    @Nullable JsonNode mapping,
-    List<String> leftOut) {
+    @Nullable JsonNode mapping) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** Fails if the cluster exports nothing, as early in a restore. */
@@ -45,17 +42,7 @@ record Export(
         indexUuid,
         incomplete,
         origin.has("settings") ? Session.settingsIn(origin.get("settings")) : null,
-        origin.get("mapping"),
-        origin.path("left_out").valueStream().map(JsonNode::asText).toList());
-  }
-
-  /** Call it once the export is written, which is worth having all the same. */
-  void requireAllCopies(String what) throws IOException {
-    if (!leftOut.isEmpty() && !incomplete) {
-      throw new IOException(
-          "%s is written, but may lack acknowledged writes and takedowns: an override has left out the copies on %s. Start each of those nodes, or if its disk is lost for good, drain it and run `quillstone override wiped`. Then make a new one"
-              .formatted(what, String.join(", ", leftOut)));
-    }
+        origin.get("mapping"));
   }
 
   /** That of a backup as it is now, with the fields and relatives that have come since. */
@@ -71,6 +58,11 @@ record Export(
     return JSON.readerFor(Origin.class)
         .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .readValue(answer);
+  }
+
+  /** Null for the last line of a list of the first release. */
+  static @Nullable Origin originOfSeal(JsonNode seal) throws IOException {
+    return seal.has("origin") ? originIn(seal.get("origin")) : null;
   }
 
   /** A page of the list. */

@@ -19,9 +19,9 @@ import quillstone.records.backup.Origin;
  * An exported list of takedowns, which a restore trusts to have all that its backup lacks.
  *
  * @param verified whether it is signed with a key that the backup or the operator names
- * @param lineage empty in the list of an earlier release
+ * @param origin null in a list of the first release
  */
-record ReceiptList(Path file, Instant asOf, boolean verified, LineageIdentity lineage) {
+record ReceiptList(Path file, Instant asOf, boolean verified, @Nullable Origin origin) {
   /**
    * What the operator vouches for.
    *
@@ -48,8 +48,7 @@ record ReceiptList(Path file, Instant asOf, boolean verified, LineageIdentity li
           file
               + " lacks the last line of an exported list, so it is not whole. If `receipts --incomplete` wrote it, give it to `quillstone takedown --file`");
     }
-    LineageIdentity lineage =
-        seal.origin() == null ? LineageIdentity.NONE : seal.origin().lineage();
+    LineageIdentity lineage = lineageOf(seal.origin());
     boolean onRecord =
         lineage.overlaps(backup.identity().plus(LineageIdentity.ofBackup(backup.fingerprint())));
     requireDescent(file, seal, backup, word.ofSuccessor);
@@ -68,7 +67,16 @@ record ReceiptList(Path file, Instant asOf, boolean verified, LineageIdentity li
               .formatted(file, seal.asOf(), began));
     }
     return new ReceiptList(
-        file, seal.asOf(), verify(file, seal, backup.origin(), publicKey), lineage);
+        file, seal.asOf(), verify(file, seal, backup.origin(), publicKey), seal.origin());
+  }
+
+  /** Empty in the list of an earlier release. */
+  LineageIdentity lineage() {
+    return lineageOf(origin);
+  }
+
+  private static LineageIdentity lineageOf(@Nullable Origin origin) {
+    return origin == null ? LineageIdentity.NONE : origin.lineage();
   }
 
   /** The name decides only where an earlier release has recorded nothing better. */

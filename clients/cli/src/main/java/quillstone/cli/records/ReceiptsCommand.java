@@ -27,6 +27,7 @@ import quillstone.cli.client.Connection;
 import quillstone.cli.text.LockFile;
 import quillstone.cli.text.Terminal;
 import quillstone.model.runtime.OperatorFiles;
+import quillstone.records.backup.Origin;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 
@@ -36,6 +37,8 @@ import quillstone.records.listing.Page;
     description =
         "Exports the receipt of every takedown, as NDJSON. The last line says that the list is whole.")
 public final class ReceiptsCommand implements Callable<Integer> {
+  private record Written(long count, Origin origin) {}
+
   @Mixin final Connection connection = new Connection();
 
   @Option(
@@ -69,18 +72,22 @@ public final class ReceiptsCommand implements Callable<Integer> {
         var scratch = new ScratchFolder(folder);
         var ids = new IdDifference(scratch)) {
       var lines = new BufferedOutputStream(Channels.newOutputStream(draft));
+      session.requireChosen();
       Export export = Export.begin(session, "/_takedowns", incomplete);
-      long count = write(export, lines, ids);
+      Written written = write(export, lines, ids);
       lines.flush();
       InputStream list = Channels.newInputStream(draft.position(0));
       if (out == null) {
         print(list);
       } else {
         save(list, ids, out);
-        System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", count, out);
+        System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", written.count, out);
       }
-      export.requireAllCopies("the list");
-      session.requireNoneLeftOut("the list");
+      if (!incomplete) {
+        // It is worth having all the same.
+        LeftOutCopies.requireNone(
+            written.origin, "the list is written, but", LeftOutCopies.EXPORT_AGAIN);
+      }
     }
     return 0;
   }
@@ -104,10 +111,11 @@ public final class ReceiptsCommand implements Callable<Integer> {
     }
   }
 
-  private long write(Export export, OutputStream list, IdDifference ids)
+  private Written write(Export export, OutputStream list, IdDifference ids)
       throws IOException, InterruptedException {
     String chain = null;
     long count = 0;
+    Origin origin = export.origin();
 
     for (String after = Page.cursor(Listings.START); after != null; ) {
       JsonNode page = export.receipts(after, chain).json();
@@ -120,9 +128,10 @@ public final class ReceiptsCommand implements Callable<Integer> {
       chain = page.path("chain").textValue();
       if (after == null && !incomplete) {
         list.write((page.required("seal") + "\n").getBytes(UTF_8));
+        origin = origin.leavingOut(LeftOutCopies.of(Export.originOfSeal(page.get("seal"))));
       }
     }
-    return count;
+    return new Written(count, origin);
   }
 
   /** A takedown is for good, so a list that has lost one is not the earlier list's successor. */

@@ -33,6 +33,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private static final int LEAST_WRITERS = 32;
   private static final int WRITERS_PER_NODE = 2;
+  private static final String IF_LEFT_OUT =
+      "Use an export from after those copies were merged in. If there can be none, add --even-if-left-out";
 
   @Parameters(paramLabel = "FOLDER", description = "A folder that the command backup filled.")
   Path path = Path.of("");
@@ -59,6 +61,12 @@ public final class RestoreCommand implements Callable<Integer> {
       paramLabel = "INDEX",
       description = "Your word that this index, whose list it is, had the backup's documents.")
   @Nullable String listOf;
+
+  @Option(
+      names = "--even-if-left-out",
+      description =
+          "Take a backup or list that was made while an override had left out a copy, and may lack writes and takedowns.")
+  boolean evenIfLeftOut;
 
   @Option(
       names = "--copy-of",
@@ -132,6 +140,12 @@ public final class RestoreCommand implements Callable<Integer> {
     Manifest manifest = backup.manifest();
     var word = new ReceiptList.Word(ofSuccessor, listOf);
     ReceiptList list = takedowns == null ? null : earlier.readList(takedowns, word, publicKey);
+    if (!evenIfLeftOut) {
+      LeftOutCopies.requireNone(manifest.origin(), path.toString(), IF_LEFT_OUT);
+      if (list != null) {
+        LeftOutCopies.requireNone(list.origin(), list.file().toString(), IF_LEFT_OUT);
+      }
+    }
     var source = new RestoreSource(manifest, list, copyOf, lineage.equals("separate"));
     RestoredMapping mapping =
         otherMapping == null

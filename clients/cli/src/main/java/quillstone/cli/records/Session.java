@@ -84,7 +84,7 @@ final class Session implements AutoCloseable {
   /**
    * Fails if the user named no collection, and so may take an export of one for an export of all.
    */
-  void requireNoneLeftOut(String done) throws IOException, InterruptedException {
+  void requireChosen() throws IOException, InterruptedException {
     List<String> others =
         named
             ? List.of()
@@ -96,8 +96,8 @@ final class Session implements AutoCloseable {
                 .toList();
     if (!others.isEmpty()) {
       throw new IOException(
-          "%s of %s alone is whole. The cluster also has %s: run this once for each index, with --collection"
-              .formatted(done, collection, String.join(", ", others)));
+          "nothing was exported, since this takes one index, and %s is not the only one. The cluster also has %s: run this once for each index, with --collection"
+              .formatted(collection, String.join(", ", others)));
     }
   }
 

@@ -1,5 +1,6 @@
 package quillstone.cli.records;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -70,6 +71,13 @@ public final class TakedownCommand implements Callable<Integer> {
       boolean restoring = (hasReceipts || !includeAbsent) && isRestoring(client);
       new TakedownRun(client, tally, reason, file == null)
           .takeDown(list.entries(), includeAbsent, restoring);
+      // Those that it has are to hold all the same.
+      for (JsonNode seal : list.seals().values()) {
+        LeftOutCopies.requireNone(
+            Export.originOfSeal(seal),
+            "its lines are dealt with, but " + file,
+            LeftOutCopies.EXPORT_AGAIN);
+      }
     } finally {
       if (file != null) {
         System.out.println(tally.summary());

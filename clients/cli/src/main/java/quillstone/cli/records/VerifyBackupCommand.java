@@ -49,6 +49,8 @@ public final class VerifyBackupCommand implements Callable<Integer> {
     backup.layers().stream()
         .skip(1)
         .forEach(base -> System.out.println("It needs " + base.folder().path() + "."));
+    LeftOutCopies.requireNone(
+        backup.manifest().origin(), path + " is undamaged, but", LeftOutCopies.EXPORT_AGAIN);
     System.out.println(
         "It is sound, and has every write acknowledged before " + backup.manifest().began() + ".");
     return 0;

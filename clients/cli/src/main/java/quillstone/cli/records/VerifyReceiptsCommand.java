@@ -94,6 +94,8 @@ public final class VerifyReceiptsCommand implements Callable<Integer> {
           file + " lacks the last line of an exported list, which has the signature");
     }
     seal.requireSignedBy(file, key);
+    LeftOutCopies.requireNone(
+        seal.origin(), "the signature is good, but " + file, LeftOutCopies.EXPORT_AGAIN);
     return "The signature is good: these are all %,d receipts of %s as of %s."
             .formatted(seal.receipts(), seal.collection(), seal.asOf())
         + (unsigned == 0

@@ -1,5 +1,6 @@
 package quillstone.cli.records;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -141,6 +142,17 @@ class SignedListTest {
     assertThat(ListChain.resume(token, "0/2:", KEY)).isNull();
     assertThat(ListChain.resume(token.replace("_1_", "_0_"), "0/1:", KEY)).isNull();
     assertThat(ListChain.resume("", "0/1:", KEY)).isNull();
+  }
+
+  @Test
+  void aCopyThatWasLeftOutOfAnEarlierPageIsInTheSignedLine() {
+    String token = ListChain.begin(BACKED_UP).leavingOut(List.of("n_1")).token("0/1:", KEY);
+    String signed =
+        requireNonNull(ListChain.resume(token, "0/1:", KEY)).seal("archive", CLUSTER, KEY) + "\n";
+
+    assertThatThrownBy(() -> verify(signed)).hasMessageContaining("left out the copies on n_1");
+    assertThatThrownBy(() -> verify(signed.replace(",\"left_out\":[\"n_1\"]", "")))
+        .hasMessageContaining("has been changed");
   }
 
   private static String listOf(Origin origin, SigningKey key) {

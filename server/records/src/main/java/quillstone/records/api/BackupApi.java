@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import quillstone.api.index.Indices;
 import quillstone.control.Controllers;
 import quillstone.http.Access;
@@ -93,8 +94,12 @@ public record BackupApi(
     if (request.body().length % Long.BYTES != 0) {
       throw ApiException.badRequest("the body must be fingerprints of 8 bytes each");
     }
+    Supplier<List<String>> leftOut = paging.watchLeftOut();
     return read(
-        request, paging, new KnownVersions(request.body()), page -> BackupPage.of(page).encode());
+        request,
+        paging,
+        new KnownVersions(request.body()),
+        page -> BackupPage.of(page, leftOut.get()).encode());
   }
 
   private static CompletableFuture<Response> read(

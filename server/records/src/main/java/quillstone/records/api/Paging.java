@@ -7,13 +7,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import quillstone.api.index.IndexJson;
 import quillstone.control.Controllers;
-import quillstone.control.shards.Group;
-import quillstone.control.shards.Groups;
-import quillstone.control.shards.OverrideStanding;
 import quillstone.control.state.BackupLag;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.LineageIdentities;
@@ -22,7 +21,6 @@ import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.http.Request;
 import quillstone.http.Response;
-import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Key;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.records.backup.Origin;
@@ -97,8 +95,6 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
     if (state.restorationOf(collection.id()).running()) {
       origin.put("restoring", true);
     }
-    leftOutIn(state.groups())
-        .forEach(node -> origin.withArrayProperty("left_out").add(node.name()));
     if (export.equals(Export.BACKUP)) {
       CollectionEntry now = Objects.requireNonNull(state.catalog().ownerOf(collection.id()));
       var lag = new BackupLag(LineageIdentities.in(state));
@@ -112,13 +108,13 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
     return Response.jsonValue(200, json -> JSON.writeValue(json, origin));
   }
 
-  /** An upgrade leaves copies out too, as a precaution, and backups must go on during one. */
-  private List<NodeId> leftOutIn(Groups groups) {
-    List<Group> overridden =
-        groups.list().stream()
-            .filter(group -> group.versionedEpoch() < group.epoch() || groups.followAcceptedLoss())
+  /** Call it before a read. It gives the nodes that are left out then, or when it is asked. */
+  Supplier<List<String>> watchLeftOut() {
+    List<String> before = Origin.leftOutOf(controllers.state(), collection);
+    return () ->
+        Stream.concat(before.stream(), Origin.leftOutOf(controllers.state(), collection).stream())
+            .distinct()
             .toList();
-    return OverrideStanding.of(overridden, collection.shards()::intersects).leftOut();
   }
 
   CompletableFuture<Page> page(Export export, Key after, int endShard) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import quillstone.api.document.Receipt;
 import quillstone.api.document.Timeouts;
 import quillstone.api.document.WriteResult;
@@ -180,6 +181,7 @@ public final class ReceiptApi {
     String name = nameOf(request, index);
     Key after = paging.after(request);
     ReceiptSigner signer = signer(index);
+    Supplier<List<String>> leftOut = paging.watchLeftOut();
     ListChain chain =
         export(request).equals(Paging.Export.LIST)
             ? signer.chainAt(after, request.parameters().text("chain"))
@@ -193,7 +195,7 @@ public final class ReceiptApi {
                     .thenApply(
                         body -> {
                           if (chain != null) {
-                            signer.signPage(body, chain, page.next());
+                            signer.signPage(body, chain.leavingOut(leftOut.get()), page.next());
                           }
                           return TreeResponse.small(200, body).expecting(page.bytes());
                         }));

@@ -19,9 +19,11 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +57,8 @@ public final class BackupFolder {
    * Says that a shard is written, until the manifest does.
    *
    * @param subject the cluster, the index and the base, which all shards must share
-   * @param origin as it was before the shard was read. Null in the notes of earlier releases
+   * @param origin as it was before the shard was read, with all that was left out meanwhile. Null
+   *     in the notes of earlier releases
    */
   public record Note(String subject, String began, Part part, @Nullable Origin origin) {}
 
@@ -106,7 +109,11 @@ public final class BackupFolder {
         throw new IOException("another command is writing shard " + shard + " of " + folder);
       }
       Files.deleteIfExists(fileOf(shard, NOTE));
-      var note = new Note(subject, began.toString(), copy(shard, earlier, source), origin);
+      var leftOut = new HashSet<String>();
+      Part part = copy(shard, earlier, source, leftOut);
+      var note =
+          new Note(
+              subject, began.toString(), part, origin == null ? null : origin.leavingOut(leftOut));
       IOUtils.fsync(fileOf(shard, BUNDLES), false);
       IOUtils.fsync(fileOf(shard, VERSIONS), false);
       DurableFiles.replace(fileOf(shard, NOTE), JSON.writeValueAsBytes(note));
@@ -114,7 +121,7 @@ public final class BackupFolder {
     }
   }
 
-  private Part copy(int shard, VersionList earlier, Source source)
+  private Part copy(int shard, VersionList earlier, Source source, Set<String> leftOut)
       throws IOException, InterruptedException {
     var counts = new EnumMap<Action, Long>(Action.class);
     MessageDigest ofBundles = sha256();
@@ -128,6 +135,7 @@ public final class BackupFolder {
                     summed(fileOf(shard, VERSIONS), ofVersions), BundleStream.COMPRESSION_LEVEL))) {
       for (String after = ""; after != null; ) {
         BackupPage page = source.after(after, earlier.after(after));
+        leftOut.addAll(page.leftOut());
         for (Write write : page.changed().writes()) {
           bundles.add(write);
         }

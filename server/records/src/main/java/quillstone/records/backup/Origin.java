@@ -5,15 +5,20 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.IndexNames;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Groups;
+import quillstone.control.shards.OverrideStanding;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.LineageIdentities;
 import quillstone.control.state.Restore;
 import quillstone.control.state.SigningKey;
 import quillstone.model.cluster.ClusterIds;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.LineageIdentity;
 
@@ -27,6 +32,8 @@ import quillstone.model.schema.LineageIdentity;
  *     all but a backup
  * @param names those whose writes the index had. Empty if that is null
  * @param rivals unless empty, the only names whose writes it may have lacked
+ * @param leftOut the nodes whose copies an override had left out while any of it was read, so that
+ *     it may lack their acknowledged writes and takedowns. In order of name
  */
 public record Origin(
     String cluster,
@@ -35,29 +42,45 @@ public record Origin(
     LineageIdentity lineage,
     @Nullable Boolean lagging,
     List<String> names,
-    List<String> rivals) {
+    List<String> rivals,
+    List<String> leftOut) {
   public Origin(
       String cluster,
       List<String> restoredFrom,
       @Nullable String publicKey,
       LineageIdentity lineage) {
-    this(cluster, restoredFrom, publicKey, lineage, null, List.of(), List.of());
+    this(cluster, restoredFrom, publicKey, lineage, null, List.of(), List.of(), List.of());
   }
 
   /** That of a backup with pages that were read when the index stood as the other says. */
   public Origin noBetterThan(Origin other) {
     if (!Boolean.TRUE.equals(other.lagging)) {
-      return this;
+      return leavingOut(other.leftOut);
     }
     boolean both = Boolean.TRUE.equals(lagging);
+    return new Origin(
+            cluster,
+            restoredFrom,
+            publicKey,
+            lineage,
+            true,
+            both ? other.names.stream().filter(names::contains).toList() : other.names,
+            both && !rivals.equals(other.rivals) ? List.of() : other.rivals,
+            leftOut)
+        .leavingOut(other.leftOut);
+  }
+
+  /** That of an export which also has pages that were read without the copies of these nodes. */
+  public Origin leavingOut(Collection<String> nodes) {
     return new Origin(
         cluster,
         restoredFrom,
         publicKey,
         lineage,
-        true,
-        both ? other.names.stream().filter(names::contains).toList() : other.names,
-        both && !rivals.equals(other.rivals) ? List.of() : other.rivals);
+        lagging,
+        names,
+        rivals,
+        Stream.concat(leftOut.stream(), nodes.stream()).distinct().sorted().toList());
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -69,7 +92,8 @@ public record Origin(
         new LineageIdentity(json.path("lineage").valueStream().map(JsonNode::asText).toList()),
         json.has("lagging") ? (Boolean) json.get("lagging").asBoolean() : null,
         json.path("names").valueStream().map(JsonNode::asText).toList(),
-        json.path("rivals").valueStream().map(JsonNode::asText).toList());
+        json.path("rivals").valueStream().map(JsonNode::asText).toList(),
+        json.path("left_out").valueStream().map(JsonNode::asText).toList());
   }
 
   @JsonValue
@@ -86,6 +110,7 @@ public record Origin(
     if (!rivals.isEmpty()) {
       rivals.forEach(json.putArray("rivals")::add);
     }
+    leftOut.forEach(node -> json.withArrayProperty("left_out").add(node));
     return publicKey == null ? json : json.put("public_key", publicKey);
   }
 
@@ -105,7 +130,7 @@ public record Origin(
         LineageIdentity.NONE);
   }
 
-  /** The same with the collection's lineage, for a backup or a list. */
+  /** The same with the collection's lineage and what is left out of it, for a backup or a list. */
   public static Origin ofExport(ClusterState state, CollectionEntry collection) {
     CollectionEntry now = state.catalog().ownerOf(collection.id());
     if (now == null) {
@@ -113,10 +138,23 @@ public record Origin(
     }
     Origin plain = of(state, now.id());
     return new Origin(
-        plain.cluster,
-        plain.restoredFrom,
-        plain.publicKey,
-        LineageIdentities.in(state).of(now.lineage()));
+            plain.cluster,
+            plain.restoredFrom,
+            plain.publicKey,
+            LineageIdentities.in(state).of(now.lineage()))
+        .leavingOut(leftOutOf(state, now));
+  }
+
+  /** An upgrade leaves copies out too, as a precaution, and backups must go on during one. */
+  public static List<String> leftOutOf(ClusterState state, CollectionEntry collection) {
+    Groups groups = state.groups();
+    List<Group> overridden =
+        groups.list().stream()
+            .filter(group -> group.versionedEpoch() < group.epoch() || groups.followAcceptedLoss())
+            .toList();
+    return OverrideStanding.of(overridden, collection.shards()::intersects).leftOut().stream()
+        .map(NodeId::name)
+        .toList();
   }
 
   /** This cluster, and those that it descends from. */

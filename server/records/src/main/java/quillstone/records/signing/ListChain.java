@@ -1,6 +1,7 @@
 package quillstone.records.signing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -9,6 +10,8 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +23,15 @@ import quillstone.records.backup.Origin;
  * to page, so any coordinator can go on, and the last signs once for a list of any length.
  *
  * @param asOf when the walk began
+ * @param leftOut see {@link Origin#leftOut}
  */
-public record ListChain(Instant asOf, long receipts, String digest) {
+public record ListChain(Instant asOf, long receipts, String digest, List<String> leftOut) {
   public static final int LIST_FORMAT = 1;
 
   private static final String MAC = "HmacSHA256";
 
   public static ListChain begin(Instant now) {
-    return new ListChain(now, 0, new ReceiptDigest().text());
+    return new ListChain(now, 0, new ReceiptDigest().text(), List.of());
   }
 
   /** Null unless the cluster made the token for this very place, so no page can be left out. */
@@ -37,8 +41,15 @@ public record ListChain(Instant asOf, long receipts, String digest) {
     if (!MessageDigest.isEqual(sealed(state, place, key).getBytes(UTF_8), token.getBytes(UTF_8))) {
       return null;
     }
-    String[] parts = state.split("_", -1);
-    return new ListChain(Instant.parse(parts[0]), Long.parseLong(parts[1]), parts[2]);
+    List<String> parts = List.of(state.split("_", -1));
+    return new ListChain(
+        Instant.parse(parts.get(0)),
+        Long.parseLong(parts.get(1)),
+        parts.get(2),
+        parts.stream()
+            .skip(3)
+            .map(hex -> new String(HexFormat.of().parseHex(hex), UTF_8))
+            .toList());
   }
 
   public ListChain plus(Iterable<JsonNode> page) {
@@ -48,18 +59,34 @@ public record ListChain(Instant asOf, long receipts, String digest) {
       running.add(receipt);
       count++;
     }
-    return new ListChain(asOf, count, running.text());
+    return new ListChain(asOf, count, running.text(), leftOut);
+  }
+
+  /** After a page that was read without the copies of these nodes. */
+  public ListChain leavingOut(List<String> nodes) {
+    return new ListChain(
+        asOf,
+        receipts,
+        digest,
+        Stream.concat(leftOut.stream(), nodes.stream()).distinct().toList());
   }
 
   /** The place names the index and the page that must come next. */
   public String token(String place, SigningKey key) {
-    return sealed(asOf + "_" + receipts + "_" + digest, place, key);
+    String nodes =
+        leftOut.stream()
+            .map(node -> "_" + HexFormat.of().formatHex(node.getBytes(UTF_8)))
+            .collect(joining());
+    return sealed(asOf + "_" + receipts + "_" + digest + nodes, place, key);
   }
 
   /** The last line of an exported list. */
   public ObjectNode seal(String collection, Origin origin, SigningKey key) {
     ObjectNode fields = JsonNodeFactory.instance.objectNode();
-    fields.put("format", LIST_FORMAT).put("collection", collection).set("origin", origin.toJson());
+    fields
+        .put("format", LIST_FORMAT)
+        .put("collection", collection)
+        .set("origin", origin.leavingOut(leftOut).toJson());
     return SignedJson.sign(
         fields.put("as_of", asOf.toString()).put("receipts", receipts).put("digest", digest), key);
   }

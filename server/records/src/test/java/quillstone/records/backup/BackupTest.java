@@ -28,6 +28,7 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.document.Write;
+import quillstone.model.schema.LineageIdentity;
 import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Page;
 
@@ -36,6 +37,26 @@ class BackupTest {
   private final NavigableMap<String, Change> shard = new TreeMap<>(VersionList.ID_ORDER);
   private final SplittableRandom random = new SplittableRandom(1);
   private int copied;
+  private List<String> leftOut = List.of();
+
+  @Test
+  void aShardsNoteNamesACopyThatWasLeftOutOfJustOnePage() throws Exception {
+    IntStream.range(0, 3 * KnownVersions.MAX_COUNT).forEach(i -> change("id" + i));
+    var folder = new BackupFolder(root.resolve("backup"));
+    folder.create(/* mayBeBegun= */ false);
+
+    folder.write(
+        0,
+        null,
+        "",
+        new Origin("aa", List.of(), null, LineageIdentity.NONE),
+        (after, known) -> {
+          leftOut = copied == KnownVersions.MAX_COUNT ? List.of("n1") : List.of();
+          return page(after, known);
+        });
+
+    assertThat(folder.soundNote(0)).extracting("origin.leftOut").isEqualTo(List.of("n1"));
+  }
 
   @Test
   void eachOfAChainReadsAsTheShardWasAndCopiesOnlyWhatDiffers() throws Exception {
@@ -165,7 +186,8 @@ class BackupTest {
     Key next = all.size() == KnownVersions.MAX_COUNT ? all.getLast().key() : null;
     return BackupPage.decode(
         BackupPage.of(
-                new Page(changed, next, all.stream().map(Change::head).filter(isKnown).toList()))
+                new Page(changed, next, all.stream().map(Change::head).filter(isKnown).toList()),
+                leftOut)
             .encode());
   }
 
