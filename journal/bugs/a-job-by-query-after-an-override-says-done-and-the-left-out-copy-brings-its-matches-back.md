@@ -10,6 +10,6 @@ After `override trust`, a takedown by query and a delete by query both got 200. 
 
 **Cost.** No such job succeeds until each left-out node is back or given up.
 
-**Limit.** After `accept-loss` the cluster does not know of the copy on a node that has no seat and has not started yet, so no job waits for that.
+**After `accept-loss`** the cluster did not know of the copy on a node that a lost move had seated, until that node started. The [adopted catalog](../kept-catalog.md) now leaves every holder out at once (`KeptCatalogTest.aNodeThatAShardHadMovedToIsLeftOutUntilItStarts`).
 
 **Test.** `OverridesTest.noJobByQueryAndNoExportSucceedsWhileACopyIsLeftOut`, which got 200 before. No test times a merge to fall within a walk.

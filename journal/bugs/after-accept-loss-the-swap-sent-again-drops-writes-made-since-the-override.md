@@ -6,10 +6,8 @@
 
 **Cause.** The edge and the family were in the lost entries, so the name moved as between strangers.
 
-**Fix.** A loss raises `CopyRecord.firstRecorded` above every index that exists (`ForgottenCopies`). They are then like [indices from before the upgrade](a-copy-made-before-the-upgrade-is-swapped-in-without-its-writes.md): the first move of a name between two is refused if they share an id, and a new reindex makes the swap compare everything. Losses below feature version 7 must replay as they did, so they count once the cluster gets there.
+**Fix.** The data nodes [keep the catalog](../kept-catalog.md), with the edge, the join and the alias, so nothing is forgotten.
 
-**Cost.** That first move reads the receiver's ids. Two editions that were loaded apart, with the same ids, need `catch_up=false` once each way. A backup of an index from before the loss that has no alias may count as retired.
+**The first fix** remains for a loss at which too few data nodes were heard, or that an earlier release accepted. It raises `CopyRecord.firstRecorded` above every index that exists (`ForgottenCopies`). They are then like [indices from before the upgrade](a-copy-made-before-the-upgrade-is-swapped-in-without-its-writes.md): the first move of a name between two is refused if they share an id. It cannot bring back the join of the two lineages.
 
-**Still open,** with no fix tried. By the code, a name may go back unchecked to an index that it has left for this one, even if a lost reindex has filled that since. The join of the two lineages is forgotten too, so a takedown misses the copy until the next reindex.
-
-**Tests.** `OverridesTest.aCopyThatTheControllersHaveForgottenIsSwappedInOnlyAfterANewReindex`, which got 200 before, and `ForgottenCopiesTest`. `OverridesTest.aTakedownReachesACopyThatTheControllersHaveForgotten` is expected to fail.
+**Tests.** `OverridesTest.aTakedownReachesACopyThatTheControllersHaveForgotten`, which was marked `@KnownBug`. `aCopyThatEveryNodeHasForgottenIsSwappedInOnlyAfterANewReindex` and `ForgottenCopiesTest` cover the first fix.

@@ -211,6 +211,13 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       closeSession();
       return;
     }
+    Floor floor = readmission.floor();
+    if (controllers.size() == 1 && floor != null && open.isBeforeEraOf(floor.term())) {
+      // Ratis learns of a term only from a peer's answer, or from its files as it opens.
+      closeSession();
+      folder.keep(new VoteFile.Vote(floor.term(), ""));
+      return;
+    }
     open.watchElection(WATCH_MILLIS);
     open.watchDisk(WATCH_MILLIS);
     if (cluster != 0 && readmission.admitted()) {

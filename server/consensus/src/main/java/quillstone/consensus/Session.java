@@ -230,6 +230,10 @@ final class Session {
     return leader == null ? null : new NodeId(leader.toString());
   }
 
+  boolean isBeforeEraOf(long term) {
+    return Position.eraOf(division.getInfo().getCurrentTerm()) < Position.eraOf(term);
+  }
+
   boolean hasFailed() {
     return machine.logHasFailed() || !division.getInfo().isAlive();
   }

@@ -205,7 +205,10 @@ class DisksTest {
     ControlClient client = cluster.node(first).client;
     eventually(
         "the loss is accepted",
-        () -> client.acceptLoss(Requester.INSIDE, now.toEpochMilli(), PATIENCE_NANOS).join());
+        () ->
+            client
+                .acceptLoss(Requester.INSIDE, now.toEpochMilli(), List.of(), PATIENCE_NANOS)
+                .join());
     List.of(first, second).forEach(cluster::awaitJoined);
   }
 

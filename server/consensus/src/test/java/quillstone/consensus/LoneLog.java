@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import quillstone.control.log.Consensus;
+import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
 import quillstone.control.log.StoredFormat;
@@ -75,6 +76,18 @@ final class LoneLog implements Consensus.Machine, Network, AutoCloseable {
           }
         });
     return found;
+  }
+
+  /** Call it at once, while the controller still waits to hear what the nodes remember. */
+  void acceptLossOf(Position remembered) {
+    loop.execute(() -> consensus.witness(new NodeId("n1"), new Memory(1, remembered)));
+    eventually(
+        "the loss is accepted",
+        () -> CompletableFuture.supplyAsync(() -> consensus.acceptLoss(0), loop).join());
+  }
+
+  long era() {
+    return Position.eraOf(CompletableFuture.supplyAsync(consensus::standing, loop).join().term());
   }
 
   synchronized long index() {

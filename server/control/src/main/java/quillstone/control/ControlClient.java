@@ -13,6 +13,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.client.CatalogFence;
+import quillstone.control.client.CatalogFile;
 import quillstone.control.client.Inspections;
 import quillstone.control.client.Link;
 import quillstone.control.client.LocalCopy;
@@ -27,6 +29,7 @@ import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
 import quillstone.control.state.CommandVersions;
 import quillstone.control.state.Delta;
+import quillstone.control.state.KeptState;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.Fitness;
 import quillstone.control.wire.Order;
@@ -60,6 +63,8 @@ public final class ControlClient implements Controllers {
   private final ControlSettings settings;
   private final Link link;
   private final MemoryFile memory;
+  private final CatalogFile catalogFile;
+  private final CatalogFence fence;
   private final LocalCopy copy;
   private final Reads reads;
   private final Submissions submissions;
@@ -81,6 +86,7 @@ public final class ControlClient implements Controllers {
 
   private ControlClient(
       Loop loop,
+      Network network,
       Link link,
       Disk disk,
       Member self,
@@ -93,6 +99,8 @@ public final class ControlClient implements Controllers {
     memory = new MemoryFile(loop, disk);
     copy = new LocalCopy(self);
     reads = new Reads(loop, link, copy, settings);
+    catalogFile = new CatalogFile(loop, disk);
+    fence = new CatalogFence(loop, network, link, copy, catalogFile, settings);
     submissions = new Submissions(loop, link, copy, settings);
     inspections = new Inspections(loop, link, settings);
     readTimes = meters.timer("quillstone.control.reads");
@@ -111,10 +119,15 @@ public final class ControlClient implements Controllers {
       ControlSettings settings,
       MeterRegistry meters) {
     var link = new Link(loop, network, controllers);
-    var client = new ControlClient(loop, link, disk, self, settings, meters);
+    var client = new ControlClient(loop, network, link, disk, self, settings, meters);
     network.listen(Reply.PROTOCOL, loop, client::receive);
-    loop.execute(() -> client.memory.load(client::beat, client.joined::completeExceptionally));
+    loop.execute(client::load);
     return client;
+  }
+
+  private void load() {
+    Consumer<Throwable> refuse = joined::completeExceptionally;
+    catalogFile.load(() -> memory.load(this::beat, refuse), refuse);
   }
 
   /**
@@ -231,13 +244,14 @@ public final class ControlClient implements Controllers {
    * does.
    */
   public CompletableFuture<Boolean> acceptLoss(Requester requester, long timeoutNanos) {
-    return acceptLoss(requester, System.currentTimeMillis(), timeoutNanos);
+    return acceptLoss(requester, System.currentTimeMillis(), List.of(), timeoutNanos);
   }
 
-  /** The same, at a given time of day. */
+  /** The same at a given time of day, and without what some data nodes know of the catalog. */
   public CompletableFuture<Boolean> acceptLoss(
-      Requester requester, long clockMillis, long timeoutNanos) {
-    return onLoop(result -> inspections.acceptLoss(requester, clockMillis, result, timeoutNanos));
+      Requester requester, long clockMillis, List<NodeId> without, long timeoutNanos) {
+    return onLoop(
+        result -> inspections.acceptLoss(requester, clockMillis, without, result, timeoutNanos));
   }
 
   /**
@@ -290,6 +304,25 @@ public final class ControlClient implements Controllers {
 
   private CompletableFuture<Receipt> order(
       Command command, @Nullable Position basis, long timeoutNanos) {
+    if (!KeptState.mustHave(command)) {
+      return give(command, basis, timeoutNanos);
+    }
+    long deadlineNanos = loop.nanos() + timeoutNanos;
+    return give(command, basis, timeoutNanos)
+        .thenCompose(
+            receipt ->
+                receipt.outcome() instanceof ShardOutcome.Rejected
+                    ? completedFuture(receipt)
+                    : awaitKept(Math.max(0, deadlineNanos - loop.nanos())).thenApply(_ -> receipt));
+  }
+
+  /** Completes once this node's state would outlive the controllers' log. */
+  public CompletableFuture<Void> awaitKept(long timeoutNanos) {
+    return onLoop(result -> fence.begin(result, timeoutNanos));
+  }
+
+  private CompletableFuture<Receipt> give(
+      Command command, @Nullable Position basis, long timeoutNanos) {
     return timed(
         submitTimes,
         onLoop(
@@ -319,6 +352,7 @@ public final class ControlClient implements Controllers {
     if (joined.isCompletedExceptionally()) {
       return;
     }
+    KeptState kept = catalogFile.storedOf(memory.cluster());
     link.toAll(
         new Request.Heartbeat(
             self,
@@ -331,10 +365,25 @@ public final class ControlClient implements Controllers {
             problems(),
             fitness.get(),
             unreached,
-            heapBytes));
+            heapBytes,
+            kept == null ? null : kept.stamp()));
+    keepCatalog();
     memory.keep(copy.memory(), this::joinIfListed);
     beats++;
     loop.schedule(nanosUntilNextBeat(), this::beat);
+  }
+
+  private void keepCatalog() {
+    if (self.has(Role.DATA) && copy.featureVersion() >= FeatureVersion.KEPT_CATALOG) {
+      catalogFile.keep(KeptState.of(copy.state()));
+    }
+  }
+
+  private void recollect(NodeId controller) {
+    KeptState kept = catalogFile.storedOf(memory.cluster());
+    if (kept != null && isController(controller)) {
+      link.to(controller, new Request.Recollection(kept));
+    }
   }
 
   private long nanosUntilNextBeat() {
@@ -368,6 +417,7 @@ public final class ControlClient implements Controllers {
       return;
     }
     switch (reply) {
+      case Reply.Recall _ -> recollect(from);
       case Reply.Update update -> updated(from, update);
       case Reply.Reading reading -> reads.answered(from, reading);
       case Reply.Outcome outcome -> submissions.answered(outcome);
@@ -383,18 +433,30 @@ public final class ControlClient implements Controllers {
         }
       }
     }
+    Delta delta = deltaOf(reply);
+    if (delta != null && delta.catalog() != null) {
+      keepCatalog();
+    }
     reads.finishThoseReached();
   }
 
   private boolean voidsState(Reply reply) {
-    Delta delta =
-        switch (reply) {
-          case Reply.Update update -> update.delta();
-          case Reply.Reading reading -> reading.delta();
-          case Reply.Outcome outcome -> outcome.delta();
-          case Reply.Inspection _, Reply.Foreign _, Reply.Misconfigured _, Reply.Outdated _ -> null;
-        };
+    Delta delta = deltaOf(reply);
     return delta != null && copy.isVoidedBy(delta);
+  }
+
+  private static @Nullable Delta deltaOf(Reply reply) {
+    return switch (reply) {
+      case Reply.Update update -> update.delta();
+      case Reply.Reading reading -> reading.delta();
+      case Reply.Outcome outcome -> outcome.delta();
+      case Reply.Inspection _,
+          Reply.Foreign _,
+          Reply.Misconfigured _,
+          Reply.Outdated _,
+          Reply.Recall _ ->
+          null;
+    };
   }
 
   /**

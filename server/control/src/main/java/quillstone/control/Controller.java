@@ -13,12 +13,14 @@ import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
 import quillstone.control.server.Attendance;
 import quillstone.control.server.Caretaker;
+import quillstone.control.server.CatalogRecovery;
 import quillstone.control.server.ControllerGroup;
 import quillstone.control.server.LedgerMachine;
 import quillstone.control.server.LogTail;
 import quillstone.control.server.Proposals;
 import quillstone.control.server.Publisher;
 import quillstone.control.server.StatusReport;
+import quillstone.control.state.KeptState;
 import quillstone.control.state.Ledger;
 import quillstone.control.status.PackedStatus;
 import quillstone.control.wire.Reply;
@@ -47,6 +49,7 @@ public final class Controller {
   private final LogTail tail;
   private final Proposals proposals;
   private final Caretaker caretaker;
+  private final CatalogRecovery recovery;
   private final Counter termsLed;
 
   /** The last term in which this controller took up the lead. */
@@ -75,9 +78,16 @@ public final class Controller {
     attendance = new Attendance(settings);
     group = new ControllerGroup(self, controllers, attendance, settings);
     termsLed = meters.counter("quillstone.control.terms.led");
-    publisher = new Publisher(loop, replies, attendance);
     tail = new LogTail(consensus);
     proposals = new Proposals(loop, self, consensus, settings, meters);
+    recovery =
+        new CatalogRecovery(
+            controllers,
+            settings,
+            attendance,
+            node -> replies.send(node, new Reply.Recall()),
+            proposals::add);
+    publisher = new Publisher(loop, replies, attendance, recovery::isUnderWay);
     caretaker = new Caretaker(loop, founding, settings, attendance, proposals::add);
   }
 
@@ -108,10 +118,13 @@ public final class Controller {
     Ledger ledger = publisher.ledger();
     ticksWithLedger = ledger == null ? 0 : ticksWithLedger + 1;
     group.tick(leading || consensus.leader() != null);
-    if (leading && ledger != null) {
+    Ledger inDoubt = ledgerInDoubt();
+    if (leading && inDoubt != null) {
+      recovery.tick(inDoubt);
+    } else if (leading && ledger != null) {
       group.correctionsOf(ledger).forEach(proposals::add);
     }
-    caretaker.tick(leading, ledger);
+    caretaker.tick(leading && inDoubt == null, ledger);
     loop.schedule(settings.heartbeatNanos(), this::tick);
   }
 
@@ -125,18 +138,36 @@ public final class Controller {
         }
       }
       case Request.Submit submit -> {
-        if (isOfThisCluster(submit.cluster())) {
+        if (isOfThisCluster(submit.cluster()) && ledgerInDoubt() == null) {
           submitted(from, submit);
         }
       }
       case Request.Inspect(long number, boolean mayReuse) ->
           answer(from, number, mayReuse, /* lossAccepted= */ false);
-      case Request.AcceptLoss(long number, long stampNanos, long clockMillis) -> {
-        if (loop.nanos() - stampNanos < Operator.PATIENCE_NANOS) {
-          answer(from, number, /* mayReuse= */ false, consensus.acceptLoss(clockMillis));
+      case Request.AcceptLoss order -> {
+        if (loop.nanos() - order.stampNanos() < Operator.PATIENCE_NANOS) {
+          answer(from, order.number(), /* mayReuse= */ false, acceptLoss(order));
+        }
+      }
+      case Request.Recollection(KeptState kept) -> {
+        Ledger inDoubt = ledgerInDoubt();
+        if (inDoubt != null) {
+          recovery.recalled(kept, inDoubt);
         }
       }
     }
+  }
+
+  private boolean acceptLoss(Request.AcceptLoss order) {
+    Ledger inDoubt = ledgerInDoubt();
+    boolean endsWait = inDoubt != null && recovery.giveUp(order.without(), inDoubt);
+    return consensus.acceptLoss(order.clockMillis()) || endsWait;
+  }
+
+  /** The ledger, if a loss was accepted and it has yet to take what the data nodes have kept. */
+  private @Nullable Ledger ledgerInDoubt() {
+    Ledger ledger = publisher.ledger();
+    return recovery.isUnderWay(ledger) ? ledger : null;
   }
 
   private void answer(NodeId from, long number, boolean mayReuse, boolean lossAccepted) {
@@ -175,8 +206,14 @@ public final class Controller {
       return;
     }
     attendance.heard(heartbeat, publisher.position());
+    boolean inDoubt = ledgerInDoubt() != null;
+    if (inDoubt) {
+      recovery.heard(heartbeat);
+    }
     if (leading && ledger != null) {
-      caretaker.welcome(heartbeat.member(), heartbeat.memory(), ledger);
+      if (!inDoubt) {
+        caretaker.welcome(heartbeat.member(), heartbeat.memory(), ledger);
+      }
       publisher.update(from, true);
     } else if (consensus.leader() != null && hasReachedEraOf(consensus.standing())) {
       publisher.updateIfNeglected(from);
@@ -265,6 +302,10 @@ public final class Controller {
     } else if (waits.isEmpty()) {
       waits.add(
           "controller " + self + " has no leader: it must reach a majority of the controllers");
+    }
+    if (leader != null && ledger != null && recovery.isUnderWay(ledger)) {
+      waits.add(recovery.describeWait(ledger));
+      leader = null; // Its groups are those of the past, so nothing may be advised or done on them.
     }
     List<NodeId> awaited = leader == null || ledger == null ? List.of() : yetToBeHeard(ledger);
     if (!awaited.isEmpty()) {

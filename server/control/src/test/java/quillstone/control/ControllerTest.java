@@ -239,6 +239,7 @@ class ControllerTest extends SoloCluster {
     found(3, 12);
     clients.keySet().forEach(node -> world.machine(node).crash());
     log.enterNextEra();
+    dataNodes(3, 3).forEach(this::start);
 
     var joined = start(FRONT).joined();
     world.runFor(3 * SECOND);
@@ -257,6 +258,7 @@ class ControllerTest extends SoloCluster {
     clients.keySet().forEach(node -> world.machine(node).crash());
     log.enterNextEra();
     world.machine(CONTROLLER).boot().loop().execute(() -> log.propose(new byte[0]));
+    dataNodes(3, 3).forEach(this::start);
 
     world.await(start(FRONT).joined());
 
@@ -362,6 +364,7 @@ class ControllerTest extends SoloCluster {
     clients.keySet().forEach(node -> world.machine(node).crash());
     log.enterNextEra();
     world.machine(CONTROLLER).boot().loop().execute(() -> log.propose(new byte[0]));
+    dataNodes(6, 3).forEach(this::start);
     world.await(start(FRONT).joined());
 
     submit(new ShardCommand.Predates(node(4), ShardSet.of(0)));

@@ -32,7 +32,11 @@ final class MembershipApi {
     Route.Handler acceptLoss =
         asked ->
             answer(
-                control.acceptLoss(requester(asked), PATIENCE_NANOS),
+                control.acceptLoss(
+                    requester(asked),
+                    System.currentTimeMillis(),
+                    asked.parameters().list("without").stream().map(NodeId::new).toList(),
+                    PATIENCE_NANOS),
                 accepted ->
                     Response.json(
                         200,
@@ -42,6 +46,7 @@ final class MembershipApi {
                         }));
     return List.of(
         Route.of("POST", "/_cluster/override/accept-loss", Access.ADMIN, acceptLoss)
+            .taking("without")
             .evenBeforeReady());
   }
 

@@ -15,6 +15,7 @@ import quillstone.simulation.fault.Nemesis;
 import quillstone.simulation.fault.OldCommands;
 import quillstone.simulation.fault.Overrides;
 import quillstone.simulation.fault.Weather;
+import quillstone.simulation.records.CatalogDriver;
 import quillstone.simulation.records.ErasureWatch;
 import quillstone.simulation.records.LineageDriver;
 import quillstone.simulation.records.RestoreDriver;
@@ -79,9 +80,11 @@ public final class Simulation {
     var restore = scale == Scale.RESTORE ? new RestoreDriver(cluster, dice, workload) : null;
     var lineages =
         scale == Scale.COLLECTIONS ? new LineageDriver(cluster, dice, workload.ids()) : null;
+    var catalog = scale == Scale.OVERRIDE ? new CatalogDriver(cluster, dice) : null;
     long meanGapNanos = dice.oneOf(3, 10, 30) * MILLIS;
-    if (scale == Scale.OVERRIDE) {
-      var overrides = new Overrides(cluster, dice, nemesis, () -> work(workload, 12, meanGapNanos));
+    if (catalog != null) {
+      var overrides =
+          new Overrides(cluster, dice, nemesis, catalog, () -> work(workload, 12, meanGapNanos));
       if (dice.oneIn(2)) {
         nemesis.heal(); // Half of the seeds have no faults but these, so that writes get through.
       }
@@ -107,6 +110,9 @@ public final class Simulation {
       }
       if (lineages != null) {
         lineages.checkEveryName();
+      }
+      if (catalog != null) {
+        catalog.check();
       }
       // A replica measures its disk once a report period, and refuses puts until then.
       long measuringNanos = nemesis.filledADisk() ? shape.replication().reportNanos() : 0;

@@ -153,7 +153,8 @@ final class Script {
                     beat.problems(),
                     beat.fitness(),
                     beat.unreached(),
-                    beat.heapBytes())
+                    beat.heapBytes(),
+                    beat.kept())
                 : message);
   }
 

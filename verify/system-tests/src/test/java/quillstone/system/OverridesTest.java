@@ -8,17 +8,17 @@ import static quillstone.system.harness.RunningCluster.PATIENCE;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quillstone.engine.CollectionFolders;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
-import quillstone.testkit.KnownBug;
 
 /** After an override, nothing goes by what the cluster may have forgotten or left out. */
 class OverridesTest {
@@ -103,10 +103,10 @@ class OverridesTest {
   }
 
   @Test
-  void aCopyThatTheControllersHaveForgottenIsSwappedInOnlyAfterANewReindex() throws IOException {
+  void aCopyThatEveryNodeHasForgottenIsSwappedInOnlyAfterANewReindex() throws IOException {
     fillOpinions();
     ok("PUT", "/new", "{}");
-    loseEntriesOf(this::reindexAndSwap);
+    loseEntriesOf(this::reindexAndSwap, /* withKeptCatalogs= */ true);
     cluster.awaitGreen("n3");
     ok("PUT", "/opinions/_doc/1?timeout=20s", "{'title': 'redacted'}");
     ok("DELETE", "/opinions/_doc/2?timeout=20s", "");
@@ -121,75 +121,79 @@ class OverridesTest {
   }
 
   @Test
-  @KnownBug("after-accept-loss-the-swap-sent-again-drops-writes-made-since-the-override")
-  void aTakedownReachesACopyThatTheControllersHaveForgotten() throws IOException {
+  void anIndexWhoseDeletionEveryNodeHasForgottenComesBackEmptyOnlyIfAsked() throws IOException {
     fillOpinions();
-    ok("PUT", "/new", "{}");
-    loseEntriesOf(this::reindexAndSwap);
-    cluster.awaitGreen("n3");
+    loseEntriesOf(this::replaceOld, /* withKeptCatalogs= */ true);
+    awaitStatus("n1 lacks acknowledged writes, n2 lacks acknowledged writes, n3 lacks");
+    await().atMost(PATIENCE).ignoreExceptions().until(() -> trusted("n3").text().contains("[old]"));
 
-    ok("POST", "/opinions/_takedown/1?timeout=20s", "");
-
-    assertThat(front.get("/new/_doc/1?timeout=20s").text()).doesNotContain("secret");
-  }
-
-  @Test
-  void aDeletedIndexComesBackEmptyOnlyIfAskedAndItsCopyCanBeBroughtBack() throws IOException {
-    loseTheReplacement();
     Http.Reply refusal = trusted("n3");
     assertThat(refusal.status()).as(refusal.text()).isEqualTo(400);
     assertThat(refusal.text()).contains("[old]", "takedowns", "--even-if-empty");
     assertThat(front.get("/_cluster/health").text()).doesNotContain("delete it");
 
-    // The manual's steps.
     quillstone("override", "trust", "n3", "--even-if-empty", "--dir", cluster.folder())
         .expectSuccess();
-    ok("PUT", "/new?timeout=60s", "{}");
-    cluster.names().forEach(cluster::stop);
-    Path kept = copies.resolve("kept");
-    Program.run("cp", "-a", cluster.data("n1").resolve("index/collection-2"), kept).expectSuccess();
-    for (String node : cluster.names()) {
-      Path index = cluster.data(node).resolve("index");
-      Path created = index.resolve("collection-" + new CollectionFolders(index).list().getLast());
-      IOUtils.rm(index.resolve("collection-2"), created);
-      Program.run("cp", "-a", kept, created).expectSuccess();
-    }
-    cluster.names().forEach(cluster::launch);
-    cluster.awaitGreen("n3");
-    assertThat(swap().status()).isEqualTo(200);
-
-    assertOpinionsAreWhole();
+    await().atMost(PATIENCE).until(() -> front.get("/opinions/_doc/absent").status() == 404);
   }
 
   @Test
-  @KnownBug("accept-loss-after-a-swap-loses-old-documents-and-takedowns-that-every-disk-has")
-  void anIndexThatEveryDiskHasOutlivesTheLossOfItsEntries() throws IOException {
-    loseTheReplacement();
-    var _ = trusted("n3?even_if_empty=true");
-    await().atMost(PATIENCE).until(() -> front.get("/opinions/_doc/absent").status() == 404);
+  void aTakedownReachesACopyThatTheControllersHaveForgotten() throws IOException {
+    fillOpinions();
+    ok("PUT", "/new", "{}");
+    loseEntriesOf(this::reindexAndSwap, /* withKeptCatalogs= */ false);
+    cluster.awaitGreen("n3");
 
-    assertOpinionsAreWhole();
+    ok("POST", "/old/_takedown/1?timeout=20s", "");
+    ok("POST", "/opinions/_takedown/2?timeout=20s", "");
+
+    assertThat(front.get("/new/_doc/1?timeout=20s").text()).doesNotContain("secret");
+    assertThat(front.get("/old/_doc/2?timeout=20s").text()).doesNotContain("secret");
   }
 
-  private void loseTheReplacement() throws IOException {
+  @Test
+  void anIndexThatEveryDiskHasOutlivesTheLossOfItsEntries() throws IOException {
     fillOpinions();
+    var told = new ArrayList<String>();
     loseEntriesOf(
         () -> {
-          ok("PUT", "/new", "{}");
-          reindexAndSwap();
-          ok("DELETE", "/old", "");
-          for (String node : cluster.names()) {
-            Path folder = cluster.data(node).resolve("index/collection-1");
-            await().atMost(PATIENCE).until(() -> Files.notExists(folder));
-          }
-        });
-    awaitStatus("n1 lacks acknowledged writes, n2 lacks acknowledged writes, n3 lacks");
-    await().atMost(PATIENCE).until(() -> front.get("/").status() == 200);
+          replaceOld();
+          ok("PUT", "/new/_mapping", "{'properties': {'court': {'type': 'keyword'}}}");
+          ok("PUT", "/new/_alias/open", "{'filter': {'term': {'court': 'open'}}}");
+          ok("PUT", "/opinions/_doc/late?timeout=20s", "{'court': 'open'}");
+          ok("PUT", "/_index_template/filings", "{'index_patterns': ['filings-*']}");
+          ok("PUT", "/shelved", "{}");
+          ok("POST", "/shelved/_close", "");
+          told.addAll(catalog());
+        },
+        /* withKeptCatalogs= */ false);
+    cluster.awaitGreen("n3");
+
+    assertThat(catalog()).isEqualTo(told);
+    assertThat(front.get("/opinions/_search?timeout=20s").ids()).containsOnly("1", "2", "late");
+    assertThat(front.get("/open/_search?timeout=20s").ids()).containsOnly("late");
+    assertThat(front.send("PUT", "/opinions/_doc/0?timeout=20s", "{}").status()).isEqualTo(410);
   }
 
-  private void assertOpinionsAreWhole() {
-    assertThat(front.get("/opinions/_search?timeout=20s").ids()).containsOnly("1", "2");
-    assertThat(front.send("PUT", "/opinions/_doc/0?timeout=20s", "{}").status()).isEqualTo(410);
+  private List<String> catalog() {
+    return Stream.of(
+            "/new",
+            "/_index_template",
+            "/_cat/indices?h=index,status,uuid&s=index&expand_wildcards=all")
+        .map(front::get)
+        .peek(reply -> assertThat(reply.status()).as(reply.text()).isEqualTo(200))
+        .map(Http.Reply::text)
+        .toList();
+  }
+
+  private void replaceOld() {
+    ok("PUT", "/new", "{}");
+    reindexAndSwap();
+    ok("DELETE", "/old", "");
+    for (String node : cluster.names()) {
+      Path folder = cluster.data(node).resolve("index/collection-1");
+      await().atMost(PATIENCE).until(() -> Files.notExists(folder));
+    }
   }
 
   private void fillOpinions() {
@@ -216,7 +220,7 @@ class OverridesTest {
   }
 
   /** Puts every controller's log back to where it was before the work, and accepts that loss. */
-  private void loseEntriesOf(Runnable work) throws IOException {
+  private void loseEntriesOf(Runnable work, boolean withKeptCatalogs) throws IOException {
     cluster.names().forEach(cluster::stop);
     for (String node : cluster.names()) {
       Program.run("cp", "-a", cluster.data(node).resolve("raft"), copies.resolve(node))
@@ -230,6 +234,9 @@ class OverridesTest {
       Path log = cluster.data(node).resolve("raft");
       IOUtils.rm(log);
       Program.run("cp", "-a", copies.resolve(node), log).expectSuccess();
+      if (withKeptCatalogs) {
+        Files.delete(cluster.data(node).resolve("membership/catalog"));
+      }
     }
     cluster.names().forEach(cluster::launch);
     awaitStatus("override accept-loss");

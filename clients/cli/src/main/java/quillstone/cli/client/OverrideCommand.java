@@ -2,6 +2,8 @@ package quillstone.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,9 +22,19 @@ public final class OverrideCommand {
       description =
           "Lets waiting controllers go on from the best log that they have. Every node that had"
               + " joined then stops, and must be started again.")
-  void acceptLoss(@Mixin Connection connection) throws IOException {
+  void acceptLoss(
+      @Mixin Connection connection,
+      @Option(
+              names = "--without",
+              paramLabel = "NODE",
+              split = ",",
+              description =
+                  "A data node that status still waits for, and that is lost for good. Changes of indices that only it knew of are forgotten.")
+          @Nullable List<String> without)
+      throws IOException {
+    String query = without == null ? "" : "?without=" + Request.escape(String.join(",", without));
     System.out.println(
-        post(connection, "accept-loss").path("accepted").asBoolean()
+        post(connection, "accept-loss" + query).path("accepted").asBoolean()
             ? "The controllers go on without what was lost. Start any node that stops, then see status."
             : "No controller waits for anything that is lost, as far as they can tell, so nothing was changed. See status.");
   }
@@ -36,7 +48,7 @@ public final class OverrideCommand {
       @Option(
               names = "--even-if-empty",
               description =
-                  "After accept-loss, also where the node has no whole copy. An index that had been deleted then comes back without its documents and takedowns.")
+                  "After accept-loss, also where the node has no whole copy. An index whose deletion was forgotten then comes back without its documents and takedowns.")
           boolean evenIfEmpty)
       throws IOException {
     String query = evenIfEmpty ? "?even_if_empty=true" : "";
@@ -51,8 +63,8 @@ public final class OverrideCommand {
   @Command(
       name = "wiped",
       description =
-          "Your word that the disk of a node that is away has been wiped or destroyed. Receipts then"
-              + " say erased without waiting for it.")
+          "Your word that the disk of a node that is away, or a data folder that a node has replaced by"
+              + " a new one, has been wiped or destroyed. Receipts then say erased without waiting for it.")
   void wiped(@Mixin Connection connection, @Parameters(paramLabel = "NODE") String node)
       throws IOException {
     String shards = post(connection, "wiped/" + Request.escape(node)).path("shards").asText();

@@ -401,9 +401,14 @@ public final class Readmission {
 
   private Position rememberedEnd(Log own) {
     long cluster = own.cluster() != 0 ? own.cluster() : othersCluster;
-    return cluster != 0
-        ? remembered.getOrDefault(cluster, Position.START)
-        : remembered.values().stream().reduce(Position.START, Position::max);
+    Position end =
+        cluster != 0
+            ? remembered.getOrDefault(cluster, Position.START)
+            : remembered.values().stream().reduce(Position.START, Position::max);
+    // A sole controller elects itself at each start, so its term says nothing of what it has lost.
+    return others.isEmpty() && own.end().era() == end.era() && own.end().index() < end.index()
+        ? end.max(new Position(own.end().term(), end.index()))
+        : end;
   }
 
   private static boolean isEmpty(Log own) {

@@ -121,7 +121,11 @@ public final class Inspections {
    * whether any goes on without what it waited for.
    */
   public void acceptLoss(
-      Requester requester, long clockMillis, CompletableFuture<Boolean> result, long timeoutNanos) {
+      Requester requester,
+      long clockMillis,
+      List<NodeId> without,
+      CompletableFuture<Boolean> result,
+      long timeoutNanos) {
     var looked = new CompletableFuture<ClusterStatus>();
     Pending look = inspect(/* mayReuse= */ false, Awaited.ALL, looked, timeoutNanos);
     loop.when(
@@ -132,7 +136,8 @@ public final class Inspections {
           look.answers.forEach(
               (node, answer) ->
                   orders.put(
-                      node, new Request.AcceptLoss(number, answer.stampNanos(), clockMillis)));
+                      node,
+                      new Request.AcceptLoss(number, answer.stampNanos(), clockMillis, without)));
           var order =
               new Pending(number, orders, Awaited.ALL, new TreeMap<>(), new CompletableFuture<>());
           loop.when(

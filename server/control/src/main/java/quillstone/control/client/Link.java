@@ -38,7 +38,7 @@ public final class Link {
     return news;
   }
 
-  void to(NodeId controller, Request request) {
+  public void to(NodeId controller, Request request) {
     port.send(controller, request);
   }
 

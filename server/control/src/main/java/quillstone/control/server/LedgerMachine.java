@@ -61,7 +61,7 @@ public final class LedgerMachine implements Consensus.Machine {
   @Override
   public void apply(Position next, byte[] entry) {
     if (ledger != null && next.era() != position.era()) {
-      ledger = ledger.inEra(next.era());
+      ledger = ledger.inEra(next.era(), position);
     }
     position = next;
     var results = new ArrayList<Result>();

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
@@ -30,6 +31,7 @@ public final class Publisher {
 
   private final Network.Port<Reply> replies;
   private final Attendance attendance;
+  private final Predicate<Ledger> inDoubt;
   private final Map<NodeId, Reader> readers = new LinkedHashMap<>();
 
   /** Where each order's sender stood, for those asked in this period and in the one before. */
@@ -45,7 +47,10 @@ public final class Publisher {
   /** No node joins meanwhile: a ledger of the past may list a build that is no longer let in. */
   private boolean replaying = true;
 
-  public Publisher(Loop loop, Network.Port<Reply> replies, Attendance attendance) {
+  /** No node joins with a ledger that is {@code inDoubt}. */
+  public Publisher(
+      Loop loop, Network.Port<Reply> replies, Attendance attendance, Predicate<Ledger> inDoubt) {
+    this.inDoubt = inDoubt;
     this.wholeStates = new WholeStates(loop);
     this.replies = replies;
     this.attendance = attendance;
@@ -73,12 +78,15 @@ public final class Publisher {
     position = step.position();
     replaying |= !step.continuous();
     Ledger ledger = step.ledger();
+    boolean wasInDoubt = history != null && history.ledger().lostAfter() != null;
     List<NodeId> affected = List.of();
     if (ledger == null) {
       history = null;
-    } else if (history == null || !step.continuous()) {
+    } else if (history == null
+        || !step.continuous()
+        || (wasInDoubt && ledger.lostAfter() == null)) {
+      // An adopted state may differ in anything.
       history = new History(position, ledger);
-
     } else {
       affected = List.copyOf(history.advance(position, ledger));
     }
@@ -143,6 +151,7 @@ public final class Publisher {
   private boolean grantsWhole(NodeId node) {
     Ledger ledger = ledger();
     return ledger != null
+        && !inDoubt.test(ledger)
         && !replaying
         && ledger.roster().containsKey(node)
         && wholeStates.grant(node, ledger.roster().size());

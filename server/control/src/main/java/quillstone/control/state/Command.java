@@ -2,6 +2,7 @@ package quillstone.control.state;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -71,6 +72,16 @@ public sealed interface Command {
   /** Only the first counts. */
   @Tag(41)
   record AdoptSigningKey(SigningKey key) implements Command {}
+
+  /**
+   * Ends the wait that follows an accepted loss.
+   *
+   * @param revision of the ledger that waits. It does nothing to any other
+   * @param kept the latest that the data nodes have, or null if none is later than the ledger
+   * @param whole whether enough nodes were heard that no acknowledged change can be missing from it
+   */
+  @Tag(60)
+  record Adopt(long revision, @Nullable KeptState kept, boolean whole) implements Command {}
 
   /** Adds a node, or changes its rack, roles or addresses. */
   @Tag(-3266)

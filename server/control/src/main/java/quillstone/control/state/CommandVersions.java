@@ -32,6 +32,7 @@ public final class CommandVersions {
           Command.AdoptSigningKey _ ->
           0;
       case Command.PlaceRestore _ -> FeatureVersion.PROVENANCE;
+      case Command.Adopt _ -> FeatureVersion.KEPT_CATALOG;
       case Command.OnCollections on -> firstFor(on.command());
     };
   }

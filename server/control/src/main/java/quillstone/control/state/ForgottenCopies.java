@@ -6,7 +6,8 @@ import quillstone.model.schema.CopyRecord;
 
 /**
  * Entries that an accepted loss gave up may have recorded a reindex between any two collections. So
- * those are {@linkplain CopyRecord#mayBeUnrecordedKin older than the record}, as after an upgrade.
+ * unless the data nodes have made up for them all, those are {@linkplain
+ * CopyRecord#mayBeUnrecordedKin older than the record}, as after an upgrade.
  */
 final class ForgottenCopies {
   private ForgottenCopies() {}

@@ -9,10 +9,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.log.Position;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardLedger;
+import quillstone.control.shards.ShardLifecycle;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
@@ -38,6 +40,8 @@ import quillstone.model.wire.Added;
  * @param changedCatalog null while it is that of the founding collection alone
  * @param laterRestores by their ids, those of the other collections that were created for one
  * @param signingKey null until the first coordinator has started
+ * @param lostAfter where the log had got to before an accepted loss, until the next view. Only the
+ *     leader goes by it, since an earlier release's snapshot lacks it
  */
 public record Ledger(
     long cluster,
@@ -49,7 +53,8 @@ public record Ledger(
     @Added(40) Map<String, String> settings,
     @Added(41) @Nullable CollectionCatalog changedCatalog,
     @Added(42) Map<Integer, Restoration> laterRestores,
-    @Added(43) @Nullable SigningKey signingKey) {
+    @Added(43) @Nullable SigningKey signingKey,
+    @Added(44) KeptState.@Nullable Stamp lostAfter) {
   /** The outcome of a command that succeeds and touches no shard. */
   public static final ShardOutcome DONE = new ShardOutcome.Changed(ShardSet.EMPTY);
 
@@ -86,6 +91,7 @@ public record Ledger(
             Map.of(),
             firstCatalog(found),
             Map.of(),
+            null,
             null);
     return empty.withRoster(
         roster -> found.members().forEach(m -> roster.put(m.id(), new Enrolment(m, false))));
@@ -142,6 +148,7 @@ public record Ledger(
       case Command.EndRestore(int collection) -> endRestore(collection);
       case Command.Configure change -> configure(change);
       case Command.AdoptSigningKey(SigningKey key) -> adopt(key);
+      case Command.Adopt adopt -> adopt(adopt);
       case Command.Register(Member member) -> register(member);
       case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
       case Command.Forget(NodeId node) -> forget(node);
@@ -166,11 +173,26 @@ public record Ledger(
     return objection == null ? applied : rejected(objection);
   }
 
-  /** This ledger with every view above any that the lost entries of an earlier era gave out. */
-  public Ledger inEra(long era) {
+  /** This ledger with every view above any that the entries which were lost after this gave out. */
+  public Ledger inEra(long era, Position lastKept) {
     long view = Math.min(era, MAX_COUNTED_ERA) << VIEWS_PER_ERA_SHIFT;
     List<Group> renewed = groups().list().stream().map(g -> g.inView(view)).toList();
-    return with(shards.afterLostEntries(new Groups(view, renewed))).withForgottenCopies();
+    var copy = new Draft(with(shards.afterLostEntries(new Groups(view, renewed))));
+    copy.lostAfter =
+        lostAfter == null ? new KeptState.Stamp(groups().revision(), lastKept) : lostAfter;
+    Ledger after = copy.build();
+    return featureVersion() < FeatureVersion.KEPT_CATALOG ? after.withForgottenCopies() : after;
+  }
+
+  private Applied adopt(Command.Adopt adopt) {
+    if (adopt.revision() != groups().revision()) {
+      return rejected("the cluster has gone on since");
+    }
+    Ledger after =
+        adopt.kept() == null
+            ? with(ShardLifecycle.renew(shards, ShardSet.EMPTY))
+            : Adoption.of(adopt.kept(), this);
+    return new Applied(adopt.whole() ? after : after.withForgottenCopies(), DONE);
   }
 
   private Ledger withForgottenCopies() {
@@ -424,6 +446,8 @@ public record Ledger(
     @Nullable CollectionCatalog changedCatalog;
     Map<Integer, Restoration> laterRestores;
     @Nullable SigningKey signingKey;
+    KeptState.@Nullable Stamp lostAfter;
+    final long revision;
 
     Draft(Ledger original) {
       cluster = original.cluster;
@@ -436,6 +460,8 @@ public record Ledger(
       changedCatalog = original.changedCatalog;
       laterRestores = original.laterRestores;
       signingKey = original.signingKey;
+      lostAfter = original.lostAfter;
+      revision = original.groups().revision();
     }
 
     Ledger build() {
@@ -449,7 +475,8 @@ public record Ledger(
           settings,
           changedCatalog,
           laterRestores,
-          signingKey);
+          signingKey,
+          shards.groups().revision() == revision ? lostAfter : null);
     }
   }
 }

@@ -50,4 +50,8 @@ public sealed interface Reply {
   /** The cluster has moved on from that feature version, which the node's heartbeat named. */
   @Tag(7)
   record Outdated(int featureVersion, String why) implements Reply {}
+
+  /** After an accepted loss, asks for the state that the node's heartbeat says it has kept. */
+  @Tag(10)
+  record Recall() implements Reply {}
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
+import quillstone.control.state.KeptState;
 import quillstone.control.status.Fitness;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
@@ -30,6 +31,7 @@ public sealed interface Request {
    * @param fitness null unless the node holds replicas
    * @param unreached the data nodes that this coordinator's writes do not reach
    * @param heapBytes the node's heap, or 0 if it does not say
+   * @param kept of the state that its disk has, or null if it has none
    */
   @Tag(1)
   record Heartbeat(
@@ -43,7 +45,8 @@ public sealed interface Request {
       List<HealthProblem> problems,
       @Added(1) @Nullable Fitness fitness,
       @Added(2) List<NodeId> unreached,
-      @Added(3) long heapBytes)
+      @Added(3) long heapBytes,
+      @Added(10) KeptState.@Nullable Stamp kept)
       implements Request {}
 
   /** Asks how far the log may be committed. */
@@ -68,7 +71,13 @@ public sealed interface Request {
    * @param stampNanos from that controller's answer to an inspection a moment ago. One that was
    *     away at the time must not act on it when it returns
    * @param clockMillis the sender's time of day, so that all controllers number the new era alike
+   * @param without the data nodes whose word on the catalog is not to be waited for
    */
   @Tag(5)
-  record AcceptLoss(long number, long stampNanos, long clockMillis) implements Request {}
+  record AcceptLoss(long number, long stampNanos, long clockMillis, @Added(1) List<NodeId> without)
+      implements Request {}
+
+  /** Answers a {@link Reply.Recall}. */
+  @Tag(10)
+  record Recollection(KeptState kept) implements Request {}
 }

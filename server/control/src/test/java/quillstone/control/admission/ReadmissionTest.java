@@ -45,6 +45,17 @@ class ReadmissionTest {
   }
 
   @Test
+  void aSoleControllerDoesNotOutgrowWhatItLostByElectingItself() {
+    controllers = List.of(node(1));
+    Readmission sole = start(1, new Log(CLUSTER, 5, new Position(5, 12)));
+    sole.witness(node(9), new Memory(CLUSTER, CURRENT.end()));
+    settle();
+
+    assertThat(sole.admitted()).isFalse();
+    assertThat(sole.waits()).singleElement().asString().contains("accept-loss");
+  }
+
+  @Test
   void anOldDiskVotesAsIfItRememberedAndCountsOnceItHasCaughtUp() {
     start(1, CURRENT);
     start(2, OLD);

@@ -144,7 +144,7 @@ class CatalogTransitionTest {
   @Test
   void asManyAreSkippedInAnEraThatIsNumberedByTheClock() {
     long era = Position.eraOf(Position.nextEra(1, 1_800_000_000_000L));
-    ledger = ledger.inEra(era);
+    ledger = ledger.inEra(era, Position.START);
     ledger = ledger.apply(new Command.OnCollections(creation("dockets", 1)), era).ledger();
 
     assertThat(named("dockets").id()).isBetween(1_000_000, 8_000_000);

@@ -6,6 +6,7 @@ import static quillstone.control.Fleet.dataNodes;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import quillstone.control.log.Position;
 import quillstone.control.placement.Layout;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
@@ -16,11 +17,18 @@ class ForgottenCopiesTest {
   private Ledger ledger = founded(FeatureVersion.LATEST);
 
   @Test
-  void anyTwoIndicesFromBeforeALossMayBeKin() {
+  void nothingIsInDoubtOnceEnoughDataNodesWereHeard() {
+    create("a", "b");
+    lose(/* whole= */ true);
+    assertThat(mayBeKin("a", "b")).isFalse();
+  }
+
+  @Test
+  void otherwiseAnyTwoIndicesFromBeforeALossMayBeKin() {
     create("a", "b");
     assertThat(mayBeKin("a", "b")).isFalse();
 
-    ledger = ledger.inEra(1);
+    lose(/* whole= */ false);
     assertThat(mayBeKin("a", "b")).isTrue();
 
     create("later");
@@ -32,7 +40,7 @@ class ForgottenCopiesTest {
   void anEarlierReleasesLossReplaysAsItDidAndCountsOnceAllAreUpgraded() {
     ledger = founded(FeatureVersion.SUCCESSION);
     create("a", "b");
-    ledger = ledger.inEra(1);
+    ledger = ledger.inEra(1, Position.START);
     assertThat(mayBeKin("a", "b")).isFalse();
 
     upgrade();
@@ -45,6 +53,11 @@ class ForgottenCopiesTest {
     create("a", "b");
     upgrade();
     assertThat(mayBeKin("a", "b")).isFalse();
+  }
+
+  private void lose(boolean whole) {
+    ledger = ledger.inEra(1, Position.START);
+    ledger = ledger.apply(new Command.Adopt(ledger.groups().revision(), null, whole)).ledger();
   }
 
   private void upgrade() {

@@ -76,6 +76,7 @@ final class MappingEdits {
                             terms.requester(),
                             beganNanos + terms.timeoutNanos() - loop.nanos()),
                 Indices.OFF_LOOP)
+            .thenCompose(_ -> orders.client().awaitKept(terms.timeoutNanos()))
             .handle(
                 (_, failure) ->
                     failure == null ? done.complete(null) : done.completeExceptionally(failure));

@@ -14,7 +14,9 @@ public enum Scale {
 
   /** Small, and created for a restore that runs beside the workload. */
   RESTORE,
-  /** Small, with losses that an operator overrides, and copies that come back afterwards. */
+  /**
+   * Small, with changes of indices, losses that an operator overrides, and copies that come back.
+   */
   OVERRIDE,
   /** Small, with creations, compare-and-sets and equal external versions that race. */
   CONDITIONS

@@ -13,9 +13,12 @@ import quillstone.control.shards.Seat;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.document.Requester;
 import quillstone.simulation.Dice;
 import quillstone.simulation.client.Client;
 import quillstone.simulation.cluster.SimCluster;
+import quillstone.simulation.cluster.SimNode;
+import quillstone.simulation.records.CatalogDriver;
 import quillstone.testkit.world.Fabric.Envelope;
 import quillstone.testkit.world.World;
 
@@ -31,6 +34,7 @@ public final class Overrides {
   private final World world;
   private final Dice dice;
   private final Disks disks;
+  private final CatalogDriver catalog;
   private final Runnable work;
   private final List<Runnable> returns = new ArrayList<>();
 
@@ -42,7 +46,9 @@ public final class Overrides {
    *
    * @param work sends some requests, and takes the time for them
    */
-  public Overrides(SimCluster cluster, Dice dice, Nemesis nemesis, Runnable work) {
+  public Overrides(
+      SimCluster cluster, Dice dice, Nemesis nemesis, CatalogDriver catalog, Runnable work) {
+    this.catalog = catalog;
     this.cluster = cluster;
     this.world = cluster.world();
     this.dice = dice;
@@ -58,8 +64,10 @@ public final class Overrides {
       if (dice.oneIn(4)) {
         copy = cluster.register().length();
       }
+      catalog.work();
       NodeId laggard = dice.among(dice.among(cluster.groups()).members());
       Runnable cure = cluster.isolate(laggard);
+      catalog.work();
       work.run();
       if (dice.oneIn(3)) {
         loseControllers(laggard);
@@ -67,6 +75,7 @@ public final class Overrides {
         loseMajority(laggard);
       }
       cure.run();
+      endWaitForCatalog();
       workOnceServed();
       if (!dice.oneIn(3)) {
         bringBackAll();
@@ -102,6 +111,26 @@ public final class Overrides {
     world.fabric().watch(since::add);
     world.fabric().setExpired(envelope -> !since.contains(envelope));
     cluster.acceptLoss(copy);
+  }
+
+  /** Half of the operators would rather go on without the nodes that are away than wait. */
+  private void endWaitForCatalog() {
+    if (world.runUntil(this::hasCatalog, SERVICE_NANOS) || dice.oneIn(2)) {
+      return;
+    }
+    List<NodeId> away =
+        cluster.shape().withRole(Role.DATA).stream()
+            .filter(it -> cluster.node(it) == null)
+            .toList();
+    catalog.noteNodeGivenUp();
+    for (SimNode node : cluster.running()) {
+      var _ = node.control().acceptLoss(Requester.INSIDE, 0, away, SECONDS);
+    }
+    var _ = world.runUntil(this::hasCatalog, SERVICE_NANOS);
+  }
+
+  private boolean hasCatalog() {
+    return !Client.all(cluster).isEmpty();
   }
 
   private void takeDiskOut(NodeId node) {

@@ -57,6 +57,7 @@ public final class Drive {
   private long foreignBytes;
   private int syncsToFail;
   private int timesRestored;
+  private int timesWiped;
   private boolean stalled;
 
   Drive(World world, NodeId node, SimLoop device) {
@@ -130,6 +131,11 @@ public final class Drive {
     return timesRestored;
   }
 
+  /** How often any other disk has been swapped in. */
+  public int timesWiped() {
+    return timesWiped;
+  }
+
   public void flipBit(String path, long bit) {
     SimFile file = files.get(path);
     if (file == null || bit >= (long) file.length() * Byte.SIZE) {
@@ -196,6 +202,7 @@ public final class Drive {
       throw new IllegalStateException("stop " + node + " before changing its disk");
     }
     note("is wiped");
+    timesWiped++;
     files.clear();
     shards.clear();
     texts.clear();

@@ -1,0 +1,162 @@
+package quillstone.control.client;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import quillstone.control.ControlSettings;
+import quillstone.control.log.Position;
+import quillstone.control.shards.Group;
+import quillstone.control.state.ClusterState;
+import quillstone.control.state.KeptState;
+import quillstone.control.wire.KeepMessage;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+
+/**
+ * Holds back the answer to a change of the catalog until two members of some group have it in their
+ * {@link CatalogFile}. After a loss the controllers hear from two members of every group, so they
+ * meet one of these. Owned by the control loop.
+ */
+public final class CatalogFence {
+  private static final class Pending {
+    final KeptState state;
+    final List<List<NodeId>> copysets;
+    final CompletableFuture<Void> result;
+    final Set<NodeId> kept = new HashSet<>();
+    final Map<NodeId, Long> offeredNanos = new HashMap<>();
+
+    Pending(ClusterState of, CompletableFuture<Void> result) {
+      this.state = KeptState.of(of);
+      this.copysets = copysetsOf(of);
+      this.result = result;
+    }
+
+    boolean isMet() {
+      return copysets.stream()
+          .anyMatch(set -> set.stream().filter(kept::contains).count() >= Group.MAJORITY);
+    }
+  }
+
+  private final Loop loop;
+  private final Link link;
+  private final LocalCopy copy;
+  private final CatalogFile file;
+  private final ControlSettings settings;
+  private final Network.Port<KeepMessage> port;
+  private final Map<Long, Pending> pending = new HashMap<>();
+
+  public CatalogFence(
+      Loop loop,
+      Network network,
+      Link link,
+      LocalCopy copy,
+      CatalogFile file,
+      ControlSettings settings) {
+    this.loop = loop;
+    this.link = link;
+    this.copy = copy;
+    this.file = file;
+    this.settings = settings;
+    port = network.port(KeepMessage.PROTOCOL);
+    network.listen(KeepMessage.PROTOCOL, loop, this::receive);
+  }
+
+  /** Completes the result once this node's present state is kept. */
+  public void begin(CompletableFuture<Void> result, long timeoutNanos) {
+    ClusterState state = copy.state();
+    if (state.featureVersion() < FeatureVersion.KEPT_CATALOG) {
+      result.complete(null);
+      return;
+    }
+    long number = link.nextNumber();
+    var fence = new Pending(state, result);
+    pending.put(number, fence);
+    Loop.Timer timer =
+        loop.schedule(
+            timeoutNanos,
+            () -> {
+              pending.remove(number);
+              result.completeExceptionally(
+                  new TimeoutException("no two replicas of any shard stored the change in time"));
+            });
+    loop.when(result, _ -> timer.cancel(), _ -> {});
+    ask(number, fence, 1);
+  }
+
+  /** One copyset is nearly always enough, so each round asks four times as many as the last. */
+  private void ask(long number, Pending fence, int copysets) {
+    if (fence.result.isDone()) {
+      return;
+    }
+    fence.copysets.stream()
+        .limit(copysets)
+        .flatMap(List::stream)
+        .distinct()
+        .filter(node -> !fence.kept.contains(node))
+        .forEach(
+            node -> port.send(node, new KeepMessage.Keep(number, fence.state.stamp().position())));
+    int more = Math.min(4 * copysets, fence.copysets.size());
+    loop.schedule(settings.retryNanos(), () -> ask(number, fence, more));
+  }
+
+  /** With no collection there is no group, and any two data nodes will do. */
+  private static List<List<NodeId>> copysetsOf(ClusterState state) {
+    return state.groups().list().isEmpty()
+        ? List.of(state.members().stream().filter(it -> it.has(Role.DATA)).map(Member::id).toList())
+        : state.groups().copysets().stream().map(Copyset::nodes).toList();
+  }
+
+  private void receive(NodeId from, KeepMessage message) {
+    switch (message) {
+      case KeepMessage.Keep(long number, Position position) -> {
+        if (isOfThisEra(position)) {
+          file.whenKept(position, () -> port.send(from, new KeepMessage.Kept(number)));
+          if (copy.state().position().reaches(position)) {
+            file.keep(KeptState.of(copy.state()));
+          } else {
+            port.send(from, new KeepMessage.Behind(number));
+          }
+        }
+      }
+      case KeepMessage.Behind(long number) -> offer(number, from);
+      case KeepMessage.Offer offer -> {
+        if (isOfThisEra(offer.state().stamp().position())) {
+          file.keep(offer.state());
+        }
+      }
+      case KeepMessage.Kept(long number) -> {
+        Pending fence = pending.get(number);
+        if (fence != null && fence.kept.add(from) && fence.isMet()) {
+          pending.remove(number);
+          fence.result.complete(null);
+        }
+      }
+    }
+  }
+
+  private boolean isOfThisEra(Position position) {
+    return copy.listsSelf() && copy.state().position().era() == position.era();
+  }
+
+  /** The state may be large, so it is sent again only if it seems lost. */
+  private void offer(long number, NodeId node) {
+    Pending fence = pending.get(number);
+    if (fence == null || fence.kept.contains(node)) {
+      return;
+    }
+    Long lastNanos = fence.offeredNanos.get(node);
+    if (lastNanos == null || loop.nanos() - lastNanos >= settings.longestRetryNanos()) {
+      fence.offeredNanos.put(node, loop.nanos());
+      port.send(node, new KeepMessage.Offer(fence.state));
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package quillstone.control.server;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.ControlSettings;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Placement;
+import quillstone.control.state.Command;
+import quillstone.control.state.KeptState;
+import quillstone.control.state.KeptState.Stamp;
+import quillstone.control.state.Ledger;
+import quillstone.control.wire.Request;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.NodeId;
+
+/**
+ * After an accepted loss, finds the latest state that the data nodes have kept, and has the ledger
+ * adopt it. Until then no node joins and no command is taken, so nothing goes by the old catalog.
+ *
+ * <p>An acknowledged change is on two members of some group, so it is found once two members of
+ * every group have said what they keep. The groups are those of the latest state found so far. A
+ * node with no file says nothing about what it had, so its group's other members must both speak,
+ * unless the operator gives them up. Owned by the controller's loop.
+ */
+public final class CatalogRecovery {
+  private static final int MAX_NAMED = 10;
+
+  private final List<NodeId> controllers;
+  private final ControlSettings settings;
+  private final Attendance attendance;
+  private final Consumer<NodeId> recall;
+  private final Consumer<Command> propose;
+
+  /** The stamp of each node that is up, or whose state is no later than the one at hand. */
+  private final Map<NodeId, Optional<Stamp>> heard = new TreeMap<>();
+
+  private final Set<NodeId> everHeard = new HashSet<>();
+  private final Set<NodeId> givenUp = new HashSet<>();
+  private @Nullable KeptState latest;
+
+  /** The ledger's revision while it is under way, which tells one loss from the next. */
+  private long revision;
+
+  private long ticks;
+  private long quietUntilTick;
+
+  /** Whether a node is of a release that shows that no node has ever kept a state. */
+  private boolean predates;
+
+  /** Whether it has ended with nothing to record, in a cluster that could not read the record. */
+  private boolean waived;
+
+  public CatalogRecovery(
+      List<NodeId> controllers,
+      ControlSettings settings,
+      Attendance attendance,
+      Consumer<NodeId> recall,
+      Consumer<Command> propose) {
+    this.controllers = controllers;
+    this.settings = settings;
+    this.attendance = attendance;
+    this.recall = recall;
+    this.propose = propose;
+  }
+
+  public boolean isUnderWay(@Nullable Ledger ledger) {
+    boolean due = ledger != null && ledger.lostAfter() != null;
+    long present = ledger != null && due ? ledger.groups().revision() : 0;
+    if (present != revision) {
+      revision = present;
+      heard.clear();
+      everHeard.clear();
+      givenUp.clear();
+      latest = null;
+      ticks = 0;
+      quietUntilTick = 0;
+      predates = false;
+      waived = false;
+    }
+    return due && !waived;
+  }
+
+  public void heard(Request.Heartbeat heartbeat) {
+    heard.put(heartbeat.member().id(), Optional.ofNullable(heartbeat.kept()));
+    everHeard.add(heartbeat.member().id());
+    predates |= heartbeat.member().featureVersion() < FeatureVersion.KEPT_CATALOG;
+  }
+
+  public void recalled(KeptState kept, Ledger ledger) {
+    if (kept.cluster() == ledger.cluster() && isNews(kept.stamp(), ledger)) {
+      latest = kept;
+      quietUntilTick = 0;
+    }
+  }
+
+  /**
+   * Takes the operator's word that these are lost for good, and returns whether any was awaited.
+   */
+  public boolean giveUp(List<NodeId> nodes, Ledger ledger) {
+    boolean awaited = awaited(ledger).stream().anyMatch(nodes::contains);
+    givenUp.addAll(nodes);
+    return awaited;
+  }
+
+  /** Call it once a heartbeat period while this controller leads and it is under way. */
+  public void tick(Ledger ledger) {
+    ticks++;
+    heard.keySet().removeIf(node -> hasNews(node, ledger) && !attendance.isAlive(node));
+    if (ticks < quietUntilTick) {
+      return;
+    }
+    Optional<NodeId> ahead =
+        heard.keySet().stream()
+            .filter(node -> hasNews(node, ledger))
+            .reduce((a, b) -> stampOf(b).isAfter(stampOf(a)) ? b : a);
+    if (ahead.isPresent()) {
+      recall.accept(ahead.get());
+    } else if (latest == null && predates && !keepsStates(ledger)) {
+      waived = true;
+    } else if (hasHeardAll(ledger) || (hasGivenTime() && awaited(ledger).isEmpty())) {
+      conclude(ledger);
+    } else {
+      return;
+    }
+    // Either message may be large, and is sent again only if it seems lost.
+    quietUntilTick = ticks + settings.silenceNanos() / settings.heartbeatNanos();
+  }
+
+  public String describeWait(Ledger ledger) {
+    List<NodeId> awaited = awaited(ledger).stream().limit(MAX_NAMED).toList();
+    return awaited.isEmpty() || !hasGivenTime()
+        ? "after the loss, the controllers are taking the catalog from the data nodes: start every node"
+        : "after the loss, no node joins until %s have said which indices exist: start them. If one is lost for good, run `override accept-loss --without NODE`"
+            .formatted(awaited);
+  }
+
+  private void conclude(Ledger ledger) {
+    if (latest == null && !keepsStates(ledger)) {
+      waived = true;
+    } else {
+      boolean whole = placements(ledger).stream().allMatch(this::isWitnessed);
+      propose.accept(new Command.Adopt(revision, latest, whole));
+    }
+  }
+
+  private static boolean keepsStates(Ledger ledger) {
+    return ledger.featureVersion() >= FeatureVersion.KEPT_CATALOG;
+  }
+
+  /** The silent members of the groups that have too few witnesses. */
+  private List<NodeId> awaited(Ledger ledger) {
+    return placements(ledger).stream()
+        .filter(placement -> !isWitnessed(placement))
+        .flatMap(placement -> placement.members().stream())
+        .filter(node -> !heard.containsKey(node) && !isGivenUp(node))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** To accept the loss of an absent controller's log is to give up what else its disk knows. */
+  private boolean isGivenUp(NodeId node) {
+    return givenUp.contains(node) || (controllers.contains(node) && !everHeard.contains(node));
+  }
+
+  private boolean isWitnessed(Placement placement) {
+    return placement.members().stream()
+            .filter(node -> heard.getOrDefault(node, Optional.empty()).isPresent())
+            .count()
+        >= Group.MAJORITY;
+  }
+
+  private boolean hasHeardAll(Ledger ledger) {
+    List<Placement> placements = placements(ledger);
+    return !placements.isEmpty()
+        && placements.stream().allMatch(it -> heard.keySet().containsAll(it.members()));
+  }
+
+  /** A witness may have an old disk, so every node that is up gets time to speak. */
+  private boolean hasGivenTime() {
+    return ticks * settings.heartbeatNanos() > settings.silenceNanos();
+  }
+
+  private List<Placement> placements(Ledger ledger) {
+    return latest == null ? Placement.of(ledger.groups()) : latest.placements();
+  }
+
+  private boolean hasNews(NodeId node, Ledger ledger) {
+    return heard.getOrDefault(node, Optional.empty()).filter(it -> isNews(it, ledger)).isPresent();
+  }
+
+  private Stamp stampOf(NodeId node) {
+    return heard.getOrDefault(node, Optional.empty()).orElseThrow();
+  }
+
+  private boolean isNews(Stamp stamp, Ledger ledger) {
+    Stamp atHand = latest == null ? ledger.lostAfter() : latest.stamp();
+    return atHand != null && stamp.isAfter(atHand);
+  }
+}
