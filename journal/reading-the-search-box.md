@@ -37,3 +37,16 @@ The tokenizer keeps a colon between letters inside the word, so that text is fou
 
 Each of the 11,300 real titles was pasted whole, and 11,299 found their document. The other has `men's -49kg`, which reads as an exclusion.
 Of every tenth id, all 1,130 came first. The added clause for an id costs nothing that shows: 2.0 ms a search with it and without, through HTTP on 136,000 documents.
+
+## One grammar of words
+
+The box and the connectors each had their own patterns for a word's operators, and what a pattern missed was stripped by the analyzer in silence. `TypedWord` now reads a word for both.
+A seeded test types real passages in every form, with a decoy in which the same words stand far apart. On 60 passages in a folded field it failed 265 checks before.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| A lone sign beside a connector | It joins the next word, as a phrase. | Skipping it, which a field that indexes signs must not do. |
+| A stop word for a side | A 400 | Leaving it out, which dropped its connector. Matching nothing would be as silent. |
+| A fuzzy word that the field cuts or stems | Near the whole, or near each piece. A stem is exact. | A fuzzy stem, by which `running~` finds "gun". |
+| A wildcard with a tilde, or a phrase with an operator and a slop | A 400 | Ignoring one of them |
+| `5~6` | Text, since it is a range | |

@@ -119,6 +119,10 @@ class SearchBoxTest {
         "News briefs:21 June",
         "Obama:\"We will win\"",
         "M*A*S*H ends",
+        "בג\"ץ דחה את עתירת צה\"ל",
+        "לפי \"בג\"ץ דחה\" ב\"הארץ\" היום",
+        "בג”ץ דחה את עתירת צה”ל",
+        "Some 10\u202F000 of 5~6 million",
         "Why?Because 2*3 is 6",
         "Saved in \"C:\\users\\\""
       })
@@ -149,7 +153,6 @@ class SearchBoxTest {
           body:OR~ => ''
           body:pat*, warden => p
           body:(warden-pat*.) => p
-          body:pat*~ => p
           kind:fil*, => ''
           body:~patent => p
           body:warden~patent => p
@@ -360,6 +363,38 @@ class SearchBoxTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          O’Malley => O’Mally~
+          O’Malley => o’mally~1,
+          O’Malley => *’Malley
+          Smith-Jones => smyth-jones~
+          H5N1 => H5N2~1
+          §1983 => §1984~
+          running => running~1
+          railroad => railraod~0.7
+          railroad => *lr?ad
+          and/or railroad => and/ra*road
+          """)
+  void anOperatorTakesEffectWhateverSignsItsWordHas(String text, String typed) throws IOException {
+    put("t", "{'title':'" + text + "'}");
+
+    assertThat(found(typed)).containsExactly("t");
+    assertThat(found("title:" + typed)).containsExactly("t");
+  }
+
+  @Test
+  void aFuzzyWordIsFoundWhereItIsStemmed() throws IOException {
+    put("t", "{'body':'running'}");
+    put("n", "{'body':'gun'}");
+
+    assertThat(found("running~")).containsExactly("t");
+  }
+
   @Test
   void aKeywordsPrefixIsNotCut() throws IOException {
     served.client.call("PUT /archive/_doc/t", "{'kind':'anti-trust'}");
@@ -395,6 +430,8 @@ class SearchBoxTest {
       textBlock =
           """
           published:2019~1 => fuzzy terms need
+          body:pat*~ => or a tilde
+          p*tent~1 => or a tilde
           OR:patent => the mapping has no field
           kind:[a to z] => write a range as
           kind:[a TO] => write a range as

@@ -31,7 +31,8 @@ class ConnectorsTest {
           "The driver was negligent. The city was not. A second driver came much later.",
           "In Smith v. Acme Corp. Holdings, 410 U.S. 113, negligence was found.\n\nThe city appealed.",
           "Negligently, the\ntruck driver ran a red light on 9/11. Yahoo! said so.",
-          "Yahoos drove a car");
+          "Yahoos drove a car",
+          "בג\"ץ דחה");
 
   private static RunningCluster cluster;
   private static Http api;
@@ -97,7 +98,19 @@ class ConnectorsTest {
           letters => city /s neglig! => ``
           stemmed => "drivers was neglig!" => d0 driver negligent
           stemmed => "neglig! was found" => d1 negligence found
-          stemmed => negligence! /s drivers /s the => d0 driver negligent d2 Negligently driver
+          stemmed => negligence! /s drivers => d0 driver negligent d2 Negligently driver
+          stemmed => driver /2 "the neglig!" => d0 driver negligent
+          stemmed => driver-was-neglig! /p city => d0 driver negligent city
+          stemmed => negligently~ /3 drivr~ => d0 driver negligent d2 Negligently driver
+          archive => holdings /1 § 410 => d1 Holdings 410
+          archive => holdings /1 § 113 => ``
+          archive => holdings § /1 113 => ``
+          archive => negligense~ /s smith => d1 Smith negligence
+          archive => smith /s *gence => d1 Smith negligence
+          archive => "red lihgt~" => d2 red light
+          archive => truck-drivr~ /1 ran => d2 truck driver ran
+          archive => body:(re? /1 ?ight) => d2 red light
+          archive => בג"ץ /1 דחה => d4 בג\\"ץ דחה
           """)
   void findsAndMarksOnlyWhatIsNear(String index, String typed, String idsAndMarks) {
     var found = new ArrayList<String>();
@@ -126,10 +139,22 @@ class ConnectorsTest {
         "(car truck) /5 red",
         "car /5 -red",
         "title:car +2 red",
-        "kind:(a /2 b)"
+        "kind:(a /2 b)",
+        "car /5 §",
+        "holdings /1 § (113 OR found)",
+        "car /5 *",
+        "car /5 dr*ve~",
+        "\"neglig! driver\"~3"
       })
   void oneThatJoinsNothingIsRefused(String typed) {
     assertThat(search("archive", typed, true).status()).isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"driver /3 the city", "neglig! /s drivers /s the", "(not OR red) /1 city"})
+  void soIsOneBesideAWordThatIsNotIndexed(String typed) {
+    assertThat(search("stemmed", typed, true).text()).contains("[body] does not index");
   }
 
   @Test

@@ -2,16 +2,19 @@ package quillstone.system;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -20,6 +23,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
+import quillstone.testkit.search.RealPassages;
+import quillstone.testkit.search.RealText;
 
 /** What holds for a search box and for {@code words_in_any_field}, whatever the analyzers. */
 class SearchBoxPropertiesTest {
@@ -135,6 +140,72 @@ class SearchBoxPropertiesTest {
     before.forEach(
         (query, matches) ->
             assertThat(found("seed-" + seed + "-*", query)).as(query).isEqualTo(matches));
+  }
+
+  @Test
+  void aRealPassageIsFoundHoweverItIsTypedAndEachOperatorTakesEffect() throws IOException {
+    assumeTrue(RealText.isPresent());
+    var real = new RealPassages();
+    var softly = new SoftAssertions();
+    List<String> fields = List.of("'analyzer': 'folded'", FIELDS.get(0), FIELDS.get(2));
+    for (int i = 0; i < fields.size(); i++) {
+      fill("real-" + i, text("body", fields.get(i)), List.of());
+    }
+    for (int seed = 0; seed < Integer.getInteger("passages", 45); seed++) {
+      var random = new Random(seed);
+      String index = "real-" + seed % fields.size();
+      var passage = new TypedPassage(real.words(random, 12), random);
+      var typeset = new TypedPassage(RealPassages.typeset(random, passage.words()), random);
+      put(index, "near", passage.text());
+      put(index, "far", passage.scattered());
+      put(index, "typeset", typeset.text());
+      String why = "seed " + seed + ": %s in %s";
+      for (boolean connectors : List.of(false, true)) {
+        for (var each : Map.of("near", passage, "typeset", typeset).entrySet()) {
+          for (String form : each.getValue().pasted()) {
+            softly
+                .assertThat(typed(index, form, connectors))
+                .as(why, form, each.getKey())
+                .contains(each.getKey());
+          }
+        }
+      }
+      // A pattern fits terms, and so no word that has been stemmed.
+      String unstemmed = fields.get(seed % fields.size()).contains("exact") ? "body.exact" : "body";
+      List<Integer> places = passage.places();
+      if (places.size() > 1) {
+        int place = places.get(random.nextInt(places.size()));
+        for (String form : passage.operated(place)) {
+          String named = (random.nextBoolean() ? unstemmed + ":" : "") + form;
+          softly
+              .assertThat(typed(index, named, false))
+              .as(why, named, passage.text())
+              .contains("near");
+        }
+        for (String form : passage.joined(places.getFirst(), places.getLast(), unstemmed)) {
+          softly
+              .assertThat(typed(index, form, true))
+              .as(why, form, passage.text())
+              .contains("near")
+              .doesNotContain("far");
+        }
+      }
+    }
+    softly.assertAll();
+  }
+
+  private static void put(String index, String id, String body) {
+    calls.ok("PUT /" + index + "/_doc/" + id, "{'body': '" + RealPassages.escaped(body) + "'}");
+  }
+
+  /** The ids that it finds, or why it is refused. */
+  private static List<String> typed(String index, String text, boolean connectors) {
+    var reply =
+        calls.send(
+            "POST /" + index + "/_search?timeout=30s&_source=false",
+            "{'query': {'search_box': {'query': '%s', 'connectors': %b}}}"
+                .formatted(RealPassages.escaped(text), connectors));
+    return reply.status() == 200 ? reply.ids() : List.of(reply.text());
   }
 
   @Test

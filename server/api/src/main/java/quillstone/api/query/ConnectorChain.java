@@ -5,8 +5,8 @@ import quillstone.model.search.ProximityRule.Connector;
 
 /** Words that the connectors of legal research join, as in {@code (car OR auto!) /5 accident}. */
 sealed interface ConnectorChain {
-  /** One word, or those of a phrase, as typed. A truncated one ends in an asterisk. */
-  record Words(String text) implements ConnectorChain {}
+  /** One word, or those of a phrase, with any signs that stand apart beside it. */
+  record Words(List<TypedWord> words) implements ConnectorChain {}
 
   record Either(List<ConnectorChain> alternatives) implements ConnectorChain {}
 

@@ -25,9 +25,17 @@ final class ConnectorReader {
       pattern("(?<![^\\s()\"])([wW]?/|\\+|(?i:pre)/)([0-9]{1,4}+|[spSP])" + SearchBox.WORD_END);
 
   private static final Pattern TRUNCATION =
-      pattern("(?<=[\\p{L}\\p{N}\\p{M}])[!*]" + SearchBox.AFTER_PREFIX + "*+(?!\\S)");
+      pattern("(?<=[\\p{L}\\p{N}\\p{M}])[!*]" + TypedWord.AFTER_OPERATOR + "*+(?!\\S)");
   private static final Pattern NO_WORD =
       pattern("(?:AND|OR|NOT|&++|%|\\+++)" + SearchBox.WORD_END + "|[-^]|" + SearchBox.NAME);
+
+  /** Such as the first half of {@code § 1983}, which is no side of a connector by itself. */
+  private static final Pattern LONE_SIGNS =
+      pattern("(?!%s)[^\\p{L}\\p{N}\\s()\"|*?]++(?=[\\s\"])".formatted(NO_WORD.pattern()));
+
+  private static final Pattern SIGNS_AT_CONNECTOR =
+      pattern("(?:%s\\s*+){1,8}+(?=%s)".formatted(LONE_SIGNS.pattern(), CONNECTOR.pattern()));
+  private static final Pattern IN_PHRASE = pattern("(?:%s|\\S)++".formatted(SearchBox.INNER_SPACE));
   private static final Pattern SPACES = pattern("\\s*+");
 
   // Only where its words are this near is a document's text read, to see where its passages end.
@@ -41,16 +49,21 @@ final class ConnectorReader {
   private int at;
   private MatchResult taken;
   private int depth;
+  private boolean inField;
 
-  /** The connectors and truncated phrases of the chain that is being read. */
+  /** The connectors, and the phrases with an operator, of the chain that is being read. */
   private int connectors;
 
   /** No chain starts before this, which saves reading a long list again from each of its words. */
   private int plainUpTo;
 
+  /** Most texts have neither a connector nor a phrase, and need not be read twice. */
+  private final boolean mayHaveChain;
+
   ConnectorReader(String text) {
     this.text = text;
     taken = CONNECTOR.matcher(text);
+    mayHaveChain = text.contains("\"") || CONNECTOR.matcher(text).find();
   }
 
   /** Spells {@code neglig!} as a prefix. */
@@ -59,7 +72,8 @@ final class ConnectorReader {
   }
 
   /** The chain that starts here, or null if nothing there needs positions. */
-  @Nullable ConnectorChain chainAt(int start) {
+  @Nullable ConnectorChain chainAt(int start, boolean afterName) {
+    inField = afterName;
     return read(start, () -> joined(Passage.PARAGRAPH));
   }
 
@@ -80,7 +94,7 @@ final class ConnectorReader {
   private @Nullable ConnectorChain read(int start, Supplier<@Nullable ConnectorChain> reader) {
     at = start;
     connectors = 0;
-    ConnectorChain chain = start < plainUpTo ? null : reader.get();
+    ConnectorChain chain = !mayHaveChain || start < plainUpTo ? null : reader.get();
     if (chain != null && connectors == 0) {
       plainUpTo = at;
       return null;
@@ -172,16 +186,44 @@ final class ConnectorReader {
       connectors = before;
       return null;
     }
-    if (take(SearchBox.PHRASE)) {
-      if (taken.group(2) != null) {
-        return null;
-      }
-      connectors += TRUNCATION.matcher(taken.group(1)).find() ? 1 : 0;
-      return new Words(withAsterisks(taken.group(1)));
+    var words = new ArrayList<TypedWord>();
+    while (take(LONE_SIGNS)) {
+      words.add(new TypedWord.Plain(taken.group()));
     }
-    return take(CONNECTOR) || take(NO_WORD) || !take(SearchBox.WORD)
-        ? null
-        : new Words(withAsterisks(taken.group()));
+    int afterSigns = at;
+    if (take(SearchBox.PHRASE)) {
+      at = addPhrase(words) ? at : afterSigns;
+    } else if (take(CONNECTOR) || take(NO_WORD) || !take(SearchBox.WORD)) {
+      at = afterSigns;
+    } else {
+      words.add(TypedWord.of(withAsterisks(taken.group()), inField));
+    }
+    if (!words.isEmpty() && take(SIGNS_AT_CONNECTOR)) {
+      words.add(new TypedWord.Plain(taken.group()));
+    }
+    return words.isEmpty() ? null : new Words(words);
+  }
+
+  /** Adds the words of the phrase that has just been taken, unless it has a slop. */
+  private boolean addPhrase(List<TypedWord> words) {
+    List<TypedWord> own =
+        IN_PHRASE
+            .matcher(withAsterisks(taken.group(1)))
+            .results()
+            .map(word -> TypedWord.of(word.group(), /* inField= */ false))
+            .toList();
+    boolean plain = own.stream().allMatch(TypedWord.Plain.class::isInstance);
+    if (!plain && taken.group(2) != null) {
+      throw ApiException.badRequest(
+          "%s may have operators or a slop, but not both: join its words with a connector such as /5"
+              .formatted(taken.group()));
+    }
+    if (taken.group(2) != null) {
+      return false;
+    }
+    connectors += plain ? 0 : 1;
+    words.addAll(own);
+    return true;
   }
 
   /** It skips any spaces first. */

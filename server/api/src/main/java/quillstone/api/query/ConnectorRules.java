@@ -3,9 +3,8 @@ package quillstone.api.query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.query.ConnectorChain.Either;
 import quillstone.api.query.ConnectorChain.Joined;
@@ -16,21 +15,17 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.ProximityRule;
 import quillstone.model.search.ProximityRule.Chain;
-import quillstone.model.search.ProximityRule.Connector;
 import quillstone.model.search.ProximityRule.Order;
 import quillstone.model.search.Query;
+import quillstone.model.search.QueryDraft;
 
 /**
- * Makes a rule of a {@link ConnectorChain} for one field. A rule is null where its words are left
- * out, as stop words are.
+ * Makes a rule of a {@link ConnectorChain} for one field. A side of which nothing is indexed is
+ * refused: no distance can be measured from it, and to leave it out would drop its connector.
  *
  * @param searched all the fields in which the chain is looked for
  */
 record ConnectorRules(Context context, Fields searched, Field field) {
-  /** A truncated word, or one with a wildcard between its letters. */
-  private static final Pattern PATTERN =
-      SearchBox.pattern("(?<!\\S)(?:(\\w++(?:[*?]++\\w++)++\\*?)|\\S*\\w\\*)(?!\\S)");
-
   /** A search thread's stack holds a few frames for each word of a match. */
   private static final int MAX_MATCH_WORDS = 256;
 
@@ -43,11 +38,10 @@ record ConnectorRules(Context context, Fields searched, Field field) {
     return fields.best(
         tieBreaker,
         0,
-        field -> {
-          ProximityRule rule =
-              isText(field) ? new ConnectorRules(context, fields, field).rule(chain) : null;
-          return rule == null ? null : queryOf(field, rule);
-        });
+        field ->
+            isText(field)
+                ? queryOf(field, new ConnectorRules(context, fields, field).rule(chain))
+                : null);
   }
 
   private static Query queryOf(Field field, ProximityRule rule) {
@@ -58,7 +52,10 @@ record ConnectorRules(Context context, Fields searched, Field field) {
       throw ApiException.badRequest(
           "connectors may join at most " + MAX_MATCH_WORDS + " words, not counting alternatives");
     }
-    return new Query.Proximity(field.name(), rule, /* spans= */ false, 0);
+    var chain = new Query.Proximity(field.name(), rule, /* spans= */ false, 0);
+    return ProximityRule.wordsOf(rule).stream().anyMatch(Query.Draft.class::isInstance)
+        ? new Query.Draft(new QueryDraft.OpenProximity(chain))
+        : chain;
   }
 
   private static int mostWords(ProximityRule rule) {
@@ -74,75 +71,106 @@ record ConnectorRules(Context context, Fields searched, Field field) {
     return field.type() == Mapping.Type.TEXT;
   }
 
-  private @Nullable ProximityRule rule(ConnectorChain chain) {
+  private ProximityRule rule(ConnectorChain chain) {
     context.expansion().countRule();
     return switch (chain) {
-      case Words(String text) -> words(text);
-      case Either(List<ConnectorChain> alternatives) -> {
-        List<ProximityRule> rules =
-            alternatives.stream().map(this::rule).filter(Objects::nonNull).toList();
-        yield rules.isEmpty() ? null : ProximityRules.anyOf(rules);
-      }
-      case Joined joined -> joined(joined);
+      case Words(List<TypedWord> words) -> words(words);
+      case Either(var alternatives) ->
+          ProximityRules.anyOf(alternatives.stream().map(this::rule).toList());
+      case Joined(var operands, var connectors) ->
+          new Chain(operands.stream().map(this::rule).toList(), connectors);
     };
   }
 
-  private @Nullable ProximityRule words(String text) {
-    context.expansion().count(1, text.length());
-    var parts = new ArrayList<ProximityRule>();
-    int skipped = 0;
-    String[] pieces = PATTERN.splitWithDelimiters(text, -1);
-    for (int i = 0; i < pieces.length; i++) {
-      String piece = pieces[i];
-      boolean isPlain = i % 2 == 0;
-      Query words =
-          isPlain ? context.text().phrase(field, piece, 0, context.dates()) : pattern(piece);
-      // The last of these tokens shows how many stop words the piece ends with.
-      List<Analyzers.Token> tokens =
-          TextQueries.tokens(
-              field,
-              Analyzers.ofPhrases(field),
-              (isPlain ? piece : "") + " zzz",
-              Integer.MAX_VALUE);
-      skipped += tokens.isEmpty() ? 0 : tokens.getFirst().position();
-      if (words != null) {
-        parts.add(
-            ProximityRules.after(parts.isEmpty() ? 0 : skipped, ProximityRules.of(field, words)));
-        skipped =
-            tokens.size() < 2
-                ? 0
-                : Math.max(0, tokens.getLast().position() - tokens.get(tokens.size() - 2).end());
-      }
-    }
-    if (parts.isEmpty()) {
-      // Where another field has the same text with its stop words, that one decides.
-      return searched.omits(field.path(), text) ? null : ProximityRules.nothing(field);
-    }
-    return ProximityRules.near(parts, Order.ORDERED, 0);
-  }
-
-  private Query pattern(String word) {
-    Matcher matcher = PATTERN.matcher(word);
-    return matcher.matches() && matcher.group(1) != null
-        ? TextQueries.wildcard(field, word)
-        : context.text().typedPrefix(field, word.substring(0, word.length() - 1));
-  }
-
-  private @Nullable ProximityRule joined(Joined joined) {
-    var parts = new ArrayList<ProximityRule>();
-    var connectors = new ArrayList<Connector>();
-    for (int i = 0; i < joined.operands().size(); i++) {
-      ProximityRule part = rule(joined.operands().get(i));
-      if (part != null) {
-        if (!parts.isEmpty()) {
-          connectors.add(joined.connectors().get(i - 1));
+  private ProximityRule words(List<TypedWord> words) {
+    var row = new Row();
+    for (TypedWord word : words) {
+      switch (word) {
+        case TypedWord.Plain(String text) -> row.addText(SearchBox.unescaped(text));
+        case TypedWord.Prefix(String typed) -> {
+          String text = SearchBox.unescaped(typed);
+          int last = Analyzers.lastWordStart(field, text);
+          row.addText(text.substring(0, last));
+          row.add(context.text().typedPrefix(field, text.substring(last)));
         }
-        parts.add(part);
+        case TypedWord.Fuzzy(String typed, String number) -> {
+          String text = SearchBox.unescaped(typed);
+          Fuzziness usual = Fuzziness.AUTOMATIC;
+          row.add(
+              usual
+                  .withEdits(usual.editsTyped(text, number))
+                  .nearTyped(context.text(), field, text));
+        }
+        case TypedWord.Wildcard(String pattern, String orText) ->
+            row.add(
+                Queries.bestOf(
+                    Stream.of(context.text().typedPattern(field, pattern), phrase(orText))
+                        .filter(Objects::nonNull)
+                        .toList(),
+                    0));
       }
     }
-    if (connectors.isEmpty()) {
-      return parts.isEmpty() ? null : parts.getFirst();
+    return row.finish();
+  }
+
+  private @Nullable Query phrase(String text) {
+    context.expansion().count(1, text.length());
+    return context.text().phrase(field, text, 0, context.dates());
+  }
+
+  /** Words that follow each other, with the places of the stop words between them. */
+  private final class Row {
+    private final List<ProximityRule> parts = new ArrayList<>();
+
+    /** The plain words since the last that had an operator. An analyzer may take them together. */
+    private final List<String> plain = new ArrayList<>();
+
+    private int skipped;
+
+    void addText(String text) {
+      plain.add(text);
     }
-    return new Chain(parts, connectors);
+
+    void add(Query word) {
+      endText();
+      addPart(word);
+    }
+
+    ProximityRule finish() {
+      String text = String.join(" ", plain);
+      endText();
+      if (!parts.isEmpty()) {
+        return ProximityRules.near(parts, Order.ORDERED, 0);
+      }
+      // Where another field has the same text with its stop words, that one decides.
+      if (searched.omits(field.path(), text)) {
+        throw ApiException.badRequest(
+            "[%s] does not index [%s], so no connector can measure from it: leave it out, or put it in quotes with the word beside it"
+                .formatted(field.name(), text));
+      }
+      return ProximityRules.nothing(field);
+    }
+
+    private void endText() {
+      String text = String.join(" ", plain);
+      plain.clear();
+      // The last of these tokens shows how many stop words the text ends with.
+      List<Analyzers.Token> tokens =
+          TextQueries.tokens(field, Analyzers.ofPhrases(field), text + " zzz", Integer.MAX_VALUE);
+      skipped += tokens.isEmpty() ? 0 : tokens.getFirst().position();
+      Query words = phrase(text);
+      if (words != null) {
+        addPart(words);
+        if (tokens.size() > 1) {
+          skipped = Math.max(0, tokens.getLast().position() - tokens.get(tokens.size() - 2).end());
+        }
+      }
+    }
+
+    private void addPart(Query words) {
+      parts.add(
+          ProximityRules.after(parts.isEmpty() ? 0 : skipped, ProximityRules.of(field, words)));
+      skipped = 0;
+    }
   }
 }

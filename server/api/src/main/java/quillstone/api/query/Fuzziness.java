@@ -1,11 +1,15 @@
 package quillstone.api.query;
 
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.IndexSearcher;
 import quillstone.http.Values;
 import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.schema.TermSpelling;
 import quillstone.model.search.Query;
 import quillstone.model.search.QueryDraft;
 import quillstone.model.search.WordPattern;
@@ -27,6 +31,9 @@ record Fuzziness(int oneEditFrom, int twoEditsFrom, int fixedChars, boolean tran
   /** Longer than any word of a text. A pattern's automaton grows with its length. */
   private static final int MAX_CHARS = 256;
 
+  /** What a request has unless it says otherwise. */
+  static final Fuzziness AUTOMATIC = new Fuzziness(3, 6, 0, true, DEFAULT_LIMIT);
+
   /** The options of {@code match}. */
   static Fuzziness ofMatch(Values options) {
     return of(options, "prefix_length", "fuzzy_transpositions", "max_expansions");
@@ -40,8 +47,8 @@ record Fuzziness(int oneEditFrom, int twoEditsFrom, int fixedChars, boolean tran
   static Fuzziness of(Values options, String fixedName, String transposesName, String limitName) {
     var automatic =
         new Fuzziness(
-            3,
-            6,
+            AUTOMATIC.oneEditFrom,
+            AUTOMATIC.twoEditsFrom,
             options.count(fixedName, 0, Integer.MAX_VALUE),
             options.flag(transposesName, true),
             (int) options.number(limitName, DEFAULT_LIMIT, 1, IndexSearcher.getMaxClauseCount()));
@@ -78,6 +85,50 @@ record Fuzziness(int oneEditFrom, int twoEditsFrom, int fixedChars, boolean tran
   int editsOf(String word) {
     int chars = word.codePointCount(0, word.length());
     return chars >= twoEditsFrom ? 2 : chars >= oneEditFrom ? 1 : 0;
+  }
+
+  /**
+   * What the number after a search box's tilde allows. A fraction is how alike the words must be.
+   */
+  int editsTyped(String word, String number) {
+    return number.isEmpty()
+        ? editsOf(word)
+        : FuzzyQuery.floatToEdits(Float.parseFloat(number), word.codePointCount(0, word.length()));
+  }
+
+  /**
+   * What a person means by a fuzzy word: a term near all of it, or one near each of the words that
+   * the field cuts it into. A stem stands only for itself, as much else is near one.
+   */
+  Query nearTyped(TextQueries texts, Field field, String word) {
+    Query whole = TextQueries.fuzzy(field, word, this);
+    if (field.type() != Mapping.Type.TEXT) {
+      return whole;
+    }
+    String spelled = TermSpelling.typed(field).term(word);
+    Query pieces =
+        texts.matching(
+            field,
+            word,
+            /* all= */ true,
+            term ->
+                term.equals(spelled)
+                    ? whole
+                    : withEdits(
+                            isPiece(term, spelled)
+                                ? Math.min(editsOf(term), AUTOMATIC.editsOf(term))
+                                : 0)
+                        .near(field, term),
+            null);
+    return pieces == null || pieces.equals(whole)
+        ? whole
+        : Queries.bestOf(List.of(whole, pieces), 0);
+  }
+
+  private static boolean isPiece(String term, String word) {
+    int start = word.lastIndexOf(term);
+    int end = start + term.length();
+    return start >= 0 && (end == word.length() || !Character.isLetter(word.codePointAt(end)));
   }
 
   /** The terms near one that is in the form that the field indexes. */

@@ -267,7 +267,9 @@ public final class QueryParser {
       case "query_string" -> finished(body, QueryString.fromClause(context, body));
       case "simple_query_string" -> finished(body, SimpleQueryString.fromClause(context, body));
       case "search_box" ->
-          finished(body, SearchBox.fromClause(context, searched, body, this::refuseIfNoMatch));
+          finished(
+              body,
+              SearchBox.fromClause(context, searched, body, this::refuseIfNoMatch, this::ended));
       case "bool" -> finished(body, bool(body));
       case "dis_max" ->
           finished(

@@ -37,7 +37,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   /** A keyword may end in such signs, but no word of a text does. */
   private static final Pattern PREFIX_AND_SIGNS =
-      Pattern.compile("((?:[^*?\\\\]|\\\\.)++)\\*(?:\\\\" + SearchBox.AFTER_PREFIX + ")++");
+      Pattern.compile("((?:[^*?\\\\]|\\\\.)++)\\*(?:\\\\" + TypedWord.AFTER_OPERATOR + ")++");
 
   /** Neither a plain word nor a plain number, whatever punctuation ends it. */
   private static final Pattern CODE = Pattern.compile("(?U)(?!(?:\\p{Alpha}++|\\d++)\\W*+$).+");
@@ -285,13 +285,13 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
                           : isPrefix
                               ? context
                                   .text()
-                                  .typedPrefix(each, prefix.group(1).replaceAll("\\\\(.)", "$1"))
+                                  .typedPrefix(each, SearchBox.unescaped(prefix.group(1)))
                               : context.text().typedPattern(each, pattern));
       if (fitting == null || !typed || name != null || !pattern.startsWith("*")) {
         return embed(fitting);
       }
       // Pasted text has such stars for emphasis.
-      String plain = pattern.replace("*", "");
+      String plain = SearchBox.unescaped(pattern.replace('*', ' ')).strip();
       var word = new LooseWord(context, plain, defaultFields, typedWord(plain));
       word.alsoFoundBy(fitting);
       return word;
@@ -304,6 +304,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   @Override
   protected float getFuzzyDistance(Token tilde, String word) {
+    if (typed) {
+      return fuzziness.editsTyped(word, tilde.image.substring(1));
+    }
     return tilde.image.length() == 1
         ? fuzziness.editsOf(word)
         : super.getFuzzyDistance(tilde, word);
@@ -312,7 +315,13 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   @Override
   protected @Nullable Query getFuzzyQuery(@Nullable String name, String text, float edits) {
     Fuzziness given = fuzziness.withEdits((int) edits);
-    return best(fieldsOf(name), text.length(), each -> TextQueries.fuzzy(each, text, given));
+    return best(
+        fieldsOf(name),
+        text.length(),
+        each ->
+            typed
+                ? given.nearTyped(context.text(), each, text)
+                : TextQueries.fuzzy(each, text, given));
   }
 
   @Override

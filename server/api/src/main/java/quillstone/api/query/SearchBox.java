@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,9 +25,6 @@ import quillstone.model.search.Query;
  * have it, finding something would prove nothing, so there it is refused at once.
  */
 final class SearchBox {
-  /** A sign that a sentence may have after a prefix, as in {@code e-mai*,}. */
-  static final String AFTER_PREFIX = "[\\p{Po}\\p{Pe}\\p{Pf}~&&[^*\\\\]]";
-
   static final String WORD_END = "(?![^\\s()\"|])";
   private static final String BOOST = "\\^[0-9]{1,6}+(?:\\.[0-9]++)?+" + WORD_END;
 
@@ -61,39 +59,29 @@ final class SearchBox {
       pattern(". *+%1$s ++TO ++%1$s *+.".formatted("(?:\"(?:\\\\\"|[^\"])++\"|[^ \\]}]++)"));
   private static final Pattern BOOSTED = pattern(BOOST);
 
+  /** White space that an analyzer may keep within a word, as where a line was broken. */
+  static final String INNER_SPACE = "\\u00AD\\s++(?=\\p{L})|\\u202F(?<=\\w.)(?=\\w)";
+
+  /** Hebrew writes its abbreviations with a quote, which is part of the word. */
+  private static final Pattern INNER_QUOTE = pattern("[\"“”](?<=\\p{IsHebrew}.)(?=\\p{IsHebrew})");
+
   /** A quote starts one only where it has no partner. */
   static final Pattern WORD =
-      pattern("\"|(?:%s|(?!%s)[^\\s()\"|])++".formatted(ESCAPE, WORD_BOOST));
+      pattern("\"|(?:%s|(?!%s)[^\\s()\"|])++".formatted(ESCAPE + "|" + INNER_SPACE, WORD_BOOST));
 
   /** The same, in a named field. */
   private static final Pattern VALUE =
-      pattern("\"|(?:%s|%s|(?!%s)[^\\s()\"|])++".formatted(ESCAPE, DATE_MATH, BOOST));
+      pattern(
+          "\"|(?:%s|%s|(?!%s)[^\\s()\"|])++"
+              .formatted(ESCAPE + "|" + INNER_SPACE, DATE_MATH, BOOST));
 
   private static final Pattern SPELLED = pattern("(?:AND|OR|NOT)(?![^:~])");
   private static final Pattern SPACE = pattern("\\s");
   private static final Pattern SIGNS_ONLY = pattern("[^\\p{L}\\p{N}]*+");
   private static final Pattern SIGN = pattern("(?:\\\\(?=[^\\p{L}\\p{N}]))?([^\\p{L}\\p{N}])");
-  private static final Pattern FUZZY = pattern("\\p{L}[\\p{L}\\p{M}]*+~\\d?");
-  private static final Pattern FUZZY_VALUE = pattern("[^~]*+(?<=[\\p{L}\\p{M}\\p{N}])~[0-9.]*+");
-
-  /**
-   * A word with a wildcard between its letters, and then the signs of a sentence. No URL is one.
-   */
-  private static final Pattern WILDCARD =
-      pattern(
-          "(?=.{3,64}$)(?=.*\\w[*?]++\\w)(\\w++(?:(?:[*?]++|[-.'’])\\w++)++\\*?)"
-              + AFTER_PREFIX
-              + "*+");
-
-  /** Before a number, a star marks a page. */
-  private static final Pattern ENDING =
-      pattern("(\\*\\p{L}[\\p{L}\\p{M}]++\\*?)" + AFTER_PREFIX + "*+");
-
-  private static final Pattern SMALL_LETTERS = pattern("[\\P{Alnum}\\p{Ll}]*+");
+  private static final Pattern ESCAPED_SIGN = pattern("\\\\([^\\p{L}\\p{N}])");
   private static final Pattern WORD_AHEAD = pattern("(?=\\p{L})");
   private static final Pattern TEXT_AHEAD = pattern("(?=[\\p{N}\"'‘])");
-  private static final Pattern PREFIX =
-      pattern("(?=.*[\\p{L}\\p{N}])(.*[^*\\\\])\\*" + AFTER_PREFIX + "*+");
 
   private static final String TITLE = "title";
 
@@ -143,15 +131,26 @@ final class SearchBox {
     return Pattern.compile(regex, Pattern.UNICODE_CHARACTER_CLASS | Pattern.DOTALL);
   }
 
-  /** Tells {@code ifNoMatch} what the user is to hear in place of an empty result. */
+  /**
+   * Tells {@code ifNoMatch} what the user is to hear in place of an empty result.
+   *
+   * @param endClause gets the query of the words, without the id that no field bears on
+   */
   static Query fromClause(
-      Context context, Mapping searched, Options options, Consumer<ApiException> ifNoMatch) {
+      Context context,
+      Mapping searched,
+      Options options,
+      Consumer<ApiException> ifNoMatch,
+      UnaryOperator<Query> endClause) {
     String typed = QueryLimits.checkedText(options.required("query"), "(");
     // Connectors give lawyers /5, /s and neglig!. They are off by default so that "Yahoo!" and
     // "+1 555" stay text: turn them on for legal research (journal/proximity.md).
     var box =
         new SearchBox(
-            context, searched, CurlyQuotes.straighten(typed), options.flag("connectors", false));
+            context,
+            searched,
+            CurlyQuotes.straighten(INNER_QUOTE.matcher(typed).replaceAll("\\\\$0")),
+            options.flag("connectors", false));
     String text = box.queryString();
     if (box.strangeName != null) {
       var refusal =
@@ -173,7 +172,8 @@ final class SearchBox {
             .put("words_in_any_field", true);
     clause.putArray("fields").add("*");
     return orId(
-        QueryString.fromText(context, Options.of("search_box", clause), text, box.chains),
+        endClause.apply(
+            QueryString.fromText(context, Options.of("search_box", clause), text, box.chains)),
         typed.strip());
   }
 
@@ -223,7 +223,7 @@ final class SearchBox {
         String operand = field.isEmpty() ? "" : textWithColon(field);
         if (operand.isEmpty()) {
           namesField |= !field.isEmpty();
-          operand = chain(field);
+          operand = chain(field, inField);
           operand = operand.isEmpty() ? operand(inField || !field.isEmpty()) : operand;
         } else {
           field = "";
@@ -268,14 +268,14 @@ final class SearchBox {
   }
 
   /** Takes what connectors join from here on, or else nothing. A name governs one operand. */
-  private String chain(String nameAndColon) {
+  private String chain(String nameAndColon, boolean inField) {
     if (connectors == null) {
       return "";
     }
     Mapping.Field named = mapping.field(nameAndColon.replace(":", ""));
     ConnectorChain chain =
         nameAndColon.isEmpty()
-            ? connectors.chainAt(at)
+            ? connectors.chainAt(at, inField)
             : named != null && named.type() == Mapping.Type.TEXT ? connectors.phraseAt(at) : null;
     if (chain == null) {
       return "";
@@ -325,29 +325,24 @@ final class SearchBox {
   }
 
   private static String word(String word, boolean inField) {
-    if (inField) {
-      return escaped(word, FUZZY_VALUE.matcher(word).matches() ? "*?~" : "*?");
-    }
-    if (word.equals("*")) {
+    if (!inField && word.equals("*")) {
       return "*:*";
     }
-    if (FUZZY.matcher(word).matches()) {
-      return word;
+    TypedWord read = TypedWord.of(word, inField);
+    if (inField && !(read instanceof TypedWord.Fuzzy)) {
+      // A keyword may end in the signs of a sentence, so each field reads those for itself.
+      return escaped(word, "*?");
     }
-    Matcher ending = ENDING.matcher(word);
-    if (ending.matches()) {
-      return ending.group(1);
-    }
-    Matcher wildcard = WILDCARD.matcher(word);
-    if (wildcard.matches()) {
-      String pattern = unspelled(escaped(wildcard.group(1), "*?"));
-      // M*A*S*H and 2*3 are more likely to have been pasted.
-      return SMALL_LETTERS.matcher(word).matches()
-          ? pattern
-          : "(" + pattern + " OR " + phrase(word) + ")";
-    }
-    Matcher prefix = PREFIX.matcher(word);
-    return prefix.matches() ? escaped(prefix.group(1), "") + "*" : escaped(word, "");
+    return switch (read) {
+      case TypedWord.Plain(String text) -> escaped(text, "");
+      case TypedWord.Prefix(String start) -> escaped(start, "") + "*";
+      case TypedWord.Fuzzy(String near, String number) -> escaped(near, "") + "~" + number;
+      // The text of one that starts with a star may be a stop word, which the query string sees to.
+      case TypedWord.Wildcard(String pattern, String orText) ->
+          orText.isEmpty() || pattern.startsWith("*")
+              ? pattern
+              : "(" + unspelled(pattern) + " OR " + phrase(orText) + ")";
+    };
   }
 
   /** Escapes a word or a field's name such as {@code OR}. */
@@ -356,9 +351,13 @@ final class SearchBox {
   }
 
   /** Escapes every sign but these, unless it is escaped already. */
-  private static String escaped(String word, String operators) {
+  static String escaped(String word, String operators) {
     return SIGN.matcher(word)
         .replaceAll(sign -> operators.contains(sign.group()) ? "$1" : "\\\\$1");
+  }
+
+  static String unescaped(String word) {
+    return ESCAPED_SIGN.matcher(word).replaceAll("$1");
   }
 
   private boolean take(Pattern pattern) {
