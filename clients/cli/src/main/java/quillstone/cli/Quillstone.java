@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.security.Security;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
@@ -30,6 +31,7 @@ import quillstone.cli.records.RestoreCommand;
 import quillstone.cli.records.TakedownCommand;
 import quillstone.cli.records.VerifyBackupCommand;
 import quillstone.cli.records.VerifyReceiptsCommand;
+import quillstone.cli.text.LocalPath;
 import quillstone.cli.text.Terminal;
 import quillstone.client.NoAnswerException;
 
@@ -78,14 +80,17 @@ public final class Quillstone {
         System.exit(ExitCode.USAGE);
       }
     }
-    System.exit(
-        new CommandLine(new Quillstone())
-            .setExpandAtFiles(false) // An id or a query may start with @.
-            .setPosixClusteredShortOptionsAllowed(false) // Or with -h or -V, and ask for no help.
-            .setParameterExceptionHandler((misuse, _) -> reportUsage(misuse))
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setExecutionExceptionHandler((failure, command, _) -> report(failure, command))
-            .execute(args));
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Quillstone())
+        .registerConverter(Path.class, LocalPath::parse)
+        .setExpandAtFiles(false) // An id or a query may start with @.
+        .setPosixClusteredShortOptionsAllowed(false) // Or with -h or -V, and ask for no help.
+        .setParameterExceptionHandler((misuse, _) -> reportUsage(misuse))
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
   }
 
   private static int reportUsage(ParameterException misuse) {
@@ -96,9 +101,14 @@ public final class Quillstone {
       command.usage(err);
       return ExitCode.USAGE;
     }
-    if (misuse instanceof UnmatchedArgumentException
+    if (misuse instanceof UnmatchedArgumentException unmatched
         && !command.getCommandSpec().positionalParameters().isEmpty()) {
-      err.println("An argument that starts with - and is no option goes last, after --.");
+      // A list of files ends at the first argument that is no path.
+      String ofUrl = LocalPath.objectionTo(unmatched.getUnmatched().getFirst());
+      err.println(
+          ofUrl == null
+              ? "An argument that starts with - and is no option goes last, after --."
+              : Terminal.safe(ofUrl) + ".");
     }
     err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
     return ExitCode.USAGE;

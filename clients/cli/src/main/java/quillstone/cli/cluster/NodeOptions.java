@@ -10,13 +10,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import quillstone.cli.text.LocalPath;
 import quillstone.cli.text.Terminal;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -31,9 +31,6 @@ import quillstone.transport.net.Address;
 final class NodeOptions {
   static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9_.-]{0,63}";
   private static final String COMMA = "\\s*,\\s*";
-
-  /** In a file, these are relative to its folder. */
-  private static final Set<String> PATHS = Set.of("data", "mapping", "credentials");
 
   /** No two nodes of one machine can agree in these. */
   private static final List<String> OWN = List.of("name", "data", "listen", "http");
@@ -149,10 +146,12 @@ final class NodeOptions {
 
   @Mixin final CollectionOptions collection = new CollectionOptions();
 
-  /** Takes the settings that a file has, or is about to have. */
+  /**
+   * Takes the settings that a file has, or is about to have. Its paths are relative to its folder.
+   */
   void take(Path file, Map<String, String> settings) throws IOException {
     try {
-      parse(settings, path -> file.resolveSibling(path).toString());
+      parse(settings, file::resolveSibling);
     } catch (ParameterException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }
@@ -183,12 +182,11 @@ final class NodeOptions {
     }
   }
 
-  private void parse(Map<String, String> settings, UnaryOperator<String> locate) {
+  private void parse(Map<String, String> settings, UnaryOperator<Path> locate) {
     var arguments = new ArrayList<String>();
-    settings.forEach(
-        (key, value) ->
-            arguments.add("--" + key + "=" + (PATHS.contains(key) ? locate.apply(value) : value)));
+    settings.forEach((key, value) -> arguments.add("--" + key + "=" + value));
     new CommandLine(this)
+        .registerConverter(Path.class, text -> locate.apply(LocalPath.parse(text)))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .parseArgs(arguments.toArray(String[]::new));
   }
