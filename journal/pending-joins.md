@@ -31,6 +31,8 @@ Only the last was built.
 
 ## Holds
 
+[Stages](staged-takedowns.md) have replaced these.
+
 A restore brings takedowns to a lineage that it has joined already. They are in no index until they are written, so the gate has nowhere to look them up. A *hold* is a pending join that lists their digests instead. Only those that a relative lacks need one, so a restore of a cluster's own backup has none.
 
 | option | why not, or why |

@@ -6,10 +6,10 @@
 
 **Cause.** `RestoreApi.restore` checked that a bundle's takedowns removed no document of a relative, and then wrote them. With `--copy-of` it checked nothing, even in relatives that the flag did not name.
 
-**Fix.** `RestoredTakedowns` checks and writes under a [hold](../pending-joins.md#holds). The same case then had 118 puts get 500 and 28 get 410, and none was acknowledged. With `--copy-of`, the command names the other relatives in `sparing`.
+**First fix.** Each bundle was checked and written under a [hold](../pending-joins.md#holds). The same case then had 118 puts get 500 and 28 get 410, and none was acknowledged. It took 22 s in place of 18. But the command worked out at each start which relatives `--copy-of` did not cover, so `--resume` found the lineages joined, and the flag covered them all.
 
-**Cost.** Two commands, a new view and a second write for each 1,000 takedowns that a relative lacks. That case took 22 s in place of 18, one run each on a busy machine. Such a restore waits for feature version 7.
+**Fix.** The takedowns are [staged, and joined once](../staged-takedowns.md). The controllers record whom the flag covers.
 
-**Limits.** `--resume` with `--copy-of` finds the lineages joined, so the flag then covers them all. See also [the stranded takedown](a-restores-stranded-takedown-outlives-its-hold.md).
+**Cost.** A second write of each takedown that a relative lacks.
 
-**Tests.** `RestoredTakedownsTest`, and `RestoredRelativesTest.aBundleThatNobodyHasCheckedRemovesNoRelativesDocument`.
+**Tests.** `RestoredTakedownsTest`, `RestoreSequencesTest`, and `RestoredRelativesTest.aResumedRestoreTakesDocumentsOnlyFromTheLineageThatTheOperatorNamed`.

@@ -9,67 +9,66 @@ import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.state.CollectionCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
-import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
-import quillstone.model.document.Write;
-import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionEntry;
-import quillstone.model.schema.CollectionSpec;
-import quillstone.model.schema.Mapping;
-import quillstone.model.store.CollectionAdmin;
-import quillstone.records.lineage.CollectionService;
+import quillstone.records.legacy.HeldIds;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
 import quillstone.simulation.fault.MessageKind;
-import quillstone.testkit.KnownBug;
+import quillstone.simulation.oracle.Filing;
 import quillstone.testkit.world.Fabric;
 
-/** Y restores a takedown into "copy", while X puts its id to "real", of the same lineage. */
+/**
+ * A restore's takedown removes no document of a relative, unless the operator has given that up.
+ */
+@ParameterizedClass(name = "under a reused name: {0}")
+@ValueSource(booleans = {false, true})
 class RestoredTakedownsTest {
-  private static final CollectionAdmin.Terms TERMS =
-      new CollectionAdmin.Terms(20 * SECONDS, Requester.INSIDE);
+  private static final List<String> LIST = List.of(ID);
 
-  private final Script script = new Script();
+  private final RestoreScript restore;
+  private final Script script;
 
-  @BeforeEach
-  void joinBoth() {
-    for (String name : List.of("real", "copy")) {
-      var spec = new CollectionSpec(name, 1, Mapping.DEFAULT);
-      script.world.await(service(X).create(spec, CollectionAdmin.Purpose.PLAIN, TERMS));
-    }
-    script.world.await(service(X).join(List.of(entry("real").id(), entry("copy").id()), TERMS));
-    script.world.runFor(SECONDS);
+  RestoredTakedownsTest(boolean reusesName) {
+    restore = new RestoreScript(reusesName);
+    script = restore.script;
   }
 
   @Test
-  void nothingVouchesForAPutBetweenTheCheckAndTheTakedown() {
-    Fabric.Rule noTakedown = stallTheRestore();
-    CompletableFuture<List<Outcome>> restored = restore();
-    script.world.runFor(SECONDS / 2);
+  void nothingVouchesForAPutBetweenTheCheckAndTheJoin() {
+    Fabric.Rule noJoin = drop("JoinAsSeen");
+    CompletableFuture<Boolean> restored = restore.restore(1, LIST, "");
+    script.world.runFor(2 * SECONDS);
 
-    assertThat(put(ID)).isInstanceOf(Outcome.Unknown.class);
-    assertThat(read()).isInstanceOf(Outcome.Refused.class);
-    assertThat(put("another")).isInstanceOf(Outcome.Written.class);
-    noTakedown.lift();
-    assertThat(script.world.await(restored)).hasOnlyElementsOfType(Outcome.Written.class);
-    assertThat(actionInReal()).isEqualTo(Action.TAKEDOWN);
-    assertThat(service(Y).catalog().joins()).isEmpty();
+    assertThat(restore.put("real", ID)).isInstanceOf(Outcome.Unknown.class);
+    assertThat(script.world.await(restore.documentsOf("real").get(LIST, SECONDS)))
+        .hasOnlyElementsOfType(Outcome.Refused.class);
+    assertThat(restore.put("real", "another")).isInstanceOf(Outcome.Written.class);
+    noJoin.lift();
+    assertThat(script.world.await(restored)).isTrue();
+    assertThat(restore.actionIn("real", ID)).isEqualTo(Action.TAKEDOWN);
+    assertThat(restore.actionIn("copy", ID)).isEqualTo(Action.TAKEDOWN);
+    expectNothingLeft();
   }
 
   @Test
-  void aPutWhoseAnswerOutlastsTheHoldIsNotAcknowledged() {
-    Fabric.Rule noTakedown = stallTheRestore();
-    CompletableFuture<List<Outcome>> restored = restore();
-    script.world.runFor(SECONDS / 2);
+  void aPutWhoseAnswerOutlastsTheJoinIsNotAcknowledged() {
+    Fabric.Rule noJoin = drop("JoinAsSeen");
+    CompletableFuture<Boolean> restored = restore.restore(1, LIST, "");
+    script.world.runFor(2 * SECONDS);
     Fabric.Rule noReplies = script.fabric.hold(Script.any(Reply.Stored.class).and(Script.to(X)));
-    CompletableFuture<List<Outcome>> put = real().write(List.of(script.put()), 9 * SECONDS);
+    CompletableFuture<List<Outcome>> put =
+        restore.documentsOf("real").write(List.of(script.put()), 9 * SECONDS);
     script.world.runFor(SECONDS / 10);
-    noTakedown.lift();
+    noJoin.lift();
     script.world.await(restored);
     noReplies.lift();
 
@@ -77,119 +76,161 @@ class RestoredTakedownsTest {
   }
 
   @Test
-  void aPutJustBeforeTheHoldHasTheTakedownRefused() {
-    Fabric.Rule noHold =
-        script.fabric.drop(sent -> MessageKind.payload(sent).toString().contains("HoldIds"));
-    CompletableFuture<List<Outcome>> restored = restore();
-    script.world.runFor(SECONDS / 2);
-    assertThat(put(ID)).isInstanceOf(Outcome.Written.class);
-    noHold.lift();
-    script.await(restored::isDone);
+  void aPutJustBeforeTheJoinHasItRefusedAndGivingUpLeavesNothing() {
+    stage();
+    assertThat(restore.put("real", ID)).isInstanceOf(Outcome.Written.class);
 
-    assertThat(restored.exceptionNow()).hasMessageContaining("--copy-of real");
-    assertThat(service(Y).catalog().joins()).isEmpty();
-    script.world.runFor(SECONDS);
-    assertThat(actionInReal()).isEqualTo(Action.PUT);
+    expectRefusal(restore.bind(1, true, ""), "--copy-of real");
+    restore.delete("copy");
+    expectNothingLeft();
+    assertThat(restore.actionIn("real", ID)).isEqualTo(Action.PUT);
+    restore.create("copy", true);
+    assertThat(script.world.await(restore.restore(1, List.of("another"), ""))).isTrue();
   }
 
   @Test
-  void theHoldOfADeadCoordinatorLapses() {
-    Fabric.Rule noTakedown = stallTheRestore();
-    var _ = restore();
-    script.world.runFor(SECONDS / 2);
-    script.crash(Y);
-    noTakedown.lift();
-    script.world.runFor(20 * SECONDS);
-
-    assertThat(service(X).catalog().joins()).isEmpty();
-    assertThat(put(ID)).isInstanceOf(Outcome.Written.class);
-  }
-
-  @Test
-  void aCoordinatorThatWasCutOffWritesNothingOnceItsHoldHasLapsed() {
-    Fabric.Rule noTakedown = stallTheRestore();
-    CompletableFuture<List<Outcome>> restored = restore();
-    script.world.runFor(SECONDS / 2);
+  void aCoordinatorThatWasCutOffJoinsNothingOnceItsJoinHasLapsed() {
+    Fabric.Rule noJoin = drop("JoinAsSeen");
+    CompletableFuture<Boolean> restored = restore.restore(1, LIST, "");
+    script.world.runFor(2 * SECONDS);
     Fabric.Rule noNews = script.fabric.drop(Script.sentBy(Y).and(Script.to(K)));
     script.world.runFor(15 * SECONDS);
-    assertThat(put(ID)).isInstanceOf(Outcome.Written.class);
+    assertThat(restore.put("real", ID)).isInstanceOf(Outcome.Written.class);
     noNews.lift();
-    noTakedown.lift();
+    noJoin.lift();
     script.await(restored::isDone);
     script.world.runFor(10 * SECONDS);
 
-    assertThat(actionInReal()).isEqualTo(Action.PUT);
+    assertThat(restore.actionIn("real", ID)).isEqualTo(Action.PUT);
   }
 
-  @Test
-  @KnownBug("a-restores-stranded-takedown-outlives-its-hold")
-  void aTakedownThatAnAbsentReplicaAloneHasRemovesNoLaterPut() {
-    NodeId holder =
-        script.cluster.groups().stream()
-            .filter(group -> group.shards().contains(entry("copy").id()))
-            .findFirst()
-            .orElseThrow()
-            .members()
-            .getFirst();
+  @ParameterizedTest(name = "to an index that is created later: {0}")
+  @ValueSource(booleans = {false, true})
+  void aTakedownThatAnAbsentReplicaAloneHasRemovesNoLaterPut(boolean createdLater) {
+    if (createdLater) {
+      restore.delete("real");
+    }
+    script.world.await(restore.bind(1, false, ""));
+    NodeId holder = restore.holders().getFirst();
     Fabric.Rule noCopies = script.fabric.drop(Script.any(Request.Fetch.class));
     Fabric.Rule noStores =
         script.fabric.drop(Script.any(Request.Store.class).and(Script.to(holder).negate()));
-    var _ = restore();
-    script.world.runFor(SECONDS / 2);
+    var _ = restore.write(LIST);
+    script.world.runFor(2 * SECONDS);
     script.crash(Y);
     script.crash(holder);
     noCopies.lift();
     noStores.lift();
     script.world.runFor(20 * SECONDS);
-    boolean acknowledged = put(ID) instanceof Outcome.Written;
+    if (createdLater) {
+      restore.create("real", false);
+    }
+    assertThat(restore.put("real", ID)).isInstanceOf(Outcome.Written.class);
     script.cluster.start(holder);
     script.world.runFor(20 * SECONDS);
 
-    assertThat(actionInReal() == Action.PUT).isEqualTo(acknowledged);
+    assertThat(restore.actionIn("real", ID)).isEqualTo(Action.PUT);
   }
 
   @Test
-  void aTakedownThatTheLineageHasNeedsNoHold() {
-    script.world.await(real().write(List.of(script.takedown()), SECONDS));
+  void theWordOnOneLineageCoversNoOtherWhenTheRestoreIsResumed() {
+    restore.put("other", ID);
+    script.world.await(restore.bind(1, false, "other"));
+    restore.put("real", ID);
 
-    assertThat(script.world.await(restore())).hasOnlyElementsOfType(Outcome.Written.class);
-    assertThat(service(Y).catalog().releases()).isZero();
+    expectRefusal(restore.restore(1, LIST, "other"), "--copy-of real");
+    assertThat(restore.actionIn("real", ID)).isEqualTo(Action.PUT);
+    assertThat(restore.actionIn("other", ID)).isEqualTo(Action.PUT);
+    assertThat(script.world.await(restore.restore(1, LIST, "real"))).isTrue();
+    assertThat(restore.actionIn("other", ID)).isEqualTo(Action.TAKEDOWN);
   }
 
-  private Fabric.Rule stallTheRestore() {
-    return script.fabric.drop(Script.any(Request.Store.class).and(Script.sentBy(Y)));
+  @Test
+  void aLaterListIsCheckedEvenOnceTheFirstIsInPlace() {
+    script.world.await(restore.restore(1, List.of("another"), ""));
+    restore.put("real", ID);
+
+    expectRefusal(restore.write(LIST), "quillstone takedown");
+    expectRefusal(restore.restore(2, List.of("another", ID), ""), "--copy-of real");
+    assertThat(script.world.await(restore.restore(3, List.of("another", "third"), ""))).isTrue();
+    assertThat(restore.actionIn("real", ID)).isEqualTo(Action.PUT);
+    assertThat(restore.actionIn("real", "third")).isEqualTo(Action.TAKEDOWN);
+    expectNothingLeft();
   }
 
-  private CompletableFuture<List<Outcome>> restore() {
-    CollectionEntry copy = entry("copy");
-    return service(Y)
-        .joins()
-        .sparingRelatives(service(Y).documentsOf(copy), copy, _ -> true)
-        .write(List.of(script.takedown()), WriteTerms.within(20 * SECONDS));
+  @Test
+  void aLaterListIsNotJoinedByTheCheckOfAnEarlierOne() {
+    restore.put("real", "another");
+    stage();
+    Fabric.Rule late =
+        script.fabric.hold(sent -> MessageKind.payload(sent).toString().contains("JoinAsSeen"));
+    CompletableFuture<?> first = restore.bind(1, true, "");
+    script.world.runFor(SECONDS);
+    script.world.await(restore.bind(2, false, ""));
+    script.world.await(restore.write(List.of(ID, "another")));
+    late.lift();
+    script.await(first::isDone);
+
+    expectRefusal(restore.bind(1, true, ""), "that list, or a later one");
+    assertThat(restore.actionIn("real", "another")).isEqualTo(Action.PUT);
   }
 
-  private Outcome put(String id) {
-    var put = new Write(Action.PUT, id, 0, script.put().body());
-    return script.world.await(real().write(List.of(put), SECONDS)).getFirst();
+  @Test
+  void aClientsTakedownReachesTheRelativesWhileOthersAreStaged() {
+    restore.put("real", "another");
+    stage();
+
+    script.world.await(
+        restore.documentsOf("copy").write(List.of(Filing.takedown("another", 99)), SECONDS));
+
+    assertThat(restore.actionIn("real", "another")).isEqualTo(Action.TAKEDOWN);
   }
 
-  private Outcome read() {
-    return script.world.await(real().get(List.of(ID), SECONDS)).getFirst();
+  @Test
+  void aTakedownThatTheLineageHasNeedsNoStage() {
+    script.world.await(restore.documentsOf("real").write(List.of(script.takedown()), SECONDS));
+    int nextShard = restore.catalog().nextShard();
+
+    assertThat(script.world.await(restore.restore(1, LIST, ""))).isTrue();
+    assertThat(restore.catalog().nextShard()).isEqualTo(nextShard);
   }
 
-  private Action actionInReal() {
-    return ((Outcome.Found) read()).change().action();
+  @Test
+  void theHoldOfAnEarlierReleaseIsHeededUntilItLapses() {
+    script.world.await(restore.bind(1, false, ""));
+    List<Integer> members = List.of(restore.entry("real").id(), restore.entry("copy").id());
+    var hold = new CollectionCommand.HoldIds(7, members, List.of(HeldIds.digestOf(ID)));
+    script.world.await(restore.service(Y).give(hold, Requester.INSIDE));
+
+    assertThat(restore.put("real", ID)).isInstanceOf(Outcome.Unknown.class);
+    assertThat(restore.put("real", "another")).isInstanceOf(Outcome.Written.class);
+    script.world.runFor(20 * SECONDS);
+    expectNothingLeft();
+    assertThat(restore.put("real", ID)).isInstanceOf(Outcome.Written.class);
+    expectRefusal(restore.restore(1, LIST, ""), "--copy-of real");
   }
 
-  private Documents real() {
-    return service(X).documentsOf(entry("real"));
+  private void stage() {
+    script.world.await(restore.bind(1, false, ""));
+    assertThat(script.world.await(restore.write(LIST)))
+        .hasOnlyElementsOfType(Outcome.Written.class);
   }
 
-  private CollectionEntry entry(String name) {
-    return service(X).catalog().named(name);
+  private Fabric.Rule drop(String command) {
+    return script.fabric.drop(sent -> MessageKind.payload(sent).toString().contains(command));
   }
 
-  private CollectionService service(NodeId coordinator) {
-    return script.cluster.node(coordinator).front().collections();
+  private void expectRefusal(CompletableFuture<?> step, String why) {
+    script.await(step::isDone);
+    assertThat(step.exceptionNow())
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(why);
+  }
+
+  private void expectNothingLeft() {
+    script.await(
+        () ->
+            restore.catalog().joins().isEmpty()
+                && restore.catalog().entries().stream().allMatch(CollectionEntry::isListed));
   }
 }

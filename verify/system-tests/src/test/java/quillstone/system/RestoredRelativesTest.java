@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.api.document.Receipt;
 import quillstone.records.backup.Bundle;
+import quillstone.system.harness.CuttingProxy;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
@@ -32,16 +33,22 @@ class RestoredRelativesTest {
   @SuppressWarnings("NullAway.Init")
   private static RunningCluster cluster;
 
+  @SuppressWarnings("NullAway.Init")
+  private static RunningCluster drill;
+
   private final JsonCalls calls = new JsonCalls(cluster.http("n1"));
 
   @BeforeAll
   static void start() {
     cluster = new RunningCluster(folder.resolve("real"), 3, 1);
+    drill = new RunningCluster(folder.resolve("drill"), 3, 1);
   }
 
   @AfterAll
   static void stop() throws IOException {
-    cluster.close();
+    try (var _ = drill) {
+      cluster.close();
+    }
   }
 
   @Test
@@ -49,15 +56,11 @@ class RestoredRelativesTest {
     fill("dockets");
     Path real = backUp(cluster, "dockets", "of-dockets");
     Path list = folder.resolve("drill.ndjson");
-    Path before;
-    Path after;
-    try (var drill = new RunningCluster(folder.resolve("drill"), 3, 1)) {
-      run("restore", drill, "practice", real, NO_LIST).expectSuccess();
-      before = backUp(drill, "practice", "before");
-      run("takedown", drill, "practice", "1").expectSuccess();
-      after = backUp(drill, "practice", "after");
-      run("receipts", drill, "practice", "--out", list).expectSuccess();
-    }
+    run("restore", drill, "practice", real, NO_LIST).expectSuccess();
+    Path before = backUp(drill, "practice", "before");
+    run("takedown", drill, "practice", "1").expectSuccess();
+    Path after = backUp(drill, "practice", "after");
+    run("receipts", drill, "practice", "--out", list).expectSuccess();
 
     for (Program.Result refused :
         List.of(
@@ -77,34 +80,57 @@ class RestoredRelativesTest {
   }
 
   @Test
+  void aResumedRestoreTakesDocumentsOnlyFromTheLineageThatTheOperatorNamed() throws IOException {
+    fill("appeals");
+    fill("mirror");
+    calls.ok("PUT /mirror/_doc/3", "{}");
+    Path backup = backUp(cluster, "appeals", "of-appeals");
+    run("restore", drill, "rehearsal", backup, NO_LIST).expectSuccess();
+    run("takedown", drill, "rehearsal", "--include-absent", "3").expectSuccess();
+    Path list = folder.resolve("rehearsal.ndjson");
+    run("receipts", drill, "rehearsal", "--out", list).expectSuccess();
+    Path key =
+        Files.writeString(
+            folder.resolve("key"), drill.http("n1").get("/_cluster/public_key").text());
+    Object[] restore = {
+      backup,
+      "--takedowns=" + list,
+      "--list-of-successor",
+      "--public-key=" + key,
+      "--copy-of=mirror",
+      "--resume"
+    };
+    try (var proxy = new CuttingProxy(URI.create(calls.http().url()), "PUT", "verified=true")) {
+      Object[] through = {"restore", "--url", proxy.url(), "--collection=appeals-2"};
+      assertThat(quillstone(Stream.of(through, restore).flatMap(Stream::of).toArray()).output())
+          .contains("cut short");
+    }
+    calls.ok("PUT /appeals/_doc/3", "{}");
+
+    assertThat(run("restore", cluster, "appeals-2", restore).output())
+        .contains("[3]", "--copy-of appeals");
+    assertThat(calls.ids("appeals", "")).contains("3");
+    calls.ok("DELETE /appeals/_doc/3", "");
+    run("restore", cluster, "appeals-2", restore).expectSuccess();
+    for (String index : List.of("appeals", "appeals-2", "mirror")) {
+      assertThat(calls.ids(index, "")).containsExactlyInAnyOrder("1", "2");
+      assertThat(calls.http().get("/" + index + "/_takedown/3").text())
+          .contains("\"restored\":true");
+    }
+  }
+
+  @Test
   void aBundleThatNobodyHasCheckedRemovesNoRelativesDocument() throws Exception {
     fill("briefs");
     calls.ok("PUT /briefs-copy?restoring=true&succeeds=briefs", "");
     var takedown = new Receipt(Instant.EPOCH, "A drill", "", null).takedown("1");
     var bundle =
         HttpRequest.BodyPublishers.ofByteArray(new Bundle(List.of(takedown), true).encode());
-    var lineage = calls.http().get("/briefs/_backup/origin").json().required("lineage");
-    String implied =
-        calls
-            .http()
-            .send(
-                "PUT",
-                "/briefs-copy/_restore?dry_run=true&backup=b1",
-                "{\"lineage\":" + lineage + "}")
-            .json()
-            .required("implied")
-            .required(0)
-            .asText();
+    var request = HttpRequest.newBuilder(URI.create(calls.http().url() + "/briefs-copy/_restore"));
     try (var client = HttpClient.newHttpClient()) {
-      for (String word : List.of("", "?in_relatives=true&sparing=" + implied)) {
-        var request =
-            HttpRequest.newBuilder(URI.create(calls.http().url() + "/briefs-copy/_restore" + word));
-        assertThat(
-                client
-                    .send(request.POST(bundle).build(), HttpResponse.BodyHandlers.ofString())
-                    .body())
-            .contains("--copy-of briefs");
-      }
+      var answer = client.send(request.POST(bundle).build(), HttpResponse.BodyHandlers.ofString());
+      assertThat(answer.statusCode()).isEqualTo(400);
+      assertThat(answer.body()).contains("[1] is new to the indices");
     }
     assertThat(calls.ids("briefs", "")).containsExactlyInAnyOrder("1", "2");
     calls.ok("DELETE /briefs-copy", "");
@@ -294,13 +320,11 @@ class RestoredRelativesTest {
     calls.ok("PUT /deeds/_doc/3", "{}");
     Path backup = backUpWithoutStanding("deeds-1");
 
-    try (var next = new RunningCluster(folder.resolve("next"), 3, 1)) {
-      run("restore", next, "deeds-3", backup, NO_LIST).expectSuccess();
-      var there = new JsonCalls(next.http("n1"));
-      assertThat(there.send("PUT /deeds-3/_alias/deeds", "").text()).contains("catch_up=false");
-      there.ok("PUT /deeds-3/_alias/previous?catch_up=false", "");
-      there.ok("PUT /deeds-3/_alias/former", "");
-    }
+    run("restore", drill, "deeds-3", backup, NO_LIST).expectSuccess();
+    var there = new JsonCalls(drill.http("n1"));
+    assertThat(there.send("PUT /deeds-3/_alias/deeds", "").text()).contains("catch_up=false");
+    there.ok("PUT /deeds-3/_alias/previous?catch_up=false", "");
+    there.ok("PUT /deeds-3/_alias/former", "");
   }
 
   @Test

@@ -27,11 +27,10 @@ import quillstone.records.listing.Page;
  * What a restore asks of the cluster. Each request is safe to repeat. Thread-safe.
  *
  * @param sameIndex see {@link Export#sameIndex}
- * @param word see {@link RestoreSource#wordIn}
  */
-record RestoreRequests(Session session, RestoreSource source, String sameIndex, String word) {
-  /** The operator's word that a bundle's takedowns may remove documents of the whole lineage. */
-  static final String IN_RELATIVES = "&in_relatives=true";
+record RestoreRequests(Session session, RestoreSource source, String sameIndex) {
+  /** A bundle's takedowns are the operator's own, and hold in the whole lineage at once. */
+  static final String AS_TAKEDOWNS = "&as_takedowns=true";
 
   /**
    * How a restore stands.
@@ -47,10 +46,7 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex, 
   static RestoreRequests to(Session session, RestoreSource source)
       throws IOException, InterruptedException {
     return new RestoreRequests(
-        session,
-        source,
-        Export.begin(session, "/_takedowns", true).sameIndex(),
-        source.wordIn(session));
+        session, source, Export.begin(session, "/_takedowns", true).sameIndex());
   }
 
   /**
@@ -160,7 +156,7 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex, 
       throws IOException, InterruptedException {
     String parameters = more && !place.isEmpty() ? place + "&more=true" : place;
     Response response =
-        session.outlast(bundleRequest(session.path(), "&" + sameIndex + word + parameters, bundle));
+        session.outlast(bundleRequest(session.path(), "&" + sameIndex + parameters, bundle));
     List<Write> writes = bundle.writes();
     if (response.status() != BulkSender.TOO_LARGE || writes.isEmpty()) {
       return Connection.expectOk(response).path("taken_down").asInt();

@@ -49,23 +49,8 @@ record RestoreSource(Manifest backup, @Nullable ReceiptList list, String copyOf,
 
   /** Fails unless the cluster could bind the session's index, which need not exist. */
   void requirePlaceIn(Session session) throws IOException, InterruptedException {
-    var _ = tryPlaceIn(session);
-  }
-
-  /** The parameters that carry {@code --copy-of}. Ask before the binding has joined lineages. */
-  String wordIn(Session session) throws IOException, InterruptedException {
-    if (copyOf.isEmpty()) {
-      return "";
-    }
-    List<String> implied =
-        tryPlaceIn(session).json().path("implied").valueStream().map(JsonNode::asText).toList();
-    return RestoreRequests.IN_RELATIVES
-        + (implied.isEmpty() ? "" : "&sparing=" + String.join(",", implied));
-  }
-
-  private Response tryPlaceIn(Session session) throws IOException, InterruptedException {
     String target = session.path() + "/_restore?dry_run=true&backup=" + backup.fingerprint();
-    return session.insist(Request.write("PUT", target, descent()));
+    session.insist(Request.write("PUT", target, descent()));
   }
 
   /** Fails if one of these would remove a document of an index that the restored one joins. */

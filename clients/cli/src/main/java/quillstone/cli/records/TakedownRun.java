@@ -200,7 +200,7 @@ final class TakedownRun {
               .send(
                   RestoreRequests.bundleRequest(
                       client.collectionPath(),
-                      RestoreRequests.IN_RELATIVES,
+                      RestoreRequests.AS_TAKEDOWNS,
                       new Bundle(takedowns, true)))
               .join();
       if (response.status() == BulkSender.TOO_LARGE && items.size() > 1) {

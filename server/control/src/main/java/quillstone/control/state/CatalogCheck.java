@@ -21,6 +21,7 @@ import quillstone.control.state.CollectionCommand.RemapAll;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.CollectionCommand.Settle;
 import quillstone.control.state.CollectionCommand.Shut;
+import quillstone.control.state.CollectionCommand.StageTakedowns;
 import quillstone.control.state.CollectionCommand.Template;
 import quillstone.control.state.CollectionCommand.Track;
 import quillstone.control.state.CollectionCommand.UncheckedRename;
@@ -63,7 +64,7 @@ final class CatalogCheck {
     boolean recordsCopies = before.featureVersion() >= FeatureVersion.PROVENANCE;
     return switch (command) {
       case UncheckedRename _, Track _ when recordsCopies -> OVERTAKEN;
-      case BeginJoin _, EndJoin _, HoldIds _, ReleaseIds _ -> null;
+      case BeginJoin _, EndJoin _, HoldIds _, ReleaseIds _, StageTakedowns _ -> null;
       case BeginCopy begin -> objectionTo(begin);
       case AdvanceCopy advance -> new CopyRules(before).objectionTo(advance);
       case JoinAsSeen join -> isAsSeen(join.ids(), join.seen()) ? null : OVERTAKEN;

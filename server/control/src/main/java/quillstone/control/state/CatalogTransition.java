@@ -30,6 +30,7 @@ import quillstone.control.state.CollectionCommand.RemapAll;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.CollectionCommand.Settle;
 import quillstone.control.state.CollectionCommand.Shut;
+import quillstone.control.state.CollectionCommand.StageTakedowns;
 import quillstone.control.state.CollectionCommand.Template;
 import quillstone.control.state.CollectionCommand.Track;
 import quillstone.control.state.CollectionCommand.UncheckedRename;
@@ -121,6 +122,7 @@ final class CatalogTransition {
           case HoldIds(long token, List<Integer> members, List<Integer> digests) ->
               record(new PendingJoin(token, List.of(members), nextView(), digests));
           case ReleaseIds(long token) -> release(hold -> hold.token() == token);
+          case StageTakedowns(int id, boolean wanted) -> wanted ? addStage(id) : dropStage(id);
           case JoinAsSeen join -> join(join.ids());
           case Join(List<Integer> ids) -> join(ids);
           case Settle settle -> settle(settle);
@@ -386,7 +388,7 @@ final class CatalogTransition {
     }
     List<CollectionEntry> members = membersOf(lineage);
     if (members.stream().allMatch(CollectionEntry::isClosing)) {
-      if (settle.anyTakedown()) {
+      if (settle.anyTakedown() && !members.getFirst().isStage()) {
         return addKeeper(members.getFirst());
       }
       formerNames.values().removeIf(each -> each == lineage);
@@ -396,6 +398,7 @@ final class CatalogTransition {
     for (CollectionEntry member : members) {
       if (member.isClosing()) {
         entries.remove(member.id());
+        dropStage(member.id());
         restores.remove(member.id());
         standings.remove(member.id());
         dropped = dropped.union(member.shards());
@@ -420,20 +423,49 @@ final class CatalogTransition {
     }
   }
 
-  /** It goes on three nodes of which a majority has just answered. */
   private ShardSet addKeeper(CollectionEntry last) {
+    put(CollectionEntry.opening(seatKeeperBeside(last), last.lineage(), last.createdMillis()));
+    return unsettle(last.lineage());
+  }
+
+  private ShardSet addStage(int id) {
+    Restoration known = restores.getOrDefault(id, Restoration.NONE);
+    Restore restore = known.restore();
+    if (restore == null
+        || !known.mayLackTakedowns()
+        || restore.openStageIn(before.catalog()) != null) {
+      return ShardSet.EMPTY;
+    }
+    CollectionSpec spec = seatKeeperBeside(entry(id));
+    put(CollectionEntry.opening(spec, spec.firstShard(), entry(id).createdMillis()));
+    restores.put(id, new Restoration(true, restore.withStage(spec.firstShard())));
+    return unsettle(spec.firstShard());
+  }
+
+  /** It has only what a backup and its list have, so no keeper takes its place. */
+  private ShardSet dropStage(int id) {
+    Restoration known = restores.getOrDefault(id, Restoration.NONE);
+    Restore restore = known.restore();
+    CollectionEntry stage = restore == null ? null : restore.openStageIn(before.catalog());
+    if (restore == null || stage == null) {
+      return ShardSet.EMPTY;
+    }
+    restores.put(id, new Restoration(known.running(), restore.withStage(0)));
+    put(stage.in(Phase.CLOSING));
+    return unsettle(stage.lineage());
+  }
+
+  /** It goes on three nodes of which a majority has just answered. */
+  private CollectionSpec seatKeeperBeside(CollectionEntry last) {
     List<NodeId> nodes =
         shards.groups().list().stream()
             .filter(group -> group.shards().contains(last.id()))
             .findFirst()
             .orElseThrow()
             .members();
-    CollectionSpec spec =
-        seat(
-            new CollectionSpec(CollectionEntry.KEEPER_NAME, 1, KEEPER_MAPPING),
-            List.of(new Copyset(nodes, ShardSet.of(0))));
-    put(CollectionEntry.opening(spec, last.lineage(), last.createdMillis()));
-    return unsettle(last.lineage());
+    return seat(
+        new CollectionSpec(CollectionEntry.KEEPER_NAME, 1, KEEPER_MAPPING),
+        List.of(new Copyset(nodes, ShardSet.of(0))));
   }
 
   /** Gives the collection its numbers. */

@@ -274,7 +274,7 @@ public sealed interface CollectionCommand {
   record EndJoin(long token) implements CollectionCommand {}
 
   /**
-   * As {@link BeginJoin}, for a hold.
+   * As {@link BeginJoin}, for a hold. Only an earlier release gives it, and its log still replays.
    *
    * @param members of the lineage
    * @param digests sorted
@@ -289,4 +289,14 @@ public sealed interface CollectionCommand {
    */
   @Tag(23)
   record ReleaseIds(long token) implements CollectionCommand {}
+
+  /**
+   * Gives a restore that has yet to write its takedowns a {@linkplain
+   * quillstone.model.schema.CollectionEntry#isStage stage}, unless it has an open one. That is safe
+   * if it is applied late or twice.
+   *
+   * @param wanted false drops the open one instead, with its takedowns. Only the ledger does that
+   */
+  @Tag(24)
+  record StageTakedowns(int collection, boolean wanted) implements CollectionCommand {}
 }

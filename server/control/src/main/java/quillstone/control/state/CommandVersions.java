@@ -55,6 +55,7 @@ public final class CommandVersions {
           FeatureVersion.PROVENANCE;
       case CollectionCommand.BeginJoin _, CollectionCommand.EndJoin _ -> FeatureVersion.SUCCESSION;
       case CollectionCommand.HoldIds _, CollectionCommand.ReleaseIds _ -> FeatureVersion.HOLDS;
+      case CollectionCommand.StageTakedowns _ -> FeatureVersion.LATE_JOIN;
       case CollectionCommand.RemapAll _ -> FeatureVersion.JOINT_REMAPS;
     };
   }

@@ -142,7 +142,7 @@ public record Ledger(
   public Applied apply(Command command, long era) {
     return switch (command) {
       case Command.Found _ -> rejected("the cluster exists already");
-      case Command.BeginRestore begin -> beginRestore(begin);
+      case Command.BeginRestore begin -> beginRestore(begin, era);
       case Command.PlaceRestore place -> placeRestore(place, era);
       case Command.SettleBundle settled -> settleBundle(settled);
       case Command.EndRestore(int collection) -> endRestore(collection);
@@ -249,7 +249,7 @@ public record Ledger(
     if (target == null || !target.isListed()) {
       return rejected("the index has been deleted meanwhile");
     }
-    Applied applied = beginRestore(place.begin());
+    Applied applied = beginRestore(place.begin(), era);
     if (applied.outcome instanceof ShardOutcome.Rejected) {
       return applied;
     }
@@ -262,7 +262,9 @@ public record Ledger(
       return rejected(String.valueOf(refusal.getMessage()));
     }
     Restore begun = requireNonNull(applied.ledger.restorationOf(id).restore());
-    Ledger bound = applied.ledger.progress(id, new Restoration(true, begun.asPlaced())).ledger;
+    Restore placed =
+        begun.asPlaced(featureVersion() < FeatureVersion.LATE_JOIN ? null : placement.relatives());
+    Ledger bound = applied.ledger.progress(id, new Restoration(true, placed)).ledger;
     var standings = new TreeMap<>(catalog().standings());
     standings.computeIfAbsent(id, _ -> place.descent().standing());
     if (featureVersion() >= FeatureVersion.HOLDS) {
@@ -300,7 +302,7 @@ public record Ledger(
     return after;
   }
 
-  private Applied beginRestore(Command.BeginRestore begin) {
+  private Applied beginRestore(Command.BeginRestore begin, long era) {
     Restoration known = restorationOf(begin.collection());
     Restore restore = known.restore();
     if (!known.running()) {
@@ -313,11 +315,25 @@ public record Ledger(
       return rejected(
           "this cluster has begun to restore another backup: finish that one, or export its takedowns with `quillstone receipts` and discard it");
     }
-    return restore.awaitsList() && begin.listMillis() < restore.listMillis()
-        ? rejected(
-            "this restore was cut short before it had written the takedowns of a list exported at %s: give --takedowns with that list, or a later one"
-                .formatted(Instant.ofEpochMilli(restore.listMillis())))
-        : progress(begin.collection(), new Restoration(true, restore.after(begin)));
+    if (restore.awaitsList() && begin.listMillis() < restore.listMillis()) {
+      return rejected(
+          "this restore was cut short before it had written the takedowns of a list exported at %s: give --takedowns with that list, or a later one"
+              .formatted(Instant.ofEpochMilli(restore.listMillis())));
+    }
+    if (begin.takedownsInPlace() && restore.stageIn(catalog()) != null) {
+      return rejected(RestorePlacement.OUTDATED);
+    }
+    Applied resumed = progress(begin.collection(), new Restoration(true, restore.after(begin)));
+    if (begin.listMillis() == restore.listMillis() || restore.openStageIn(catalog()) == null) {
+      return resumed;
+    }
+    // The earlier list's stage may be in the middle of its check, which would miss this one's.
+    Applied dropped =
+        resumed.ledger.applyToCatalog(
+            new CollectionCommand.StageTakedowns(begin.collection(), false), era);
+    return dropped.outcome instanceof ShardOutcome.Rejected
+        ? new Applied(this, dropped.outcome)
+        : dropped;
   }
 
   private Applied settleBundle(Command.SettleBundle settled) {
@@ -331,7 +347,9 @@ public record Ledger(
   private Applied endRestore(int collection) {
     Restoration known = restorationOf(collection);
     return known.running()
-        ? progress(collection, new Restoration(false, known.restore()))
+        ? progress(
+            collection,
+            new Restoration(false, known.restore() == null ? null : known.restore().asEnded()))
         : new Applied(this, DONE);
   }
 

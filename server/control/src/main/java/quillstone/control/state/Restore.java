@@ -4,7 +4,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.model.wire.Added;
 
 /**
@@ -18,6 +21,9 @@ import quillstone.model.wire.Added;
  * @param takedownsInPlace whether those of that list and of the backup are all settled. Settled
  *     bundles do not show it: f9b1651 wrote a backup's takedowns among its documents.
  * @param placed whether its lineage was chosen by the backup's identity, and so has that
+ * @param stage the id of its latest {@linkplain CollectionEntry#isStage stage}, or 0. That is 0
+ *     again once its takedowns are in place
+ * @param relatives null once it has ended, or if an earlier release placed it
  */
 public record Restore(
     String backup,
@@ -27,7 +33,9 @@ public record Restore(
     Map<Integer, Integer> nextBundles,
     @Added(1) long listMillis,
     @Added(2) boolean takedownsInPlace,
-    @Added(3) boolean placed) {
+    @Added(3) boolean placed,
+    @Added(4) int stage,
+    @Added(5) @Nullable RestoreRelatives relatives) {
   static Restore of(Command.BeginRestore begin) {
     return new Restore(
         begin.backup(),
@@ -37,16 +45,56 @@ public record Restore(
         Map.of(),
         begin.listMillis(),
         begin.takedownsInPlace(),
-        false);
+        false,
+        0,
+        null);
   }
 
-  Restore asPlaced() {
+  Restore asPlaced(@Nullable RestoreRelatives found) {
     return new Restore(
-        backup, parts, ancestors, finished, nextBundles, listMillis, takedownsInPlace, true);
+        backup,
+        parts,
+        ancestors,
+        finished,
+        nextBundles,
+        listMillis,
+        takedownsInPlace,
+        true,
+        stage,
+        found);
+  }
+
+  Restore withStage(int id) {
+    return new Restore(
+        backup,
+        parts,
+        ancestors,
+        finished,
+        nextBundles,
+        listMillis,
+        takedownsInPlace,
+        placed,
+        id,
+        relatives);
+  }
+
+  Restore asEnded() {
+    return relatives == null ? this : asPlaced(null);
+  }
+
+  /** Its stage, while that has takedowns which the lineage may lack. */
+  public @Nullable CollectionEntry stageIn(CollectionCatalog catalog) {
+    return stage == 0 ? null : catalog.ownerOf(stage);
+  }
+
+  /** The same, unless it has been joined or given up. */
+  public @Nullable CollectionEntry openStageIn(CollectionCatalog catalog) {
+    CollectionEntry entry = stageIn(catalog);
+    return entry == null || entry.isClosing() ? null : entry;
   }
 
   public boolean isComplete() {
-    return finished.size() == parts && !awaitsList();
+    return finished.size() == parts && !awaitsList() && stage == 0;
   }
 
   /** Whether it was given a list, and may lack some of it. */
@@ -71,7 +119,9 @@ public record Restore(
         nextBundles,
         again.listMillis(),
         again.takedownsInPlace(),
-        placed);
+        placed,
+        again.takedownsInPlace() ? 0 : stage,
+        relatives);
   }
 
   Restore after(Command.SettleBundle settled) {
@@ -92,7 +142,9 @@ public record Restore(
         Collections.unmodifiableMap(next),
         listMillis,
         takedownsInPlace,
-        placed);
+        placed,
+        stage,
+        relatives);
   }
 
   private int nextBundleOf(int part) {

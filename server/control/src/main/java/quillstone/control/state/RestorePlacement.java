@@ -30,6 +30,7 @@ public final class RestorePlacement {
   private final Map<Integer, LineageIdentity> present = new TreeMap<>();
   private final TreeSet<Integer> lineages = new TreeSet<>();
   private final LineageIdentity gained;
+  private final RestoreRelatives found;
 
   /** The names of this very backup's earlier copies. */
   private final List<String> earlierCopies;
@@ -53,12 +54,14 @@ public final class RestorePlacement {
                 })
             .map(CollectionEntry::name)
             .toList();
-    catalog.entries().forEach(entry -> present.computeIfAbsent(entry.lineage(), identities::of));
+    catalog.entries().stream()
+        .filter(each -> !each.isStage())
+        .forEach(each -> present.computeIfAbsent(each.lineage(), identities::of));
 
     CollectionEntry entry = catalog.named(target);
     Integer own = entry == null ? catalog.formerNames().get(target) : (Integer) entry.lineage();
-    boolean resumed =
-        entry != null && identities.restorations().apply(entry.id()).restore() != null;
+    Restore begun = entry == null ? null : identities.restorations().apply(entry.id()).restore();
+    boolean resumed = begun != null;
     LineageIdentity sought = backup.identity().plus(LineageIdentity.ofBackup(fingerprint));
     List<Integer> relatives = lineagesWhere(each -> identityOf(each).overlaps(sought));
     boolean atHome = own != null && relatives.contains(own);
@@ -83,6 +86,28 @@ public final class RestorePlacement {
     }
     // A copy that is kept apart must not draw the next restore of its backup into both lineages.
     gained = separate && !atHome ? LineageIdentity.NONE : backup.identity();
+    found = relativesAfter(begun, own);
+  }
+
+  /** A restore that is resumed finds its own lineage made of those that it has joined. */
+  private RestoreRelatives relativesAfter(@Nullable Restore begun, @Nullable Integer own) {
+    RestoreRelatives known =
+        begun == null || begun.relatives() == null ? RestoreRelatives.NONE : begun.relatives();
+    Integer joined = begun == null ? null : own;
+    for (Integer lineage : lineages) {
+      if (!lineage.equals(joined)) {
+        known = known.joining(NameHomes.idsOf(catalog.membersOf(lineage)));
+      }
+    }
+    if (backup.copyOf().isEmpty()) {
+      return known;
+    }
+    Integer named = theLineageNamed(backup.copyOf());
+    return known.vouchingFor(
+        NameHomes.idsOf(
+            named.equals(joined)
+                ? new NameHomes(catalog).holders(backup.copyOf())
+                : catalog.membersOf(named)));
   }
 
   /** Those that become one, with that of the target's name. */
@@ -98,13 +123,9 @@ public final class RestorePlacement {
         .toList();
   }
 
-  /** Their collections, but for those that the operator has said have the backup's documents. */
-  public List<CollectionEntry> onlyImplied() {
-    Integer vouched = backup.copyOf().isEmpty() ? null : (Integer) theLineageNamed(backup.copyOf());
-    return lineages.stream()
-        .filter(lineage -> !lineage.equals(vouched))
-        .flatMap(lineage -> catalog.membersOf(lineage).stream())
-        .toList();
+  /** All that the restore has joined or now joins, and the operator's word on them. */
+  public RestoreRelatives relatives() {
+    return found;
   }
 
   /** The marks that they gain. */

@@ -68,9 +68,17 @@ public record CollectionEntry(
     return phase == Phase.CLOSING;
   }
 
-  /** Whether it only keeps the takedowns of a lineage whose collections have all been deleted. */
+  /** Whether it only keeps takedowns: a deleted lineage's, or those that a restore has staged. */
   public boolean isKeeper() {
     return name().equals(KEEPER_NAME);
+  }
+
+  /**
+   * Whether it is a keeper that began its own lineage. A restore writes there the takedowns that
+   * its relatives lack, so that they remove nothing until a join has been checked.
+   */
+  public boolean isStage() {
+    return isKeeper() && lineage == id();
   }
 
   /** Whether it exists, as far as users can tell. */

@@ -8,7 +8,8 @@ import quillstone.model.wire.Added;
  * A join that a request implies, from before its check until it is settled or given up. See
  * journal/pending-joins.md.
  *
- * <p>A <i>hold</i> has one side. It stands for takedowns that a restore brings to that lineage.
+ * <p>A <i>hold</i> has one side. It stands for takedowns that a restore of an earlier release
+ * brings to that lineage.
  *
  * @param token tells it from any other
  * @param sides the ids of the members that each lineage had

@@ -32,7 +32,6 @@ import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
-import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
@@ -81,7 +80,7 @@ public final class RestoreApi {
         Route.of("GET", "/{index}/_restore", Access.ADMIN, on(this::listUnbound))
             .taking(Paging.PARAMETERS),
         Route.of("POST", "/{index}/_restore", Access.ADMIN, on(this::restore))
-            .taking("timeout backup part bundle more other_mapping verified in_relatives sparing")
+            .taking("timeout backup part bundle more other_mapping verified as_takedowns")
             .taking(SameIndex.PARAMETERS)
             .in(Lane.BULKS)
             .withBodyUpTo(BUNDLE_BYTES),
@@ -132,15 +131,7 @@ public final class RestoreApi {
         target ->
             binding
                 .check(target, url.required("backup"), descentIn(request, target))
-                .thenApply(
-                    implied ->
-                        Response.json(
-                            200,
-                            json -> {
-                              json.writeBooleanField("acknowledged", true);
-                              json.writeFieldName("implied");
-                              json.writeArray(implied, 0, implied.length);
-                            })));
+                .thenApply(_ -> Response.acknowledged()));
   }
 
   private CompletableFuture<Response> checkTakedowns(Request request) {
@@ -291,40 +282,37 @@ public final class RestoreApi {
             request.body(),
             put -> puts.checkRestored(put, sameMapping),
             url.flag("verified", false));
-    boolean vouched = url.flag("in_relatives", false);
-    List<String> spared = url.list("sparing");
-    Documents documents =
-        binding
-            .admin()
-            .joins()
-            .sparingRelatives(
-                index.documents(),
-                index.entry(),
-                id -> !vouched || spared.contains(Integer.toString(id)));
     return CompletableFuture.completedFuture(bundle)
-        .thenCompose(_ -> write(request, index, documents, bundle))
+        .thenCompose(_ -> write(request, index, bundle))
+        .thenApply(RestoreApi::respond)
         .exceptionally(ControlFailures::explain);
   }
 
-  private CompletableFuture<Response> write(
-      Request request, Index index, Documents documents, Bundle bundle) {
+  private CompletableFuture<List<Outcome>> write(Request request, Index index, Bundle bundle) {
     Parameters url = request.parameters();
     WriteTerms terms =
         WriteTerms.within(Timeouts.remainingNanos(request, bundle.writes().size()))
             .onBehalfOf(request.sender());
     if (url.text("backup") == null && bundle.count(Action.TAKEDOWN) == bundle.writes().size()) {
-      return documents.write(bundle.writes(), terms).thenApply(RestoreApi::respond);
+      return url.flag("as_takedowns", false)
+          ? index.documents().write(bundle.writes(), terms)
+          : binding.staged().write(index.entry(), bundle.writes(), terms);
     }
     var place =
         new BundleWriter.Place(
             url.required("backup"),
             number(url, "part", 0, ShardSet.MAX_SHARDS - 1),
             number(url, "bundle", 0, Integer.MAX_VALUE - 1));
-    var writer = new BundleWriter(documents, progressOf(index));
-    return (url.flag("more", false)
-            ? writer.writePiece(place, bundle, terms)
-            : writer.write(place, bundle, terms))
-        .thenApply(RestoreApi::respond);
+    var writer = new BundleWriter(index.documents(), progressOf(index));
+    boolean more = url.flag("more", false);
+    return binding
+        .staged()
+        .requireNoneNew(index.entry(), bundle.writes())
+        .thenCompose(
+            _ ->
+                more
+                    ? writer.writePiece(place, bundle, terms)
+                    : writer.write(place, bundle, terms));
   }
 
   private static int number(Parameters url, String name, int min, int max) {

@@ -11,6 +11,7 @@ import quillstone.control.ControlClient;
 import quillstone.control.RestoreProgress;
 import quillstone.control.state.BackupDescent;
 import quillstone.control.state.ClusterState;
+import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.Command;
 import quillstone.control.state.LineageIdentities;
 import quillstone.control.state.Restore;
@@ -23,6 +24,7 @@ import quillstone.model.schema.CollectionEntry;
 import quillstone.model.store.CollectionAdmin;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.lineage.JoinCheck;
+import quillstone.records.lineage.StagedTakedowns;
 
 /**
  * Binds a collection to its backup, and so to that backup's lineage. A refusal is an {@link
@@ -30,32 +32,36 @@ import quillstone.records.lineage.JoinCheck;
  */
 public record RestoreBinding(ControlClient controllers, CollectionService admin, JoinCheck joins) {
   private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final List<String> OVERTAKINGS =
+      List.of(RestorePlacement.OUTDATED, CollectionCommand.OVERTAKEN);
 
-  /**
-   * Fails as {@link #bind} would, and changes nothing. It gives the ids of the collections that
-   * would get the backup's takedowns without the operator's word.
-   */
-  CompletableFuture<int[]> check(String target, String backup, BackupDescent descent) {
+  /** Fails as {@link #bind} would, and changes nothing. */
+  CompletableFuture<?> check(String target, String backup, BackupDescent descent) {
     return controllers
         .read(READ_NANOS)
         .thenCompose(
             state ->
-                joins
-                    .requireHarmless(
-                        state.catalog(), lineagesFor(state, target, backup, descent), isOf(target))
-                    .thenApply(
-                        _ ->
-                            onlyImplied(state, target, backup, descent).stream()
-                                .mapToInt(CollectionEntry::id)
-                                .toArray()));
+                joins.requireHarmless(
+                    state.catalog(), lineagesFor(state, target, backup, descent), isOf(target)));
   }
 
-  private static List<CollectionEntry> onlyImplied(
+  /** The relatives that would get the backup's takedowns without the operator's word. */
+  private static List<CollectionEntry> unvouched(
       ClusterState state, String target, String backup, BackupDescent descent) {
-    return state.featureVersion() < FeatureVersion.PROVENANCE
-        ? List.of()
-        : new RestorePlacement(LineageIdentities.in(state), target, backup, descent)
-            .onlyImplied().stream().filter(each -> !each.name().equals(target)).toList();
+    if (state.featureVersion() < FeatureVersion.PROVENANCE) {
+      return List.of();
+    }
+    RestorePlacement placement = placementOf(state, target, backup, descent);
+    return placement.lineages().stream()
+        .flatMap(lineage -> state.catalog().membersOf(lineage).stream())
+        .filter(each -> !each.name().equals(target))
+        .filter(each -> !placement.relatives().vouched().contains(each.id()))
+        .toList();
+  }
+
+  private static RestorePlacement placementOf(
+      ClusterState state, String target, String backup, BackupDescent descent) {
+    return new RestorePlacement(LineageIdentities.in(state), target, backup, descent);
   }
 
   private static List<Integer> lineagesFor(
@@ -64,7 +70,7 @@ public record RestoreBinding(ControlClient controllers, CollectionService admin,
       requireNothingToJoin(state, target);
       return List.of();
     }
-    return new RestorePlacement(LineageIdentities.in(state), target, backup, descent).lineages();
+    return placementOf(state, target, backup, descent).lineages();
   }
 
   private static BiPredicate<CollectionEntry, Version> isOf(String target) {
@@ -100,37 +106,69 @@ public record RestoreBinding(ControlClient controllers, CollectionService admin,
         .thenCompose(
             state ->
                 joins.requireHarmlessTakedowns(
-                    state.catalog(), onlyImplied(state, target, backup, descent), ids));
+                    state.catalog(), unvouched(state, target, backup, descent), ids));
   }
 
-  /** Completes once the collection has the takedowns of all that it has joined. */
-  CompletableFuture<Restore> bind(
+  /**
+   * Completes once the collection has the takedowns of all that it has joined. To say that its
+   * takedowns are in place, it first joins the stage that has some of them.
+   */
+  public CompletableFuture<Restore> bind(
       CollectionEntry target,
       Command.BeginRestore begin,
       BackupDescent descent,
       CollectionAdmin.Terms terms) {
     return controllers
         .read(READ_NANOS)
+        .thenCompose(state -> joinStage(state, target, begin, descent, terms))
         .thenCompose(state -> place(state, target, begin, descent))
         .exceptionally(
             failure -> {
               throw failure.getCause() instanceof IllegalArgumentException refusal
-                      && RestorePlacement.OUTDATED.equals(refusal.getMessage())
+                      && OVERTAKINGS.contains(String.valueOf(refusal.getMessage()))
                   ? unavailable(RestorePlacement.OUTDATED)
                   : new CompletionException(failure.getCause());
             })
-        .thenCompose(
-            restore ->
-                settle(target.id(), terms)
-                    .thenApply(
-                        settled -> {
-                          if (!settled) {
-                            throw unavailable(
-                                "[%s] is still taking in the takedowns of its lineage"
-                                    .formatted(target.name()));
-                          }
-                          return restore;
-                        }));
+        .thenCompose(restore -> requireSettled(target, terms).thenApply(_ -> restore));
+  }
+
+  /** Only a command that has the latest list can know that the stage has all of it. */
+  private CompletableFuture<ClusterState> joinStage(
+      ClusterState state,
+      CollectionEntry target,
+      Command.BeginRestore begin,
+      BackupDescent descent,
+      CollectionAdmin.Terms terms) {
+    Restore restore = state.restorationOf(target.id()).restore();
+    if (!begin.takedownsInPlace()
+        || restore == null
+        || restore.stageIn(state.catalog()) == null
+        || !restore.backup().equals(begin.backup())
+        || begin.listMillis() < restore.listMillis()) {
+      return completedFuture(state);
+    }
+    RestorePlacement placement = placementOf(state, target.name(), begin.backup(), descent);
+    return staged()
+        .join(state, target, placement.relatives().vouched())
+        .thenCompose(_ -> requireSettled(target, terms))
+        .thenApply(_ -> controllers.state());
+  }
+
+  public StagedTakedowns staged() {
+    return new StagedTakedowns(admin, joins);
+  }
+
+  private CompletableFuture<Void> requireSettled(
+      CollectionEntry target, CollectionAdmin.Terms terms) {
+    return settle(target.id(), terms)
+        .thenAccept(
+            settled -> {
+              if (!settled) {
+                throw unavailable(
+                    "[%s] is still taking in the takedowns of its lineage"
+                        .formatted(target.name()));
+              }
+            });
   }
 
   private CompletableFuture<Boolean> settle(int id, CollectionAdmin.Terms terms) {

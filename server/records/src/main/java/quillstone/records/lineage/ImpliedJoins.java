@@ -10,13 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import quillstone.control.CollectionOrders;
 import quillstone.control.state.CollectionCommand.BeginJoin;
 import quillstone.control.state.CollectionCommand.EndJoin;
 import quillstone.model.cluster.NodeId;
-import quillstone.model.document.Documents;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Version;
 import quillstone.model.runtime.Loop;
@@ -32,7 +30,7 @@ public final class ImpliedJoins {
   private static final long RENEWAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** Every coordinator gives up a join that has not been renewed for so long. */
-  static final long LAPSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long LAPSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Loop loop;
   private final JoinCheck check;
@@ -97,11 +95,8 @@ public final class ImpliedJoins {
                 : made);
   }
 
-  /** The collection's writes, for a restore that may remove no document of these relatives. */
-  public Documents sparingRelatives(
-      Documents documents, CollectionEntry target, IntPredicate spared) {
-    return new RestoredTakedowns(
-        documents, target, spared, check, orders, tokens::incrementAndGet, loop::nanos);
+  public JoinCheck check() {
+    return check;
   }
 
   private void renewUntil(CompletableFuture<?> made, BeginJoin begin) {

@@ -3,7 +3,7 @@ package quillstone.records.lineage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.Restoration;
@@ -58,7 +57,7 @@ public record JoinCheck(CollectionService.Means means) {
    * is live in another, and with a 503 if it cannot tell.
    *
    * @param isCopy whether a document of a collection is known to be a copy, and may go. With no
-   *     version, it holds only for the target of the restore that asks
+   *     version, it holds only for one that the restore which asks may take any document from
    */
   public CompletableFuture<@Nullable Void> requireHarmless(
       CollectionCatalog catalog,
@@ -75,10 +74,9 @@ public record JoinCheck(CollectionService.Means means) {
       List<CollectionEntry> exposed =
           members.stream()
               .filter(each -> each.isListed() && each.lineage() != source.lineage())
+              .filter(each -> !isCopy.test(each, Version.NONE))
               .toList();
-      if (isAwaitingTakedowns(source)
-          && !isCopy.test(source, Version.NONE)
-          && !exposed.stream().allMatch(holder -> isCopy.test(holder, Version.NONE))) {
+      if (isAwaitingTakedowns(source) && !isCopy.test(source, Version.NONE) && !exposed.isEmpty()) {
         return CompletableFuture.failedFuture(new CompletionException(unwritten(source)));
       }
       if (!exposed.isEmpty()) {
@@ -106,22 +104,19 @@ public record JoinCheck(CollectionService.Means means) {
     return steps;
   }
 
-  /** Those of the ids that any of these collections has not taken down. */
-  CompletableFuture<Set<String>> notTakenDownInAll(
-      List<CollectionEntry> members, List<String> ids) {
-    var lacking = new HashSet<String>();
+  /** Those of the ids that the collection has not taken down, in order. */
+  CompletableFuture<Set<String>> notTakenDownIn(List<String> ids, CollectionEntry member) {
+    var lacking = new LinkedHashSet<String>();
     CompletableFuture<Void> steps = CompletableFuture.allOf();
-    for (CollectionEntry member : members) {
-      for (List<String> some : ids.stream().gather(Gatherers.windowFixed(IDS_PER_READ)).toList()) {
-        steps =
-            steps
-                .thenCompose(_ -> read(some, member))
-                .thenAccept(
-                    found ->
-                        found.stream()
-                            .filter(held -> !held.version().takenDown())
-                            .forEach(held -> lacking.add(held.key().id())));
-      }
+    for (List<String> some : ids.stream().gather(Gatherers.windowFixed(IDS_PER_READ)).toList()) {
+      steps =
+          steps
+              .thenCompose(_ -> read(some, member))
+              .thenAccept(
+                  found ->
+                      found.stream()
+                          .filter(held -> !held.version().takenDown())
+                          .forEach(held -> lacking.add(held.key().id())));
     }
     return steps.thenApply(_ -> lacking);
   }
@@ -199,10 +194,12 @@ public record JoinCheck(CollectionService.Means means) {
             found -> {
               for (Change held : found) {
                 if (held.action() != Action.PUT || !isCopy.test(holder, held.version())) {
-                  throw new Clash(
-                      "this would join two lineages, and take down %s for good, since that id is taken down in %s"
-                          .formatted(describe(held, holder), describe(source)),
-                      "add ?lineage=separate, or to a restore --lineage separate");
+                  throw source.isStage()
+                      ? lossByRestore(held, holder)
+                      : new Clash(
+                          "this would join two lineages, and take down %s for good, since that id is taken down in %s"
+                              .formatted(describe(held, holder), describe(source)),
+                          "add ?lineage=separate, or to a restore --lineage separate");
                 }
               }
             });
@@ -212,27 +209,26 @@ public record JoinCheck(CollectionService.Means means) {
       List<String> ids, CollectionEntry holder, CollectionCatalog catalog) {
     CompletableFuture<List<Change>> atRisk = atRiskIn(holder, ids);
     for (CollectionEntry relative : catalog.membersOf(holder.lineage())) {
-      atRisk = atRisk.thenCompose(some -> notTakenDownIn(relative, some));
+      atRisk = atRisk.thenCompose(some -> withoutTakenDown(some, relative));
     }
     return atRisk.thenAccept(
         some -> {
           if (!some.isEmpty()) {
-            throw new IllegalArgumentException(
-                "this would take down %s for good, since the backup or its list has taken that id down, and the restored index shares its takedowns. If they are to hold there too, add --copy-of %s. If not, as after a drill, restore into a new index with --lineage separate"
-                    .formatted(describe(some.getFirst(), holder), holder.name()));
+            throw lossByRestore(some.getFirst(), holder);
           }
         });
   }
 
-  private CompletableFuture<List<Change>> notTakenDownIn(
-      CollectionEntry member, List<Change> some) {
-    return read(some.stream().map(held -> held.key().id()).toList(), member)
-        .thenApply(
-            theirs ->
-                IntStream.range(0, some.size())
-                    .filter(i -> !theirs.get(i).version().takenDown())
-                    .mapToObj(some::get)
-                    .toList());
+  private static IllegalArgumentException lossByRestore(Change held, CollectionEntry holder) {
+    return new IllegalArgumentException(
+        "this would take down %s for good, since the backup or its list has taken that id down, and the restored index shares its takedowns. If they are to hold there too, add --copy-of %s, or first give the list to `quillstone takedown --file` there. If not, as after a drill, restore into a new index with --lineage separate"
+            .formatted(describe(held, holder), holder.name()));
+  }
+
+  private CompletableFuture<List<Change>> withoutTakenDown(
+      List<Change> some, CollectionEntry member) {
+    return notTakenDownIn(some.stream().map(held -> held.key().id()).toList(), member)
+        .thenApply(ids -> some.stream().filter(held -> ids.contains(held.key().id())).toList());
   }
 
   private CompletableFuture<List<Change>> read(List<String> ids, CollectionEntry holder) {

@@ -1,6 +1,7 @@
 package quillstone.records.lineage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,7 +28,7 @@ import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.LineageIdentity;
-import quillstone.model.schema.PendingJoin;
+import quillstone.records.legacy.HeldIds;
 
 /**
  * Vouches for no document that a pending join would take down, by an acknowledgement, a conflict or
@@ -35,8 +36,8 @@ import quillstone.model.schema.PendingJoin;
  *
  * <p>A join begins a view. A put that settled before that is found by the {@link JoinCheck}, and
  * any other has a coordinator which knows of the join once the put has settled. So the gate looks
- * only then, and also catches a put that was on its way before the join began. The same goes for a
- * hold on the ids that a restore is about to take down.
+ * only then, and also catches a put that was on its way before the join began. The same goes for an
+ * earlier release's {@link HeldIds}.
  *
  * @param members gives each collection's own reads
  */
@@ -122,7 +123,11 @@ record JoinGate(
 
     CompletableFuture<List<Outcome>> proceed() {
       CollectionCatalog catalog = catalogs.get();
-      withdrawHeld(catalog);
+      var held = HeldIds.in(collection, catalog);
+      withdraw(
+          shown().stream()
+              .filter(place -> held.mayHave(ids.apply(place)))
+              .collect(toMap(place -> place, _ -> HELD)));
       CollectionEntry next =
           sourcesOfTakedowns(catalog)
               .filter(id -> !asked.contains(id))
@@ -156,23 +161,6 @@ record JoinGate(
           .filter(place -> showsDocument(outcomes.get(place)))
           .boxed()
           .toList();
-    }
-
-    private void withdrawHeld(CollectionCatalog catalog) {
-      List<PendingJoin> holds =
-          catalog.joins().stream()
-              .filter(join -> join.isHold() && join.ids().contains(collection))
-              .toList();
-      if (!holds.isEmpty()) {
-        var unsafe = new HashMap<Integer, String>();
-        for (int place : shown()) {
-          int digest = RestoredTakedowns.digestOf(ids.apply(place));
-          if (holds.stream().anyMatch(hold -> hold.holds(digest))) {
-            unsafe.put(place, HELD);
-          }
-        }
-        withdraw(unsafe);
-      }
     }
 
     /** After a join or a hold that has ended meanwhile, the collection has them itself. */

@@ -52,7 +52,8 @@ class RestoreGateTest {
 
   @Test
   void aPutWithAVersionIsRefusedUntilTheTakedownsAreInPlace() {
-    var begun = new Restore("backup", 1, List.of(), ShardSet.EMPTY, Map.of(0, 1), 0, false, true);
+    var begun =
+        new Restore("backup", 1, List.of(), ShardSet.EMPTY, Map.of(0, 1), 0, false, true, 0, null);
     for (ClusterState early : List.of(state(true, null), state(true, begun))) {
       assertThat(send(early, completedFuture(early)))
           .containsExactly("RESTORING", "RESTORING", "RESTORING", "takedown");
@@ -144,7 +145,7 @@ class RestoreGateTest {
   private static ClusterState state(boolean restoring) {
     return state(
         restoring,
-        new Restore("backup", 1, List.of(), ShardSet.EMPTY, Map.of(0, 1), 0, true, true));
+        new Restore("backup", 1, List.of(), ShardSet.EMPTY, Map.of(0, 1), 0, true, true, 0, null));
   }
 
   private static ClusterState state(boolean restoring, Restore restore) {
