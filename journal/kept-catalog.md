@@ -6,7 +6,7 @@ Only the controllers stored which indices exist. After `accept-loss` from an old
 
 ## The design
 
-- Each data node stores a `KeptState`: the catalog, the restores, the members, the settings, and where each shard lives. `CatalogFile` writes it behind the node's state.
+- Each data node stores a `KeptState`: the catalog, the restores, the members and their drains, the settings, and where each shard lives. `CatalogFile` writes it behind the node's state.
 - A change is answered once two members of **any one** group have it (`CatalogFence`).
 - After a loss no node joins until two members of **every** group have said what they keep (`CatalogRecovery`). The two sets meet. One command, `Adopt`, then takes the latest.
 - Nodes replay their logs only after they join, so the writes that no index has flushed come back too.
@@ -31,12 +31,13 @@ Only the controllers stored which indices exist. After `accept-loss` from an old
 | Who holds the nodes back | The ledger, by rejecting commands | A copy from before the upgrade must replay alike on both releases, and only later nodes can tell that a state was kept. |
 | | The leader, by a note that no command reads | Chosen. So a copy of feature version 7 is made up for too. |
 
+A wrong guess: that only a change of the catalog or the placement is worth storing. A lost `trust` changes neither, so its absent node was no longer left out. The latest epoch is stored too.
+
 ## What it does not cover
 
 - A node that is given up, by `--without` or as a controller that the override went on without, may have had the only word of a change. `ForgottenCopies`, `--even-if-empty` and the unknown folder remain for that, and for losses that earlier releases accepted.
 - A node with an old disk passes for a witness. So the leader gives every node 2 s to speak, unless all have.
 - A field that a put has added is stored a moment after its answer. `LostFieldsReporter` gives it back from the stores.
-- Whether a node is being drained is not in a node's state, so a drain may have to be given again.
 - The signing key is not stored on data nodes, where more disks would have it. Only a copy from before the first coordinator's start lacks it.
 
 ## Cost

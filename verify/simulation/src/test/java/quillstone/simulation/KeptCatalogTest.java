@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import quillstone.control.Operator;
+import quillstone.control.shards.ShardCommand;
 import quillstone.control.state.Ledger;
 import quillstone.control.wire.KeepMessage;
 import quillstone.model.cluster.NodeId;
@@ -67,6 +68,15 @@ class KeptCatalogTest {
   }
 
   @Test
+  void aNodeThatWasDrainedIsGivenNoReplicaAgain() {
+    script.world.await(new Operator(script.cluster.node(X).control()).drain(C, true));
+
+    lose();
+
+    assertThat(ledger().roster().get(C).draining()).isTrue();
+  }
+
+  @Test
   void aNodeThatAShardHadMovedToIsLeftOutUntilItStarts() {
     script.cluster.destroy(E);
     script.beginMove(C, D);
@@ -84,6 +94,27 @@ class KeptCatalogTest {
     assertThat(script.group().leftOut()).contains(D);
     returnOfD.run();
     script.await(() -> script.group().leftOut().isEmpty());
+  }
+
+  @Test
+  void soIsANodeThatALostOverrideHadLeftOut() {
+    script.world.runFor(SECONDS);
+    script.crash(A);
+    script.acknowledge(script.put());
+    var _ = script.cluster.keepAway(C);
+    script.restartEmpty(B);
+    script.restart(A);
+    script.world.runFor(SECONDS);
+    int afterRestarts = script.cluster.register().length();
+    var trust = new ShardCommand.Trust(Script.SHARD, A, 0, true);
+    script.world.await(script.cluster.node(X).control().submit(trust, SECONDS));
+    script.await(() -> script.serves(A) && script.serves(B));
+    script.world.runFor(SECONDS);
+
+    script.cluster.acceptLoss(afterRestarts);
+    script.await(() -> !Client.all(script.cluster).isEmpty());
+
+    assertThat(script.group().leftOut()).contains(C);
   }
 
   @Test

@@ -27,7 +27,7 @@ final class Adoption {
         old.founding(),
         founding.running(),
         founding.restore(),
-        roster(kept, old),
+        roster(kept),
         shards(kept, old),
         Collections.unmodifiableMap(new TreeMap<>(kept.settings())),
         kept.catalog().equals(old.catalog()) ? old.changedCatalog() : kept.catalog(),
@@ -36,11 +36,10 @@ final class Adoption {
         null);
   }
 
-  private static Map<NodeId, Enrolment> roster(KeptState kept, Ledger old) {
+  private static Map<NodeId, Enrolment> roster(KeptState kept) {
     var roster = new TreeMap<NodeId, Enrolment>();
     for (Member member : kept.members()) {
-      Enrolment known = old.roster().get(member.id());
-      roster.put(member.id(), new Enrolment(member, known != null && known.draining()));
+      roster.put(member.id(), new Enrolment(member, kept.draining().contains(member.id())));
     }
     return Collections.unmodifiableMap(roster);
   }

@@ -35,6 +35,7 @@ public final class ClusterState {
   private final Map<Integer, Restoration> laterRestores;
   private final FormerHolders formerHolders;
   private final List<Member> members;
+  private final List<NodeId> draining;
   private final Groups groups;
   private final Map<String, String> settings;
   private final @Nullable SigningKey signingKey;
@@ -58,6 +59,7 @@ public final class ClusterState {
     this.laterRestores = Map.of();
     this.formerHolders = FormerHolders.UNKNOWN;
     this.members = List.copyOf(members);
+    this.draining = List.of();
     this.groups = groups;
     this.settings = Map.of();
     this.signingKey = null;
@@ -81,6 +83,7 @@ public final class ClusterState {
             ? before.groups
             : ShardLifecycle.without(
                 before.groups.with(delta.revision(), delta.groups()), catalog.dropped());
+    this.draining = delta.draining();
     this.settings = delta.settings();
     this.signingKey =
         delta.signingKey() == null && delta.founding() == null
@@ -139,6 +142,10 @@ public final class ClusterState {
   /** In order of name. */
   public List<Member> members() {
     return members;
+  }
+
+  List<NodeId> draining() {
+    return draining;
   }
 
   /** What every node understands. An old copy can be wrong only by being too low. */

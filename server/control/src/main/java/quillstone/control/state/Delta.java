@@ -7,6 +7,7 @@ import quillstone.control.log.Position;
 import quillstone.control.shards.FormerHolders;
 import quillstone.control.shards.Group;
 import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.wire.Added;
@@ -24,6 +25,7 @@ import quillstone.model.wire.Added;
  * @param allMembers whether {@code members} replaces the list, rather than amends it
  * @param settings all of them, changed or not
  * @param signingKey null if there is none, or it has not changed
+ * @param draining all the nodes that are being drained, changed or not
  */
 public record Delta(
     long cluster,
@@ -41,4 +43,43 @@ public record Delta(
     long revision,
     List<Group> groups,
     @Added(40) Map<String, String> settings,
-    @Added(41) @Nullable SigningKey signingKey) {}
+    @Added(41) @Nullable SigningKey signingKey,
+    @Added(42) List<NodeId> draining) {
+  /** One of a cluster in which no node is being drained. */
+  public Delta(
+      long cluster,
+      Position since,
+      Position position,
+      @Nullable CollectionSpec founding,
+      @Nullable CollectionCatalog catalog,
+      boolean restoring,
+      @Nullable Restore restore,
+      @Nullable Map<Integer, Restoration> laterRestores,
+      @Nullable FormerHolders formerHolders,
+      boolean complete,
+      boolean allMembers,
+      List<Member> members,
+      long revision,
+      List<Group> groups,
+      Map<String, String> settings,
+      @Nullable SigningKey signingKey) {
+    this(
+        cluster,
+        since,
+        position,
+        founding,
+        catalog,
+        restoring,
+        restore,
+        laterRestores,
+        formerHolders,
+        complete,
+        allMembers,
+        members,
+        revision,
+        groups,
+        settings,
+        signingKey,
+        List.of());
+  }
+}

@@ -43,6 +43,7 @@ public final class History {
 
   private final Map<NodeId, Long> enrolledAt = new HashMap<>();
 
+  private List<NodeId> draining;
   private long rosterChangedAt;
   private long catalogChangedAt;
   private long restoreChangedAt;
@@ -56,6 +57,7 @@ public final class History {
   public History(Position position, Ledger ledger) {
     this.position = position;
     this.ledger = ledger;
+    draining = drainingIn(ledger);
 
     ledger.groups().list().forEach(group -> date(group, position.index()));
     catalogChangedAt = position.index();
@@ -117,7 +119,15 @@ public final class History {
         ledger.groups().revision(),
         groupsSince(seen, node),
         ledger.settings(),
-        keyAdoptedAt > seen ? ledger.signingKey() : null);
+        keyAdoptedAt > seen ? ledger.signingKey() : null,
+        draining);
+  }
+
+  private static List<NodeId> drainingIn(Ledger ledger) {
+    return ledger.roster().values().stream()
+        .filter(Enrolment::draining)
+        .map(enrolment -> enrolment.member().id())
+        .toList();
   }
 
   private List<Member> membersSince(long seen) {
@@ -151,6 +161,7 @@ public final class History {
       return;
     }
     rosterChangedAt = position.index();
+    draining = drainingIn(ledger);
     after.forEach(
         (node, enrolment) -> {
           if (!enrolment.equals(before.get(node))) {

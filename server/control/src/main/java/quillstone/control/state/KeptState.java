@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import quillstone.control.log.Position;
+import quillstone.control.shards.Group;
 import quillstone.control.shards.Placement;
 import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.schema.CollectionCatalog;
 
 /**
@@ -13,6 +15,8 @@ import quillstone.model.schema.CollectionCatalog;
  * and marks are not in it: they change too often, and each disk can speak for its own copies.
  *
  * @param restores by collection, the founding one included
+ * @param latestEpoch so that an override which moves nothing is news too, and its adoption leaves
+ *     the holders out again
  */
 public record KeptState(
     long cluster,
@@ -20,7 +24,9 @@ public record KeptState(
     CollectionCatalog catalog,
     Map<Integer, Restoration> restores,
     List<Member> members,
+    List<NodeId> draining,
     List<Placement> placements,
+    long latestEpoch,
     Map<String, String> settings) {
   /**
    * Orders the states of one cluster. Two losses from one copy of the controllers may reuse a
@@ -45,7 +51,9 @@ public record KeptState(
         state.catalog(),
         restores,
         state.members(),
+        state.draining(),
         Placement.of(state.groups()),
+        state.groups().list().stream().mapToLong(Group::epoch).max().orElse(0),
         state.settings());
   }
 
@@ -58,8 +66,7 @@ public record KeptState(
       case Command.OnCollections on ->
           !(on.command() instanceof CollectionCommand.Remap
               || on.command() instanceof CollectionCommand.RemapAll);
-      case Command.OnShards _, Command.SettleBundle _, Command.Drain _, Command.AdoptSigningKey _ ->
-          false;
+      case Command.OnShards _, Command.SettleBundle _, Command.AdoptSigningKey _ -> false;
       default -> true;
     };
   }
@@ -70,6 +77,7 @@ public record KeptState(
   }
 
   public KeptState at(Stamp other) {
-    return new KeptState(cluster, other, catalog, restores, members, placements, settings);
+    return new KeptState(
+        cluster, other, catalog, restores, members, draining, placements, latestEpoch, settings);
   }
 }

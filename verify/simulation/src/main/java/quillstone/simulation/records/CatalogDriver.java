@@ -114,7 +114,8 @@ public final class CatalogDriver {
     }
     for (Written written : writes) {
       if (!now.excuses(written.then) && !retired.contains(written.collection.id())) {
-        Change found = read(catalog.ownerOf(written.collection.id()), written.write.id());
+        CollectionEntry collection = catalog.ownerOf(written.collection.id());
+        Change found = collection == null ? null : read(collection, written.write.id());
         if (found == null
             || found.action() != written.write.action()
             || (found.action() == Action.PUT
@@ -125,8 +126,8 @@ public final class CatalogDriver {
     }
   }
 
-  private @Nullable Change read(@Nullable CollectionEntry collection, String id) {
-    for (long began = world.nanos(); collection != null; world.runFor(100 * MILLIS)) {
+  private Change read(CollectionEntry collection, String id) {
+    for (long began = world.nanos(); ; world.runFor(100 * MILLIS)) {
       List<Outcome> outcomes =
           answerTo(anyService().documentsOf(collection).get(List.of(id), TIMEOUT_NANOS));
       if (outcomes != null && outcomes.getFirst() instanceof Outcome.Found(Change change)) {
@@ -136,7 +137,6 @@ public final class CatalogDriver {
         throw PROGRESS_AFTER_HEALING.broken(collection + " gave " + outcomes);
       }
     }
-    return null;
   }
 
   private void create(CollectionService service) {
