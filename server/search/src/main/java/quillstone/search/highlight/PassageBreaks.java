@@ -1,6 +1,5 @@
 package quillstone.search.highlight;
 
-import java.util.Set;
 import quillstone.model.search.ProximityRule.Passage;
 
 /**
@@ -14,21 +13,6 @@ final class PassageBreaks {
 
   /** No page is so wide, so a longer line was not broken to fit one. */
   private static final int MAX_WRAPPED_CHARS = 132;
-
-  /** Those of titles, parties, courts and citations that a capital letter often follows. */
-  private static final Set<String> ABBREVIATIONS =
-      Set.of(
-          """
-          Mr Mrs Ms Dr Prof Hon Rev Sen Rep Gov Gen Col Lt Sgt Capt Jr Sr Esq St Mt Ft Ave \
-          Inc Corp Co Ltd Bros Assn Dept Univ Hosp Ins Mfg Mut Nat Natl Intl Am Bd Comm Educ Sch \
-          Ct Cir App Dist Div Sup Super Supp Fed Civ Crim Evid Proc Bankr Stat Ann Reg Const Cong \
-          Sess Pub Art Sec Ch No Nos Vol Ed Ex Doc Dkt Tr Br Mot Compl Def Pl Pet Resp Op Aff Decl \
-          Ala Ariz Ark Cal Colo Conn Del Fla Ga Ill Ind Kan Ky La Md Mass Mich Minn Miss Mo Mont \
-          Neb Nev Okla Pa Tenn Tex Va Vt Wash Wis Wyo vs cf Cf al rel seq viz cert supp approx\
-          """
-              .split(" "));
-
-  private static final int MAX_ABBREVIATION_CHARS = 6;
 
   private final FieldText text;
 
@@ -87,28 +71,44 @@ final class PassageBreaks {
     while (next < text.length() && isSpace(next)) {
       next++;
     }
-    return next > end && startsSentence(next) && !(sign == '.' && followsAbbreviation(at));
+    int word = afterOpeners(next);
+    return next > end
+        && isLetter(word)
+        && !Character.isLowerCase(text.charAt(word))
+        && !(sign == '.' && followsAbbreviation(at, word));
   }
 
-  private boolean startsSentence(int from) {
+  private int afterOpeners(int from) {
     int at = from;
     while (at < text.length() && "\"'([\u2018\u201C\u00BF\u00A1".indexOf(text.charAt(at)) >= 0) {
       at++;
     }
-    return at < text.length()
-        && Character.isLetter(text.charAt(at))
-        && !Character.isLowerCase(text.charAt(at));
+    return at;
   }
 
-  /** A single letter is one too, as in "Roe v. Wade" and "U.S. Steel". */
-  private boolean followsAbbreviation(int stop) {
+  private boolean followsAbbreviation(int stop, int next) {
     int start = stop;
-    while (start > 0
-        && stop - start <= MAX_ABBREVIATION_CHARS
-        && Character.isLetter(text.charAt(start - 1))) {
+    while (stop - start < Abbreviations.MAX_WORD_CHARS && isLetter(start - 1)) {
       start--;
     }
-    return stop - start == 1 || ABBREVIATIONS.contains(text.substring(start, stop));
+    if (stop - start > 1 && start > 0 && Character.isDigit(text.charAt(start - 1))) {
+      return false;
+    }
+    int end = next;
+    while (end - next < Abbreviations.MAX_WORD_CHARS && isLetter(end)) {
+      end++;
+    }
+    boolean hasInitials = end == next + 1 && isLetter(end + 1) && isStop(end + 2);
+    return Abbreviations.isOne(
+        text.substring(start, stop), text.substring(next, end), isStop(end) && !hasInitials);
+  }
+
+  private boolean isLetter(int at) {
+    return at >= 0 && at < text.length() && Character.isLetter(text.charAt(at));
+  }
+
+  private boolean isStop(int at) {
+    return at < text.length() && text.charAt(at) == '.';
   }
 
   private boolean isSpace(int at) {
