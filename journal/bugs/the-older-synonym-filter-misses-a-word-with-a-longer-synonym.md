@@ -14,8 +14,10 @@ Swapping in the graph filter was the first idea. It was dropped unbuilt, since t
 
 **The same kind.** A `stop` behind either filter broke a reading whose first or last word it dropped, as in "the nine". `TermGraph` now mends those, also where the dropped word was all that held a choice together (the tester's `a-synonym-that-starts-with-a-stop-word-still-misses-its-own-text`).
 
-**Cost.** A second table of the rules' outputs, made at the first query. A `match` for any word of "SCOTUS" no longer finds a text that only has "court".
+**Cost.** A second table of the rules, made at the first query. A `match` for any word of "SCOTUS" no longer finds a text that only has "court".
 
-**Still open.** If the indexing analyzer lengthens one word to "supreme court" and the search analyzer makes another an equal of that, the second is still laid over, and missed (`aWordIsFoundWhoseSynonymIsIndexedForAnother`, a `@KnownBug`). The choice is made for each output, and would have to be for each rule. By reading, `TermGraph` takes a reading that lost its last word and the next that lost its first for one reading.
+**By rule, not by output.** The choice was first made for each output. So if the indexing analyzer lengthened one word to "supreme court" and the search analyzer made another an equal of that, the second was still laid over, and missed. `OlderSynonyms` now rebuilds the query's table rule by rule. The seeded test for that also showed that `intervals` missed a text under `a b => a b, x y z`: with no typed word left, it asked for as many clauses as the longest reading has.
 
-**Test.** `OwnTextTest`: `theOlderFilterFindsAWordThatHasALongerSynonym`, `eachOfSomeEqualsFindsAllOfThem`, `aTextIsFoundIfItWasIndexedWithSomeOfTheSynonyms`, `aTextIsFoundWhole`, and one for each of the tester's cases.
+**Still open.** By reading, `TermGraph` takes a reading that lost its last word and the next that lost its first for one reading.
+
+**Test.** `OwnTextTest`: `theOlderFilterFindsAWordThatHasALongerSynonym`, `eachOfSomeEqualsFindsAllOfThem`, `aTextIsFoundIfItWasIndexedWithSomeOfTheSynonyms`, `aTextIsFoundWhicheverOfTheRulesItWasIndexedWith`, `aTextIsFoundWhole`, and one for each of the tester's cases.

@@ -29,7 +29,7 @@ final class Synonyms extends SolrSynonymParser {
   private final PartSettings settings;
   private final boolean lenient;
   private final Set<CharsRef> inputs = new HashSet<>();
-  private final Set<String> lengthening = new HashSet<>();
+  private final Set<OlderSynonyms.Rule> lengthening = new HashSet<>();
   private long maxPairs = FREE_PAIRS;
   private int pairs;
   private boolean stacks;
@@ -111,7 +111,7 @@ final class Synonyms extends SolrSynonymParser {
     putsInPhrases |= separators > 0;
     hasJoiner |= count(output, SidePaths.JOINER) > 0;
     if (!keepsInput && separators > count(input, SynonymMap.WORD_SEPARATOR)) {
-      lengthening.add(output.toString());
+      lengthening.add(new OlderSynonyms.Rule(input.toString(), output.toString()));
     }
     super.add(input, output, keepsInput);
   }
