@@ -13,6 +13,8 @@
 
 An index keeps the old reading as a whole, since its analyzers of queries must fit its terms. `AnalysisSettings.of` tells such an index by reading its settings again and comparing. In any other index, a stored analyzer of queries keeps its reading until its own settings, or those of one of its parts, are sent. A reindex or a restore analyzes the sources again, and so takes the new one. But a backup, a stored template or the mapping file of an existing cluster that is sound only under the old reading gets that, as a whole.
 
+The changes after 622e13dd are [the third reading](the-third-reading.md).
+
 ## The other settings
 
 Some 700 combinations of parts and options, and 48 analyzers, were put through `_analyze` here and in OpenSearch 3.9, on one text of many scripts. Besides the known cases this showed `(?U)`, `$10`, five more lists with commas, and the ready-made filter `edge_ngram`, whose grams have one letter there. Those were fixed.

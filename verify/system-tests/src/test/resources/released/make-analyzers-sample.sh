@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
-# Has a release store an index with analyzers.json, for ReleasedAnalyzersTest.
+# Has a release store an index with analyzers.json, and one with spellings.json as its template, for
+# ReleasedAnalyzersTest.
 #
 #   make-analyzers-sample.sh RELEASE/bin/quillstone OUT.tar.xz [PORT]
 #
-# The sample holds a stopped cluster, and a backup of that index with its list. It needs curl.
+# The sample holds a stopped cluster, and a backup of each index with its list. It needs curl.
 set -euo pipefail
 quillstone=$1 out=$(realpath "$2") port=${3:-22990}
 work=$(mktemp -d /tmp/quillstone-sample.XXXXXX)
@@ -19,6 +20,11 @@ must PUT '/law/_doc/old?timeout=20s' '{"commas": "securities", "lenient": "irs",
   "classes": "21-cv-88", "grams": "law", "quoted": "damages awarded"}'
 "$quillstone" backup --url "$url" --collection law "$sample/backup"
 "$quillstone" receipts --url "$url" --collection law --out "$sample/takedowns.ndjson"
+must PUT /_index_template/spelled "{\"index_patterns\": [\"spelled*\"], \"template\": $(<"$(dirname "$0")/spellings.json")}"
+must PUT /spelled '{}'
+must PUT '/spelled/_doc/old?timeout=20s' '{"text": "Hawai\u02BBi juris\u00AD\n  diction", "docket": "1 00 456"}'
+"$quillstone" backup --url "$url" --collection spelled "$sample/spelled"
+"$quillstone" receipts --url "$url" --collection spelled --out "$sample/spelled.ndjson"
 "$quillstone" cluster down --dir "$live"
 cp -r "$live" "$sample/cluster"
 rm "$sample/cluster"/*.log

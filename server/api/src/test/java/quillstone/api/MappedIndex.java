@@ -3,7 +3,9 @@ package quillstone.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import quillstone.api.RawClient.Reply;
 import quillstone.api.mapping.MappingJson;
@@ -28,6 +30,13 @@ final class MappedIndex implements AutoCloseable {
       Reply reply = served.client.call("PUT /archive/_doc/" + id, "{'f':'" + texts[id] + "'}");
       assertThat(reply.status()).as(reply.body()).isEqualTo(201);
     }
+  }
+
+  /** The members of {@code analysis} in the mapping that ships for legal text. */
+  static String legalAnalysis() throws IOException {
+    Path file = Path.of(System.getProperty("quillstone.home"), "docs/legal-mapping.json");
+    String object = new ObjectMapper().readTree(file.toFile()).at("/settings/analysis").toString();
+    return object.substring(1, object.length() - 1);
   }
 
   List<Integer> hits(String query) throws IOException {

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import quillstone.testkit.KnownBug;
 
 /** Under a random analyzer, a document is found by its own text in every query that should. */
 class OwnTextTest {
@@ -313,7 +312,6 @@ class OwnTextTest {
   }
 
   @Test
-  @KnownBug("the-older-synonym-filter-misses-a-word-with-a-longer-synonym")
   void aWordIsFoundWhoseSynonymIsIndexedForAnother() throws IOException {
     String filter = "'lowercase',{'type':'synonym','synonyms':['ussc => supreme court'%s]}";
     checkText(
@@ -321,6 +319,32 @@ class OwnTextTest {
         List.of(filter.formatted("")),
         List.of(filter.formatted(",'scotus, supreme court'")),
         List.of("SCOTUS"),
+        FOR_TEXT);
+  }
+
+  /** The index has some of the rules of its queries, and several rules give the same words. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aTextIsFoundWhicheverOfTheRulesItWasIndexedWith(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    List<String> inputs = List.of("ussc", "scotus", "doj", "high bench");
+    var indexed = new ArrayList<>(List.of("'unused => word'"));
+    var all = new ArrayList<>(indexed);
+    for (String input : inputs) {
+      String output = any(List.of("supreme court", "top court here", "nine"));
+      boolean replaces = random.nextBoolean();
+      String rule = "'%s => %s'".formatted(input, replaces ? output : input + ", " + output);
+      all.add(rule);
+      if (replaces || random.nextBoolean()) {
+        indexed.add(rule);
+      }
+    }
+    String filter = "{'type':'synonym','synonyms':%s}";
+    checkText(
+        "'tokenizer':'standard'",
+        List.of(filter.formatted(indexed)),
+        List.of(filter.formatted(all)),
+        inputs.stream().flatMap(it -> Stream.of(it, "when " + it + " ruled on it")).toList(),
         FOR_TEXT);
   }
 

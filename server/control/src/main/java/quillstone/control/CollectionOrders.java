@@ -23,7 +23,7 @@ import quillstone.model.document.Requester;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
-import quillstone.model.schema.analysis.Revision;
+import quillstone.model.schema.Readings;
 import quillstone.model.store.CollectionAdmin;
 import quillstone.model.wire.Codec;
 
@@ -60,7 +60,7 @@ public record CollectionOrders(ControlClient client, Requester requester) {
             status ->
                 order(
                     new CollectionCommand.Create(
-                        spec,
+                        spec.with(legible(spec.mapping())),
                         place(spec, status),
                         nowMillis,
                         purpose.restoring(),
@@ -93,6 +93,7 @@ public record CollectionOrders(ControlClient client, Requester requester) {
   /** Gives whether it took effect. Either way, the client then knows the catalog that it met. */
   public CompletableFuture<Boolean> remap(CollectionCommand.Remap remap) {
     return CompletableFuture.completedFuture(remap)
+        .thenApply(this::legible)
         .thenApply(this::withinHeap)
         .thenCompose(this::tookEffect);
   }
@@ -104,7 +105,8 @@ public record CollectionOrders(ControlClient client, Requester requester) {
 
   /** The same for several at once, from {@link FeatureVersion#JOINT_REMAPS} on. */
   public CompletableFuture<Boolean> remapAll(List<CollectionCommand.Remap> remaps) {
-    return tookEffect(withinHeap(CollectionCommand.RemapAll.of(remaps)));
+    return tookEffect(
+        withinHeap(CollectionCommand.RemapAll.of(remaps.stream().map(this::legible).toList())));
   }
 
   /**
@@ -134,6 +136,15 @@ public record CollectionOrders(ControlClient client, Requester requester) {
     return remaps;
   }
 
+  private CollectionCommand.Remap legible(CollectionCommand.Remap remap) {
+    return new CollectionCommand.Remap(remap.id(), remap.revision(), legible(remap.mapping()));
+  }
+
+  /** During an upgrade, new fields get the analyzers that the older nodes have. */
+  private Mapping legible(Mapping mapping) {
+    return Readings.atFeatureVersion(client.state().featureVersion(), mapping);
+  }
+
   private void requireRoom(long moreBytes, long heapBytes) {
     String objection =
         heapBytes == 0
@@ -156,11 +167,12 @@ public record CollectionOrders(ControlClient client, Requester requester) {
   private boolean needsRevision(CollectionCommand command) {
     return switch (command) {
       case CollectionCommand.Create create ->
-          Revision.isNeededBy(create.spec().mapping().declared(), List.of());
+          Readings.needRevision(create.spec().mapping().declared(), List.of());
       case CollectionCommand.Remap remap -> {
         CollectionEntry stored = client.state().catalog().ownerOf(remap.id());
         yield stored != null
-            && Revision.isNeededBy(remap.mapping().declared(), stored.spec().mapping().declared());
+            && Readings.needRevision(
+                remap.mapping().declared(), stored.spec().mapping().declared());
       }
       default -> false;
     };

@@ -1,5 +1,7 @@
 package quillstone.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.engine.TestIndex.await;
 
@@ -12,17 +14,22 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.analysis.AnalyzerSpec;
+import quillstone.model.schema.analysis.ThirdReading;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.HitOrder;
@@ -61,17 +68,61 @@ class AgainstBruteForceTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("oddSeeds")
   void soItIsWithSeveralTermsAtOnePosition(int seed) throws IOException {
-    var grams =
-        new AnalyzerSpec(
-            "grams",
+    checkHistory(
+        seed,
+        """
+        {"type":"custom","tokenizer":{"type":"standard"},"filter":[{"type":"stop"},
+         {"type":"ngram","min_gram":2,"max_gram":3,"preserve_original":true}]}""");
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {0, 1})
+  void soItIsWithEmptyTerms(int seed) throws IOException {
+    checkHistory(
+        seed,
+        ThirdReading.marked(
             """
-            {"type":"custom","tokenizer":{"type":"standard"},"filter":[{"type":"stop"},
-             {"type":"ngram","min_gram":2,"max_gram":3,"preserve_original":true}]}""");
+            {"type":"custom","tokenizer":{"type":"standard"},
+             "filter":[{"type":"pattern_replace","pattern":"^(the|order)$"}]}"""));
+  }
+
+  private void checkHistory(int seed, String analyzer) throws IOException {
+    var spec = new AnalyzerSpec("own", analyzer);
     List<Mapping.Field> fields =
         RandomCorpus.RICH_MAPPING.fields().stream()
-            .map(field -> field.type() == Mapping.Type.TEXT ? field.withAnalyzer(grams) : field)
+            .map(field -> field.type() == Mapping.Type.TEXT ? field.withAnalyzer(spec) : field)
             .toList();
     checkHistory(seed, new Mapping(fields, 1.2f, 0.75f));
+  }
+
+  /** In a written segment, common words have pairs, and here two such share their positions. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("oddSeeds")
+  void phrasesFindBothFormsOfACommonWordWithAnOkina(int seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    var collection = new CollectionSpec("a", 1, Mapping.DEFAULT);
+    bruteForce = new BruteForce(Mapping.DEFAULT);
+    List<String> words = List.of("a", "e'e", "ee", "i", "eʻe");
+    Supplier<String> value =
+        () ->
+            random.ints(4, 0, words.size()).mapToObj(words::get).collect(joining(" ", "\"", "\""));
+    var documents = new ArrayList<Change>();
+    for (int id = 0; id < 300; id++) {
+      // A second value has positions past the document's length.
+      String source =
+          "{\"body\":[%s]}".formatted(value.get() + (seed % 2 == 0 ? "" : "," + value.get()));
+      var version = new Version(false, 0, new Stamp(1, 1, id));
+      documents.add(new Change(collection.keyOf("d" + id), version, source.getBytes(UTF_8)));
+    }
+    try (var index = new TestIndex(folder, collection, TestIndex.ROOMY)) {
+      index.apply(documents);
+      index.checkpoint();
+      for (int pair = 0; pair < 16; pair++) {
+        List<String> terms = List.of(words.get(pair / 4), words.get(pair % 4));
+        var phrase = new Query.Phrase("body", terms, List.of(0, 1), 0);
+        checkSearch(index, documents, index.all, Search.top(phrase, 300, Fetch.NOTHING), random);
+      }
+    }
   }
 
   @ParameterizedTest(name = "seed {0}")

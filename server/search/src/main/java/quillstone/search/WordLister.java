@@ -37,10 +37,11 @@ final class WordLister implements SteppedTask {
     return walk.step() ? null : new Finding.Listed(vocabulary());
   }
 
-  /** UTF-8 has no byte 0xFF. */
+  /** UTF-8 has no byte 0xFF. The first range starts at the empty term. */
   private static Range rangeOf(int prefix) {
     byte[] bound = {(byte) (prefix >> Byte.SIZE), (byte) prefix, (byte) 0xFF};
-    return new Range(new BytesRef(bound, 0, bound[1] == 0 ? 1 : 2), new BytesRef(bound));
+    int shortest = prefix == 0 ? 0 : bound[1] == 0 ? 1 : 2;
+    return new Range(new BytesRef(bound, 0, shortest), new BytesRef(bound));
   }
 
   private void add(TermCursor at, HolderCounter segment) {

@@ -13,8 +13,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.input.Options;
 import quillstone.api.mapping.MappingJson;
 import quillstone.api.mapping.PutValidator;
+import quillstone.api.mapping.ReadingSetting;
 import quillstone.cli.text.Terminal;
 import quillstone.cli.text.TextLines;
 import quillstone.http.ApiException;
@@ -136,11 +138,19 @@ record RestoredMapping(JsonNode definition, Path file, boolean isOther, boolean 
                   file,
                   isOther ? "" : ", or give its own mapping to restore --mapping"));
     }
-    if (knowsSettings && !actual.path("settings").equals(definition.path("settings"))) {
+    if (knowsSettings && !settingsOf(actual).equals(settingsOf(definition))) {
       throw new IOException(
           "this cluster has other settings than the %s, such as k1 or b: create it with --mapping %s"
               .formatted(isOther ? "file" : "backup", file));
     }
+  }
+
+  /**
+   * A restore analyzes the sources again, so the index may have another reading than the backup.
+   */
+  private static JsonNode settingsOf(JsonNode definition) {
+    return MappingJson.flatSettings(Options.of("mapping", definition).object("settings"))
+        .without(ReadingSetting.KEY);
   }
 
   private boolean hasGrownInto(JsonNode actual) {

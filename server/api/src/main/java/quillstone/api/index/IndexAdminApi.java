@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import quillstone.api.input.Names;
 import quillstone.api.input.Options;
-import quillstone.api.mapping.MappingJson;
+import quillstone.api.mapping.ReadingSetting;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Limits;
@@ -61,9 +61,9 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin, AliasApi.Swi
     // A backup's mapping is to stay as it is.
     byte[] definition =
         purpose.restoring()
-            ? request.body()
+            ? ReadingSetting.ofStored(request.body())
             : IndexTemplate.applyTo(name, request.body(), names.catalog());
-    boolean stored = purpose.restoring() || !definesAnalysis(request.body());
+    boolean stored = purpose.restoring() || !IndexJson.definesAnalysis(request.body());
     return NewIndex.parse(name, definition, stored, names.catalog())
         .create(admin, indices.access(), purpose, IndexChanges.termsOf(request))
         .thenApply(
@@ -83,12 +83,6 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin, AliasApi.Swi
               }
               return ControlFailures.explain(failure);
             });
-  }
-
-  private static boolean definesAnalysis(byte[] body) {
-    return MappingJson.flatSettings(Options.parse("create index", body).object("settings"))
-        .propertyStream()
-        .anyMatch(setting -> setting.getKey().startsWith("analysis."));
   }
 
   private static boolean isOrWasInUse(String name, IndexNames names) {

@@ -73,6 +73,12 @@ public final class IndexJson {
     }
   }
 
+  static boolean definesAnalysis(byte[] body) {
+    return MappingJson.flatSettings(Options.parse("create index", body).object("settings"))
+        .propertyStream()
+        .anyMatch(setting -> setting.getKey().startsWith("analysis."));
+  }
+
   /** What the body of {@code PUT _settings} asks of a mapping. */
   static ObjectNode settingsIn(byte[] body) {
     Options root = Options.parse("settings", body);

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.MappingJson;
+import quillstone.api.mapping.ReadingSetting;
 import quillstone.http.ApiException;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.Glob;
@@ -65,11 +66,17 @@ record IndexTemplate(String name, List<String> patterns, long priority, ObjectNo
           "the templates %s all fit [%s] at the same [priority]: give one a higher one"
               .formatted(best.stream().map(IndexTemplate::name).toList(), index));
     }
-    return best.isEmpty()
-        ? own
-        : merge(best.getFirst().definition, treeOf(Options.parse("create index", own)), "")
+    if (best.isEmpty()) {
+      return own;
+    }
+    boolean isStored =
+        ReadingSetting.namesAnalyzers(best.getFirst().definition)
+            && !IndexJson.definesAnalysis(own);
+    byte[] merged =
+        merge(best.getFirst().definition, treeOf(Options.parse("create index", own)), "")
             .toString()
             .getBytes(UTF_8);
+    return isStored ? ReadingSetting.ofStored(merged) : merged;
   }
 
   /** Throws if no name can fit one of its patterns. Earlier releases stored such templates. */

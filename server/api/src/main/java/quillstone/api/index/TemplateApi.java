@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.MappingJson;
+import quillstone.api.mapping.ReadingSetting;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
@@ -66,7 +67,7 @@ public record TemplateApi(Indices indices, CollectionAdmin admin) {
     return IndexChanges.acknowledge(
         admin.keepTemplate(
             name,
-            kept.toString(),
+            ReadingSetting.inNewTemplate(kept),
             latest -> requireRoom(template, create, latest),
             IndexChanges.termsOf(request)));
   }
@@ -115,7 +116,7 @@ public record TemplateApi(Indices indices, CollectionAdmin admin) {
             Response.writeRawField(
                 json,
                 "index_template",
-                requireNonNull(catalog.templates().get(name)).getBytes(UTF_8));
+                ReadingSetting.hiddenIn(requireNonNull(catalog.templates().get(name))));
             json.writeEndObject();
           }
           json.writeEndArray();

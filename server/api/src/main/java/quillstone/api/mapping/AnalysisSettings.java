@@ -20,9 +20,11 @@ import java.util.stream.Stream;
 import quillstone.api.input.Options;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Readings;
 import quillstone.model.schema.analysis.AnalyzerSpec;
 import quillstone.model.schema.analysis.ChainAnalyzer;
 import quillstone.model.schema.analysis.Revision;
+import quillstone.model.schema.analysis.ThirdReading;
 
 /** The analyzers, normalizers and parts that an index's settings name. */
 final class AnalysisSettings {
@@ -64,7 +66,9 @@ final class AnalysisSettings {
             .set(parts.group(3), settings.node(key));
       }
     }
-    return new AnalysisSettings(defined, reading);
+    boolean third = ReadingSetting.isThird(settings, reading.third());
+    return new AnalysisSettings(
+        defined, new Reading(reading.revises(), third, reading.kept(), reading.isSent()));
   }
 
   static AnalysisSettings of(Mapping mapping) {
@@ -83,7 +87,14 @@ final class AnalysisSettings {
             .map(parts -> List.of(parts.group(1), parts.group(2)))
             .collect(Collectors.toSet());
     return new Reading(
-        reading.revises(), reading.kept(), (kind, name) -> sent.contains(List.of(kind, name)));
+        reading.revises(),
+        reading.third(),
+        reading.kept(),
+        (kind, name) -> sent.contains(List.of(kind, name)));
+  }
+
+  boolean isThird() {
+    return reading.third();
   }
 
   String defaultOfPhrases() {
@@ -99,13 +110,13 @@ final class AnalysisSettings {
             .filter(stored -> wasReadOtherwise(ANALYZER, stored))
             .map(AnalyzerSpec::name)
             .collect(Collectors.toSet());
-    return new Reading(agreesWith(mapping), kept, (_, _) -> false);
+    return new Reading(agreesWith(mapping), !Readings.hasEarlier(mapping), kept, (_, _) -> false);
   }
 
   private boolean wasReadOtherwise(String kind, AnalyzerSpec stored) {
     return defined.path(kind).get(stored.name()) instanceof ObjectNode given
         && !stored.isRevised()
-        && !stored.definition().equals(whole(kind, given, true));
+        && !ThirdReading.unmarked(stored.definition()).equals(whole(kind, given, true));
   }
 
   private boolean agreesWith(Mapping mapping) {
@@ -202,7 +213,7 @@ final class AnalysisSettings {
               + MAX_CHARS
               + " characters");
     }
-    return definition;
+    return reading.third() && kind.equals(ANALYZER) ? ThirdReading.marked(definition) : definition;
   }
 
   private String whole(String kind, ObjectNode given, boolean revises) {

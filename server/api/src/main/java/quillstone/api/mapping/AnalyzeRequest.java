@@ -27,6 +27,7 @@ import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.analysis.AnalyzerSpec;
 import quillstone.model.schema.analysis.Rescans;
+import quillstone.model.schema.analysis.ThirdReading;
 
 /** {@code _analyze}: the terms that an analyzer makes of a text. */
 public final class AnalyzeRequest {
@@ -118,8 +119,10 @@ public final class AnalyzeRequest {
     if (own != null) {
       return own.definition();
     }
-    String type = field.type() == Mapping.Type.TEXT ? FieldJson.lower(field.analysis()) : "keyword";
-    return JsonNodeFactory.instance.objectNode().put("type", type).toString();
+    String type =
+        field.type() == Mapping.Type.TEXT ? FieldJson.nameOf(field.analysis()) : "keyword";
+    String builtIn = JsonNodeFactory.instance.objectNode().put("type", type).toString();
+    return field.analysis() == Mapping.Analysis.FOLDED ? ThirdReading.marked(builtIn) : builtIn;
   }
 
   private void add(Analyzer analyzer, String text) {

@@ -105,7 +105,7 @@ final class FieldJson {
   static void write(Field field, ObjectNode node) {
     node.put("type", typeName(field));
     if (field.analysis() != Analysis.STANDARD && field.analysis() != Analysis.CUSTOM) {
-      node.put(ANALYZER, lower(field.analysis()));
+      node.put(ANALYZER, nameOf(field.analysis()));
     }
     writeName(field.analyzer(), field.type() == Mapping.Type.TEXT ? ANALYZER : NORMALIZER, node);
     writeName(field.searchAnalyzer(), "search_analyzer", node);
@@ -133,7 +133,10 @@ final class FieldJson {
 
   /** JSON that a mapping holds as text, which is empty for an empty object. */
   static ObjectNode objectOf(String json) {
-    Options read = Options.parse("mapping", json.getBytes(UTF_8));
+    return objectOf(Options.parse("mapping", json.getBytes(UTF_8)));
+  }
+
+  static ObjectNode objectOf(Options read) {
     ObjectNode object = JsonNodeFactory.instance.objectNode();
     read.otherKeys().forEach(key -> object.set(key, read.node(key)));
     return object;
@@ -213,7 +216,7 @@ final class FieldJson {
         : switch (name) {
           case "standard" -> Analysis.STANDARD;
           case "english" -> Analysis.ENGLISH;
-          case "folded" -> Analysis.FOLDED;
+          case "folded" -> settings.isThird() ? Analysis.FOLDED : Analysis.EARLIER_FOLDED;
           default -> Analysis.CUSTOM;
         };
   }
@@ -257,6 +260,10 @@ final class FieldJson {
 
   private List<String> copyTo() {
     return faults.orElse(List.of(), () -> options.texts("copy_to"));
+  }
+
+  static String nameOf(Analysis builtIn) {
+    return lower(builtIn.folds() ? Analysis.FOLDED : builtIn);
   }
 
   static String lower(Enum<?> constant) {

@@ -255,6 +255,7 @@ public final class MappingJson {
     if (!mapping.analysisSettings().isEmpty()) {
       root.withObject("/index").set("analysis", FieldJson.objectOf(mapping.analysisSettings()));
     }
+    ReadingSetting.write(mapping, root);
     if (mapping.rules().ignoresMalformed()) {
       root.withObject("/index/mapping").put("ignore_malformed", "true");
     }

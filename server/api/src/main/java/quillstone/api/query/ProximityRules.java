@@ -57,7 +57,12 @@ final class ProximityRules {
   /** The rule for what {@link TextQueries} makes of a word, a prefix or a phrase. */
   static ProximityRule of(Field field, Query words) {
     return switch (words) {
-      case Query.Phrase phrase -> phrase(phrase);
+      case Query.Phrase phrase ->
+          row(
+              field,
+              phrase.terms().stream().<Query>map(it -> new Query.Term(phrase.field(), it)).toList(),
+              phrase.positions());
+      case Query.Proximity row -> row.rule();
       case Query.Bool all when !all.must().isEmpty() ->
           near(each(field, all.must()), Order.ORDERED, 0);
       case Query.Bool any -> anyOf(each(field, any.should()));
@@ -91,11 +96,11 @@ final class ProximityRules {
     return queries.stream().map(query -> of(field, query)).toList();
   }
 
-  private static ProximityRule phrase(Query.Phrase phrase) {
+  /** The words at these positions. */
+  static ProximityRule row(Field field, List<Query> words, List<Integer> positions) {
     var parts = new ArrayList<ProximityRule>();
-    List<Integer> positions = phrase.positions();
     for (int i = 0; i < positions.size(); i++) {
-      var word = new Word(new Query.Term(phrase.field(), phrase.terms().get(i)));
+      ProximityRule word = of(field, words.get(i));
       parts.add(after(i == 0 ? 0 : positions.get(i) - positions.get(i - 1) - 1, word));
     }
     return near(parts, Order.ORDERED, 0);

@@ -35,6 +35,9 @@ final class TermGraph {
     }
   }
 
+  /** A phrase whose readings have no more terms in all leaves room for other fields and clauses. */
+  private static final int FEW_TERMS = 256;
+
   private final List<Token> tokens;
   private final List<Reading> readings = new ArrayList<>();
   private final List<String> terms = new ArrayList<>();
@@ -126,6 +129,35 @@ final class TermGraph {
 
   private static boolean isOneSynonym(Token one, Token next) {
     return one.isSynonym() && next.isSynonym() && one.offset() == next.offset();
+  }
+
+  static int endOf(List<Token> part) {
+    return part.stream().mapToInt(Token::end).max().orElseThrow();
+  }
+
+  /**
+   * Whether the tokens have several choices that multiply to many readings, and each choice can be
+   * read by itself. It cannot where stop words have broken a synonym or left their gap beside one.
+   */
+  static boolean isRowOfManyChoices(List<Token> tokens) {
+    List<List<Token>> parts = parts(tokens);
+    if (parts.stream().filter(part -> part.size() > 1).count() < 2) {
+      return false;
+    }
+    var whole = new TermGraph(tokens, 0);
+    if (!whole.lateStarts.isEmpty()
+        || !whole.earlyEnds.isEmpty()
+        || tokens.stream().anyMatch(token -> token.gap() > 0)) {
+      return false;
+    }
+    double combinations = 1;
+    double length = 0;
+    for (List<Token> part : parts) {
+      List<Reading> choices = readings(part, IndexSearcher.getMaxClauseCount());
+      combinations *= choices.size();
+      length += choices.stream().mapToInt(it -> it.terms().size()).average().orElseThrow();
+    }
+    return combinations * length > FEW_TERMS;
   }
 
   /** Whether any reading of a part has several words. */

@@ -2,6 +2,7 @@ package quillstone.api.query;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +62,51 @@ final class TextQueries {
       return ValueQueries.term(field, text, dates);
     }
     List<Token> tokens = tokens(field, Analyzers.ofPhrases(field), text);
+    return slop == 0 && TermGraph.isRowOfManyChoices(tokens)
+        ? rowOfChoices(field, tokens)
+        : phrases(field, tokens, slop);
+  }
+
+  /** The same for a text field, as nothing but terms and phrases. */
+  @Nullable Query phrases(Field field, String text, int slop) {
+    return phrases(field, tokens(field, Analyzers.ofPhrases(field), text), slop);
+  }
+
+  private @Nullable Query phrases(Field field, List<Token> tokens, int slop) {
     return tokens.isEmpty() ? null : bestOf(tokens, reading -> reading.phrase(field.name(), slop));
+  }
+
+  /**
+   * A phrase for each reading would multiply all choices. Here those of single words only add up.
+   */
+  private Query rowOfChoices(Field field, List<Token> tokens) {
+    var rules = new ArrayList<ProximityRule>();
+    int end = tokens.getFirst().position();
+    for (List<Token> part : TermGraph.parts(tokens)) {
+      rules.add(ProximityRules.after(part.getFirst().position() - end, choice(field, part)));
+      end = TermGraph.endOf(part);
+    }
+    return ProximityRules.intervals(
+        field, ProximityRules.near(rules, ProximityRule.Order.ORDERED, 0));
+  }
+
+  /** Intervals too multiply choices of several words, so those that differ in the last are one. */
+  private ProximityRule choice(Field field, List<Token> part) {
+    var byStart = new LinkedHashMap<TermGraph.Reading, List<Query>>();
+    for (TermGraph.Reading each : readings(part)) {
+      List<String> start = each.terms().subList(0, each.terms().size() - 1);
+      byStart
+          .computeIfAbsent(new TermGraph.Reading(start, each.positions()), _ -> new ArrayList<>())
+          .add(new Query.Term(field.name(), each.terms().getLast()));
+    }
+    var choices = new ArrayList<ProximityRule>();
+    byStart.forEach(
+        (start, lasts) -> {
+          List<Query> words = start.words(field.name());
+          words.add(Queries.bestOf(lasts, 0));
+          choices.add(ProximityRules.row(field, words, start.positions()));
+        });
+    return ProximityRules.anyOf(choices);
   }
 
   /**
@@ -215,7 +260,7 @@ final class TextQueries {
         rules.add(ProximityRules.after(gap, ProximityRules.of(field, clause)));
         gap = 0;
       }
-      end = part.stream().mapToInt(Token::end).max().orElseThrow();
+      end = TermGraph.endOf(part);
     }
     return rules;
   }
@@ -290,7 +335,7 @@ final class TextQueries {
   /** There the older filter gives a graph too, and OpenSearch asks for phrases. */
   private static boolean hasOneWordForSeveral(List<Token> part) {
     int start = part.getFirst().position();
-    int end = part.stream().mapToInt(Token::end).max().orElseThrow();
+    int end = TermGraph.endOf(part);
     return part.stream().anyMatch(it -> !it.isSynonym() && it.position() > start)
         && part.stream()
             .anyMatch(it -> it.isSynonym() && it.position() == start && it.end() == end);
@@ -315,7 +360,8 @@ final class TextQueries {
     long typed =
         part.stream().filter(it -> !it.isSynonym()).map(Token::position).distinct().count();
     int count = typed == 0 ? sizes.getMax() : (int) Math.min(typed, sizes.getMax());
-    count = !repeats && sizes.getMin() == 1 ? 1 : count;
+    // Without repeats, the text's own reading must reach the last clause, and it may be any.
+    count = !repeats && (typed == 0 || sizes.getMin() == 1) ? sizes.getMin() : count;
     var clauses = new ArrayList<Query>(count);
     for (int place = 0; place < count; place++) {
       boolean last = place == count - 1;

@@ -14,7 +14,7 @@ import quillstone.api.input.Options;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.FieldRules.Dynamic;
 import quillstone.model.schema.Mapping;
-import quillstone.model.schema.analysis.Revision;
+import quillstone.model.schema.Readings;
 
 /** Settings mean what they do in OpenSearch, but a stored index keeps the terms that it has. */
 class AnalyzerSettingsTest {
@@ -81,8 +81,8 @@ class AnalyzerSettingsTest {
 
     assertThat(terms(Analyzers.ofQueries(field), "not guilty")).isEqualTo("guilty");
     assertThat(terms(Analyzers.ofPhrases(field), "not guilty")).isEqualTo("not guilty");
-    assertThat(Revision.isNeededBy(List.of(field), List.of())).isTrue();
-    assertThat(Revision.isNeededBy(List.of(field), List.of(field))).isFalse();
+    assertThat(Readings.needRevision(List.of(field), List.of())).isTrue();
+    assertThat(Readings.needRevision(List.of(field), List.of(field))).isFalse();
   }
 
   @Test
@@ -119,14 +119,14 @@ class AnalyzerSettingsTest {
         MappingJson.extend(first, json("{'properties':{'f':%s,'g':%s}}".formatted(field, field)));
     Mapping last = with(grown, "{'refresh_interval':'1s','analysis.analyzer.other.type':'stop'}");
 
-    assertThat(Revision.isNeededBy(last.declared(), first.declared())).isFalse();
+    assertThat(Readings.needRevision(last.declared(), first.declared())).isFalse();
     for (Mapping.Field each : last.fields()) {
       assertThat(terms(Analyzers.ofPhrases(each), text)).isEqualTo(ofStored);
     }
     for (String sent : List.of(part, own)) {
       Mapping revised = with(last, "{'analysis':{%s}}".formatted(sent));
       assertThat(terms(Analyzers.ofPhrases(revised.field("f")), text)).isEqualTo(ofNew);
-      assertThat(Revision.isNeededBy(revised.declared(), last.declared()))
+      assertThat(Readings.needRevision(revised.declared(), last.declared()))
           .isEqualTo(!ofNew.equals(ofStored));
     }
   }

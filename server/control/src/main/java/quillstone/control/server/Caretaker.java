@@ -19,12 +19,15 @@ import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardLedger;
 import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Readings;
 
 /** The commands that the leader gives of its own accord: creation, registration and repair. */
 public final class Caretaker {
@@ -180,12 +183,14 @@ public final class Caretaker {
   private void foundIfReady() {
     List<Member> dataNodes = dataNodes();
     if (dataNodes.size() >= founding.dataNodes()) {
-      int shards = founding.collection().shardCount();
+      CollectionSpec first = founding.collection();
+      int shards = first.shardCount();
+      int version = FeatureVersion.of(attendance.alive().stream());
       LOG.info("Creating the cluster: {} shards on {} data nodes", shards, dataNodes.size());
       propose.accept(
           new Command.Found(
               loop.random().nextLong(1, Long.MAX_VALUE),
-              founding.collection(),
+              first.with(Readings.atFeatureVersion(version, first.mapping())),
               founding.restoring(),
               attendance.alive(),
               Layout.place(shards, dataNodes, founding.copysetsPerNode())));

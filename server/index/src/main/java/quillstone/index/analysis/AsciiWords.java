@@ -83,8 +83,10 @@ final class AsciiWords {
     int wordStart = from;
     boolean plain = false;
     for (int at = from; at < textEnd; at++) {
-      if (!isSpace(text[at]) || continuesWord(text, from, at)) {
+      if (!isSpace(text[at])) {
         plain &= isPlain(text[at]);
+        // A folded word may span the blanks after a soft hyphen.
+        at = text[at] == (byte) FoldingAnalyzer.SOFT_HYPHEN ? lastBlank(text, at, textEnd) : at;
       } else if (plain && at > wordStart) {
         return wordStart;
       } else {
@@ -95,10 +97,13 @@ final class AsciiWords {
     return textEnd;
   }
 
-  /** Whether a line ends here in a soft hyphen, which a folded word may span. */
-  private static boolean continuesWord(byte[] text, int from, int at) {
-    int last = at > from && text[at - 1] == '\r' ? at - 2 : at - 1;
-    return text[at] == '\n' && last >= from && text[last] == (byte) FoldingAnalyzer.SOFT_HYPHEN;
+  /** The last place before the next visible char of ASCII. Any other may be a blank. */
+  private static int lastBlank(byte[] text, int from, int textEnd) {
+    int at = from;
+    while (at + 1 < textEnd && text[at + 1] <= ' ') {
+      at++;
+    }
+    return at;
   }
 
   /** Adds nothing and returns false if a term is long. */

@@ -33,7 +33,7 @@ final class FieldAnalyzer {
     }
     if (field.analysis().keepsPlainWords()) {
       charge(value.length());
-      AsciiWords.cut(value, field.analysis() == Mapping.Analysis.FOLDED, tokens, this::addByLucene);
+      AsciiWords.cut(value, field.analysis().folds(), tokens, this::addByLucene);
       charge(0);
     } else {
       addByLucene(value);

@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import java.lang.foreign.MemorySegment;
 import org.apache.lucene.util.ArrayUtil;
 import quillstone.index.io.PoolScratch;
-import quillstone.index.io.Prefetcher;
 import quillstone.index.io.Section;
 
 /**
@@ -48,36 +47,45 @@ final class CodedText implements AutoCloseable {
    *
    * @param sides gets for each, in the low 16 bits of each half: the code before it, and the code
    *     after it
+   * @return false if another code has one of the positions. Then it has put none
    */
-  void put(int code, int[] docs, int[] positions, int count, long[] sides) {
+  boolean put(int code, int[] docs, int[] positions, int count, long[] sides) {
     long room = 0;
     for (int i = 0; i < count; i++) {
       sides[i] = starts[docs[i]] + positions[i];
       room |= starts[docs[i] + 1] - sides[i] - 3;
     }
     if (room >= 0) {
-      putWithin(code, count, sides);
-      return;
+      return putWithin(code, count, sides);
+    }
+    for (int i = 0; i < count; i++) {
+      if (get(docs[i], positions[i]) != 0) {
+        return false;
+      }
     }
     for (int i = 0; i < count; i++) {
       sides[i] =
           get(docs[i], positions[i] - 1) | (long) get(docs[i], positions[i] + 1) << Integer.SIZE;
       set(docs[i], positions[i], code);
     }
+    return true;
   }
 
   /** In the first loop the cache misses overlap. */
-  private void putWithin(int code, int count, long[] placesBefore) {
-    int loaded = 0;
+  private boolean putWithin(int code, int count, long[] placesBefore) {
+    int taken = 0;
     for (int i = 0; i < count; i++) {
-      loaded += codes.get(Section.CHAR, placesBefore[i] * Character.BYTES);
+      taken |= codes.get(Section.CHAR, (placesBefore[i] + 1) * Character.BYTES);
     }
-    Prefetcher.keep(loaded);
+    if (taken != 0) {
+      return false;
+    }
     for (int i = 0; i < count; i++) {
       long offset = placesBefore[i] * Character.BYTES;
       placesBefore[i] = codes.get(Section.LONG, offset);
       codes.set(Section.CHAR, offset + Character.BYTES, (char) code);
     }
+    return true;
   }
 
   /** The position may be -1. */

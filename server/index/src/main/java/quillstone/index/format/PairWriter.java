@@ -21,7 +21,8 @@ import quillstone.model.runtime.HeapShare;
  * costs more, has more of them.
  *
  * <p>It sees each common word's positions as they are written, and finds its neighbours among the
- * common words before it in the dictionary. Those pairs are the word's {@link PairTable}.
+ * common words before it in the dictionary. Those pairs are the word's {@link PairTable}. A word
+ * that shares a position with one of those has no pairs.
  */
 final class PairWriter implements PairSource {
   /** The heap that a posting takes until it is written, in a list that grows by halves. */
@@ -190,10 +191,11 @@ final class PairWriter implements PairSource {
       for (int done = 0; done < count && isPaired; done += PIECE) {
         int size = Math.min(PIECE, count - done);
         locate(into, done, size);
-        for (int i = 0, found = findNeighbours(size); i < found; i++) {
+        boolean placed = coded.put(code, owners, positions, size, sides);
+        for (int i = 0, found = placed ? findNeighbours(size) : 0; i < found; i++) {
           add((int) (neighbours[i] >> Integer.SIZE), (int) neighbours[i]);
         }
-        isPaired = fits();
+        isPaired = placed && fits();
         if (!isPaired) {
           dropLongLists();
         }
@@ -217,7 +219,6 @@ final class PairWriter implements PairSource {
 
     /** It has no branch on the text. */
     private int findNeighbours(int count) {
-      coded.put(code, owners, positions, count, sides);
       int found = 0;
       for (int i = 0; i < count; i++) {
         long high = (long) owners[i] << Integer.SIZE;

@@ -47,6 +47,8 @@ class AsciiWordsTest {
           "\u00AD",
           "\u00AD\r\n",
           "\r",
+          "\u02BB",
+          "\u2028",
           "\u200B",
           "\u202F",
           "ー",
@@ -81,7 +83,9 @@ class AsciiWordsTest {
   }
 
   private static void expectSameTerms(String text) {
-    for (var analysis : List.of(Mapping.Analysis.STANDARD, Mapping.Analysis.FOLDED)) {
+    for (var analysis :
+        List.of(
+            Mapping.Analysis.STANDARD, Mapping.Analysis.FOLDED, Mapping.Analysis.EARLIER_FOLDED)) {
       assertThat(cut(analysis, text))
           .as(() -> analysis + " of " + text.chars().boxed().toList())
           .isEqualTo(byLucene(analysis, text));
@@ -101,7 +105,8 @@ class AsciiWordsTest {
 
   private static List<String> byLucene(Mapping.Analysis analysis, String text) {
     List<Analyzers.Token> tokens = Analyzers.tokens(analysis, text, 10_000);
-    assertThat(tokens.isEmpty() ? -1 : tokens.getLast().position()).isEqualTo(tokens.size() - 1);
+    long words = tokens.stream().map(Analyzers.Token::offset).distinct().count();
+    assertThat(tokens.isEmpty() ? -1 : tokens.getLast().position()).isEqualTo(words - 1);
     return tokens.stream().map(Analyzers.Token::term).toList();
   }
 }

@@ -28,7 +28,8 @@ public final class Analyzers {
 
   private static final Analyzer STANDARD = new StandardAnalyzer();
   private static final Analyzer ENGLISH = new EnglishAnalyzer();
-  private static final Analyzer FOLDED = new FoldingAnalyzer();
+  private static final Analyzer FOLDED = new FoldingAnalyzer(/* third= */ true);
+  private static final Analyzer EARLIER_FOLDED = new FoldingAnalyzer(/* third= */ false);
 
   /**
    * A term and its place in the text. Stop words leave gaps.
@@ -68,6 +69,7 @@ public final class Analyzers {
       case STANDARD -> STANDARD;
       case ENGLISH -> ENGLISH;
       case FOLDED -> FOLDED;
+      case EARLIER_FOLDED -> EARLIER_FOLDED;
       case CUSTOM -> throw new IllegalArgumentException("only its field knows a custom analyzer");
     };
   }
@@ -207,7 +209,8 @@ public final class Analyzers {
   public static int lastWordStart(Mapping.Field field, String text) {
     Analyzer own = ofQueries(field);
     Analyzer words = own.equals(ENGLISH) ? STANDARD : own;
-    boolean mayDropWords = !words.equals(STANDARD) && !words.equals(FOLDED);
+    boolean mayDropWords =
+        !words.equals(STANDARD) && !words.equals(FOLDED) && !words.equals(EARLIER_FOLDED);
     int start = mayDropWords ? text.stripTrailing().lastIndexOf(' ') + 1 : 0;
     try (TokenStream stream = words.tokenStream("", text)) {
       var offsets = stream.addAttribute(OffsetAttribute.class);

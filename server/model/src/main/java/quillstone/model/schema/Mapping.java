@@ -101,16 +101,23 @@ public record Mapping(
     STANDARD,
     @Tag(1)
     ENGLISH,
-    /** See {@link FoldingAnalyzer}. */
+    /** {@link #FOLDED} as release 622e13dd read it. See {@link Readings}. */
     @Tag(2)
-    FOLDED,
+    EARLIER_FOLDED,
     /** By the field's own {@link Field#analyzer}. */
     @Tag(3)
-    CUSTOM;
+    CUSTOM,
+    /** See {@link FoldingAnalyzer}. */
+    @Tag(4)
+    FOLDED;
+
+    public boolean folds() {
+      return this == FOLDED || this == EARLIER_FOLDED;
+    }
 
     /** Whether each word between spaces and signs of ASCII is a term, in lower case. */
     public boolean keepsPlainWords() {
-      return this == STANDARD || this == FOLDED;
+      return this == STANDARD || folds();
     }
   }
 
@@ -198,11 +205,19 @@ public record Mapping(
 
     /** This text field with a custom analyzer. */
     public Field withAnalyzer(AnalyzerSpec custom) {
+      return withAnalysis(Analysis.CUSTOM, custom, searchAnalyzer, quoteAnalyzer);
+    }
+
+    Field withAnalysis(
+        Analysis other,
+        @Nullable AnalyzerSpec own,
+        @Nullable AnalyzerSpec ofQueries,
+        @Nullable AnalyzerSpec ofPhrases) {
       return new Field(
           name,
           path,
           type,
-          Analysis.CUSTOM,
+          other,
           ignoreAbove,
           format,
           ignoreMalformed,
@@ -210,12 +225,12 @@ public record Mapping(
           copyTo,
           leadingWildcards,
           tuning,
-          custom,
-          searchAnalyzer,
-          quoteAnalyzer);
+          own,
+          ofQueries,
+          ofPhrases);
     }
 
-    /** Whether it may have several terms at one position. */
+    /** Whether a filter may give it any number of terms at one position. */
     public boolean stacks() {
       return analyzer != null && analyzer.stacks();
     }

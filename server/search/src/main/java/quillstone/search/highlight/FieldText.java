@@ -198,7 +198,11 @@ final class FieldText {
     startValue(json.length - from);
     int at = copyAscii(json, from);
     while (json[at] != '"') {
-      at = copyAscii(json, json[at] == '\\' ? addEscape(json, at + 1) : addUtf8(json, at));
+      at = json[at] == '\\' ? addEscape(json, at + 1) : addUtf8(json, at);
+      for (; json[at] == ' ' && isBroken(); at++) {
+        add(' ');
+      }
+      at = copyAscii(json, at);
     }
     bytes[length] = 0;
   }
@@ -225,7 +229,7 @@ final class FieldText {
   }
 
   private void add(char each) {
-    byte narrowed = each == '\n' && endsInSoftHyphen() ? IRREGULAR : narrowed(each);
+    byte narrowed = isBroken() && FoldingAnalyzer.isBlank(each) ? IRREGULAR : narrowed(each);
     if (narrowed < 0) {
       if (length >= wide.length) {
         charge.accept((long) Character.BYTES * (bytes.length - wide.length));
@@ -238,10 +242,12 @@ final class FieldText {
     bytes[length++] = narrowed;
   }
 
-  /** A folded word then spans the end of the line, which must not pass for a space. */
-  private boolean endsInSoftHyphen() {
-    int last = length > 0 && bytes[length - 1] == '\r' ? length - 2 : length - 1;
-    return last >= 0 && charAt(last) == FoldingAnalyzer.SOFT_HYPHEN;
+  /** Whether only blanks follow a soft hyphen. A folded word may span those. */
+  private boolean isBroken() {
+    return length > 0
+        && bytes[length - 1] == IRREGULAR
+        && (wide[length - 1] == FoldingAnalyzer.SOFT_HYPHEN
+            || FoldingAnalyzer.isBlank(wide[length - 1]));
   }
 
   /** Copies up to the next quote, escape or byte beyond ASCII, and returns its place. */

@@ -4,7 +4,6 @@ import static quillstone.search.highlight.FieldText.BETWEEN_VALUES;
 
 import java.util.Arrays;
 import java.util.List;
-import quillstone.model.schema.Mapping;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.highlight.SnippetCutter.Span;
 
@@ -40,7 +39,7 @@ final class MatchFinder {
     openings = sought.openings();
     found = new int[openings.size()];
     Arrays.fill(found, -1);
-    irregular = sought.field().analysis() == Mapping.Analysis.FOLDED ? -1 : limit;
+    irregular = sought.field().analysis().folds() ? -1 : limit;
   }
 
   /**

@@ -61,6 +61,7 @@ final class Matches implements AutoCloseable {
   private int fullClauses;
   private long chargedBytes;
   private boolean mayOverlap;
+  private int lastPosition = -1;
 
   /** Up to here, a word may complete a phrase. */
   private long lastOpenPosition = -1;
@@ -155,6 +156,9 @@ final class Matches implements AutoCloseable {
       return;
     }
     var word = new Word(start, end, position);
+    // The two forms of a word with an okina.
+    mayOverlap |= position == lastPosition;
+    lastPosition = position;
     if (clause != SoughtTerms.NO_CLAUSE && !hasEnough(clause)) {
       mark(word, clause);
       countMatch(clause);

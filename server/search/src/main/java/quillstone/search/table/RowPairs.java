@@ -3,10 +3,12 @@ package quillstone.search.table;
 import static quillstone.search.table.TextKeys.PAIRED;
 
 import org.apache.lucene.util.ArrayUtil;
+import quillstone.index.analysis.TokenList;
 
 /** The neighbours in one row that are both paired. Owned by one thread. */
 final class RowPairs {
   private static final int BATCH = 256;
+  private static final int SHARED = TokenList.entryOf(-1);
 
   int count;
   private int[] firsts = new int[0];
@@ -21,7 +23,9 @@ final class RowPairs {
     seconds = ArrayUtil.growNoCopy(seconds, row.length);
     int found = 0;
     int before = 0;
+    int signs = 0;
     for (int term : row) {
+      signs |= term;
       int entry = term < 0 ? 0 : entries[term];
       firsts[found] = before - PAIRED;
       seconds[found] = entry - PAIRED;
@@ -29,6 +33,38 @@ final class RowPairs {
       before = entry;
     }
     count = found;
+    for (int at = 0; signs < 0 && at < row.length; at++) {
+      if (row[at] == SHARED) {
+        findAcrossShared(row, entries);
+        return;
+      }
+    }
+  }
+
+  /** The same for a row in which a position has several terms, each of which has its neighbours. */
+  private void findAcrossShared(int[] row, int[] entries) {
+    count = 0;
+    // Where the terms of the last position start, and those of this one.
+    int last = 0;
+    int own = 0;
+    for (int at = 0; at < row.length; at++) {
+      if (row[at] < 0) {
+        own = row[at] == SHARED ? own : at;
+        continue;
+      }
+      if (at == 0 || row[at - 1] != SHARED) {
+        last = own;
+        own = at;
+      }
+      for (int i = last; (entries[row[at]] & PAIRED) != 0 && i < own; i++) {
+        if (row[i] >= 0 && (entries[row[i]] & PAIRED) != 0) {
+          firsts = ArrayUtil.grow(firsts, count + 1);
+          seconds = ArrayUtil.grow(seconds, count + 1);
+          firsts[count] = entries[row[i]] - PAIRED;
+          seconds[count++] = entries[row[at]] - PAIRED;
+        }
+      }
+    }
   }
 
   void addTo(KeyEstimate estimate) {

@@ -80,6 +80,10 @@ class MatchFinderTest {
           "ー",
           "한",
           "\u1112\u1161\u11AB",
+          "Hawaiʻi",
+          "hawai'i",
+          "hawaii",
+          "unconstitu\u00AD \n   tional",
           "<&>");
   private static final List<String> GAPS =
       List.of(" ", " ", " ", ". ", "-", "", "\n", "\0", " — ", "\u200B", "\u202F");
@@ -147,6 +151,20 @@ class MatchFinderTest {
       marked += expected.isEmpty() ? 0 : 1;
     }
     assertThat(marked).isGreaterThan(500);
+  }
+
+  @Test
+  void aWordWithTwoFormsOrABrokenLineIsMarkedOnceInASource() {
+    var field = new Mapping.Field("body", "body", Mapping.Type.TEXT, Mapping.Analysis.FOLDED);
+    var query = new Query.Terms("body", List.of("hawaii", "hawai'i", "jurisdiction", "diction"));
+    var sought = new SoughtTerms(field, query, false, SearchAccount.alone());
+    var text = new FieldText();
+    text.addJsonValue("Hawaiʻi has juris\u00AD \\n   diction here\"".getBytes(UTF_8), 0);
+    var highlight = new Fetch.Highlight("body", 100, 9, "[", "]", false);
+
+    assertThat(
+            new FieldHighlighter(highlight, List.of(sought), SearchAccount.alone()).snippets(text))
+        .containsExactly("[Hawaiʻi] has [juris\u00AD \n   diction] here");
   }
 
   @Test

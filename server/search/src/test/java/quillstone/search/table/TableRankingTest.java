@@ -25,6 +25,7 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Version;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.analysis.AnalyzerSpec;
+import quillstone.model.schema.analysis.ThirdReading;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Query;
@@ -139,6 +140,35 @@ class TableRankingTest {
     startWithStackedTerms(seed, 0.75f);
     Supplier<String> word = () -> List.of("a", "á", "e", "é", "i").get(random.nextInt(5));
     checkAll(texts(200, 6, word), 40, () -> combined(() -> phrase(word)));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void bothFormsOfAWordWithAnOkinaHaveTheirPairs(int seed) {
+    start(seed, Mapping.DEFAULT);
+    List<String> terms = List.of("a'a", "aa", "e", "i");
+    Supplier<String> term = () -> terms.get(random.nextInt(terms.size()));
+    checkAll(
+        texts(200, 6, () -> random.nextInt(3) == 0 ? "aʻa" : term.get()),
+        40,
+        () -> combined(() -> phrase(term)));
+  }
+
+  @Test
+  void anEmptyTermIsAWordLikeAnyOther() {
+    var spec =
+        new AnalyzerSpec(
+            "zeros",
+            ThirdReading.marked(
+                """
+                {"type":"custom","tokenizer":{"type":"whitespace"},
+                 "filter":[{"type":"pattern_replace","pattern":"^0*"}]}"""));
+    start(
+        0,
+        new Mapping(
+            List.of(Mapping.Field.of("body", Mapping.Type.TEXT).withAnalyzer(spec)), 1.2f, 0.75f));
+    Supplier<String> term = () -> List.of("", "1", "2").get(random.nextInt(3));
+    checkAll(texts(200, 6, () -> "0" + term.get()), 40, () -> combined(() -> phrase(term)));
   }
 
   /** Lucene loses the text that holds the phrase, unless it first sees the two words apart. */

@@ -42,7 +42,7 @@ public record AnalyzerSpec(String name, String definition) {
     return Revision.isMarked(definition);
   }
 
-  /** Whether it may put several terms at one position. */
+  /** Whether it may put several terms at one position, other than {@link OkinaForms}. */
   public boolean stacks() {
     return analyzer() instanceof ChainAnalyzer chain && chain.stacks();
   }
@@ -50,13 +50,18 @@ public record AnalyzerSpec(String name, String definition) {
   /** A new analyzer, which its caller closes. */
   public static Analyzer build(String definition) {
     var settings = PartSettings.parse(definition);
+    Analyzer built = build(settings);
+    return settings.isThird() && built instanceof ChainAnalyzer chain ? chain.asThird() : built;
+  }
+
+  private static Analyzer build(PartSettings settings) {
     return settings.read(
         type ->
             switch (type) {
               case "custom" -> ChainAnalyzer.of(settings, settings.part("tokenizer"));
               case NORMALIZER ->
                   ChainAnalyzer.of(settings, PartSettings.named("keyword")).asNormalizer();
-              case "folded" -> new FoldingAnalyzer();
+              case "folded" -> new FoldingAnalyzer(settings.isThird());
               case "keyword", "whitespace" -> plain(type, settings);
               case "simple" -> plain("letter", settings, lowercase(true));
               case "stop" ->

@@ -2,6 +2,7 @@ package quillstone.model.schema.analysis;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +27,9 @@ import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.analysis.Part.Kind;
 
 /**
- * Filters of characters, a tokenizer, and filters of terms. It gives no empty term, and none twice
- * at one position. Its streams throw {@link InvalidValueException} past their {@link WorkBudget}.
+ * Filters of characters, a tokenizer, and filters of terms. It gives no term twice at one position,
+ * and an empty one only in the {@link ThirdReading}. Its streams throw {@link
+ * InvalidValueException} past their {@link WorkBudget}.
  */
 public final class ChainAnalyzer extends Analyzer {
   /** Of each kind of filter. */
@@ -38,11 +40,23 @@ public final class ChainAnalyzer extends Analyzer {
 
   private static final Object PLAIN_INDEX = new Object();
 
+  /** What is done behind the filters. */
+  private enum Finish {
+    DROP_EMPTY,
+    BOTH_OKINA_FORMS,
+    ONE_OKINA_FORM
+  }
+
   private final List<Part<Reader>> charFilters;
   private final Function<WorkBudget, Tokenizer> tokenizer;
   private final List<Part<TokenStream>> filters;
+  private final Finish finish;
   private final boolean keepsReadings;
-  private final @Nullable Analyzer beforeSynonyms;
+  private final @Nullable ChainAnalyzer beforeSynonyms;
+
+  /** The filters of single terms behind {@code folded}. Null unless a form may be noted there. */
+  private final @Nullable Analyzer behindFolding;
+
   private final Map<Kind, Analyzer> ofOneTerm = new ConcurrentHashMap<>();
   private final List<OlderSynonyms> older;
   private volatile @Nullable Analyzer ofQueries;
@@ -54,21 +68,29 @@ public final class ChainAnalyzer extends Analyzer {
       List<Part<Reader>> charFilters,
       Function<WorkBudget, Tokenizer> tokenizer,
       List<Part<TokenStream>> filters) {
-    this(charFilters, tokenizer, filters, false, null);
+    this(charFilters, tokenizer, filters, Finish.DROP_EMPTY, false, null);
   }
 
   private ChainAnalyzer(
       List<Part<Reader>> charFilters,
       Function<WorkBudget, Tokenizer> tokenizer,
       List<Part<TokenStream>> filters,
+      Finish finish,
       boolean keepsReadings,
-      @Nullable Analyzer beforeSynonyms) {
+      @Nullable ChainAnalyzer beforeSynonyms) {
+    this.finish = finish;
     this.beforeSynonyms = beforeSynonyms;
     this.keepsReadings = keepsReadings;
     this.charFilters = List.copyOf(charFilters);
     this.tokenizer = tokenizer;
     this.filters = List.copyOf(filters);
     older = filters.stream().flatMap(filter -> Stream.ofNullable(filter.older())).toList();
+    var folding = filters.stream().dropWhile(filter -> filter.kind() != Kind.FOLDED).toList();
+    behindFolding =
+        finish == Finish.DROP_EMPTY || folding.isEmpty()
+            ? null
+            : new ChainAnalyzer(
+                List.of(), _ -> new KeywordTokenizer(), upTo(Kind.LINEAR, plainest(folding)));
   }
 
   static ChainAnalyzer of(PartSettings definition, PartSettings tokenizerSettings) {
@@ -78,7 +100,7 @@ public final class ChainAnalyzer extends Analyzer {
     var charFilters = ofChars.stream().map(CharFilters::of).toList();
     var tokenizer = tokenizerSettings.read(type -> Tokenizers.of(type, tokenizerSettings));
     var filters = new ArrayList<Part<TokenStream>>();
-    Analyzer beforeSynonyms = null;
+    ChainAnalyzer beforeSynonyms = null;
     for (PartSettings settings : ofTerms) {
       if (beforeSynonyms == null
           && settings.isOfSynonyms()
@@ -90,7 +112,14 @@ public final class ChainAnalyzer extends Analyzer {
         filters.add(TokenFilters.of(settings, before));
       }
     }
-    return new ChainAnalyzer(charFilters, tokenizer, filters, false, beforeSynonyms);
+    return new ChainAnalyzer(
+        charFilters, tokenizer, filters, Finish.DROP_EMPTY, false, beforeSynonyms);
+  }
+
+  ChainAnalyzer asThird() {
+    ChainAnalyzer before = beforeSynonyms == null ? null : beforeSynonyms.asThird();
+    return new ChainAnalyzer(
+        charFilters, tokenizer, filters, Finish.BOTH_OKINA_FORMS, false, before);
   }
 
   ChainAnalyzer asNormalizer() {
@@ -130,6 +159,7 @@ public final class ChainAnalyzer extends Analyzer {
                 filters.stream()
                     .map(it -> it.older() == null ? it : it.older().forIndexOf(indexed))
                     .toList(),
+                finish,
                 true,
                 beforeSynonyms));
   }
@@ -140,7 +170,7 @@ public final class ChainAnalyzer extends Analyzer {
     if (known == null) {
       known =
           stacks()
-              ? new ChainAnalyzer(charFilters, tokenizer, filters, true, beforeSynonyms)
+              ? new ChainAnalyzer(charFilters, tokenizer, filters, finish, true, beforeSynonyms)
               : this;
       ofQueries = known;
     }
@@ -174,7 +204,10 @@ public final class ChainAnalyzer extends Analyzer {
             new ChainAnalyzer(
                 upTo(most, charFilters),
                 _ -> new KeywordTokenizer(),
-                upTo(most, plainest(filters))));
+                upTo(most, plainest(filters)),
+                finish == Finish.DROP_EMPTY ? finish : Finish.ONE_OKINA_FORM,
+                false,
+                null));
   }
 
   private static List<Part<TokenStream>> plainest(List<Part<TokenStream>> filters) {
@@ -193,7 +226,12 @@ public final class ChainAnalyzer extends Analyzer {
     for (Part<TokenStream> filter : filters) {
       terms = new Metered(filter.wrap().apply(terms, budget), budget);
     }
-    terms = new LengthFilter(terms, 1, Integer.MAX_VALUE);
+    if (finish == Finish.DROP_EMPTY) {
+      terms = new LengthFilter(terms, 1, Integer.MAX_VALUE);
+    } else if (behindFolding != null) {
+      Analyzer later = behindFolding;
+      terms = new OkinaForms(terms, it -> onlyTerm(later, it), finish == Finish.BOTH_OKINA_FORMS);
+    }
     terms = keepsReadings ? new DistinctEdges(terms) : new RemoveDuplicatesTokenFilter(terms);
     terms =
         new TokenFilter(terms) {
@@ -211,6 +249,17 @@ public final class ChainAnalyzer extends Analyzer {
           }
         };
     return new TokenStreamComponents(text -> source.setReader(filtered(text, budget)), terms);
+  }
+
+  private static String onlyTerm(Analyzer analyzer, String word) {
+    try (TokenStream terms = analyzer.tokenStream("", word)) {
+      var term = terms.addAttribute(CharTermAttribute.class);
+      terms.reset();
+      String first = terms.incrementToken() ? term.toString() : "";
+      return first.isEmpty() || terms.incrementToken() ? "" : first;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Reader filtered(Reader text, WorkBudget budget) {

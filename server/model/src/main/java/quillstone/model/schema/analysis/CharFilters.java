@@ -30,7 +30,8 @@ final class CharFilters {
               }
               case "mapping" -> mapping(settings);
               case "pattern_replace" -> PatternParts.charFilter(settings);
-              case "folded" -> Part.of(Kind.FOLDED, FoldingAnalyzer.Respelling::new);
+              case "folded" ->
+                  Part.of(Kind.FOLDED, in -> FoldingAnalyzer.respelling(in, settings.isThird()));
               default -> throw settings.invalid("is no [char_filter] that is supported");
             });
   }

@@ -7,6 +7,7 @@ import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharFilter;
 import org.apache.lucene.analysis.TokenFilter;
@@ -14,7 +15,8 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.icu.ICUFoldingFilter;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
-import quillstone.model.schema.Mapping;
+import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The analyzer {@code folded}, which gives a word one term however it was typed or typeset. It
@@ -24,7 +26,8 @@ import quillstone.model.schema.Mapping;
  * <p>Folding comes too late for a sign at which the tokenizer has already split a word. So those
  * are first respelled, char for char, which keeps every offset.
  *
- * <p>This is part of the stored format: a change needs a new {@link Mapping.Analysis}.
+ * <p>This is part of the stored format: a change needs a new reading, such as the {@link
+ * ThirdReading}.
  */
 public final class FoldingAnalyzer extends Analyzer {
   public static final char SOFT_HYPHEN = '\u00AD';
@@ -48,6 +51,17 @@ public final class FoldingAnalyzer extends Analyzer {
               .complement()
               .freeze());
 
+  private final boolean third;
+
+  public FoldingAnalyzer(boolean third) {
+    this.third = third;
+  }
+
+  /** Whether the char may stand between a soft hyphen and the rest of its word. */
+  public static boolean isBlank(char each) {
+    return BrokenLines.isBlank(each);
+  }
+
   /** What a char is folded to wherever it stands, or {@link #IRREGULAR}. */
   public static int foldAlone(char each) {
     String folded = ICUFoldingFilter.NORMALIZER.normalize(String.valueOf(respelled(each)));
@@ -69,23 +83,34 @@ public final class FoldingAnalyzer extends Analyzer {
 
   @Override
   protected Reader initReader(String field, Reader text) {
-    return new Respelling(text);
+    return respelling(text, third);
   }
 
   @Override
   protected Reader initReaderForNormalization(String field, Reader text) {
-    return new Respelling(text);
+    try {
+      String whole = respelling(text, third).readAllAsString();
+      return Reader.of(third ? OkinaForms.withApostrophes(whole) : whole);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
   protected TokenStreamComponents createComponents(String field) {
     var words = new StandardTokenizer();
-    return new TokenStreamComponents(words, new FoldedWords(words));
+    var folded = new FoldedWords(words, third);
+    return new TokenStreamComponents(
+        words, third ? new OkinaForms(folded, form -> form, /* both= */ true) : folded);
   }
 
   @Override
   protected TokenStream normalize(String field, TokenStream text) {
     return new ICUFoldingFilter(text, OF_PATTERNS);
+  }
+
+  static Reader respelling(Reader text, boolean third) {
+    return new Respelling(text, third ? new BrokenLines(text) : null);
   }
 
   private static char respelled(char each) {
@@ -98,20 +123,27 @@ public final class FoldingAnalyzer extends Analyzer {
     };
   }
 
-  static final class Respelling extends CharFilter {
+  private static final class Respelling extends CharFilter {
+    /** Null in the earlier reading, which joins only a bare end of a line. */
+    private final @Nullable BrokenLines lines;
+
     private char previous;
     private boolean hyphenated;
 
-    Respelling(Reader input) {
+    Respelling(Reader input, @Nullable BrokenLines lines) {
       super(input);
+      this.lines = lines;
     }
 
     @Override
     public int read(char[] chars, int from, int length) throws IOException {
-      int count = input.read(chars, from, length);
+      int count = lines == null ? input.read(chars, from, length) : lines.read(chars, from, length);
       for (int i = from; i < from + count; i++) {
         char each = chars[i];
         if (each >= ASCII_END || each == GRAVE || hyphenated) {
+          if (each == SOFT_HYPHEN && lines != null) {
+            lines.closeGap(chars, i + 1, from + count);
+          }
           chars[i] = isInsideWord(each) ? SOFT_HYPHEN : respelled(each);
           hyphenated = each == SOFT_HYPHEN || (each == '\r' && previous == SOFT_HYPHEN);
         }
@@ -126,8 +158,8 @@ public final class FoldingAnalyzer extends Analyzer {
      */
     private boolean isInsideWord(char each) {
       return switch (each) {
-        case '\r' -> previous == SOFT_HYPHEN;
-        case '\n' -> hyphenated;
+        case '\r' -> lines == null && previous == SOFT_HYPHEN;
+        case '\n' -> lines == null && hyphenated;
         case ZERO_WIDTH_SPACE ->
             UCharacter.getIntPropertyValue(previous, UProperty.LINE_BREAK)
                 != UCharacter.LineBreak.COMPLEX_CONTEXT;
@@ -144,23 +176,36 @@ public final class FoldingAnalyzer extends Analyzer {
   /** Asks ICU only beyond ASCII. A word of nothing but marks is dropped, and takes no position. */
   static final class FoldedWords extends TokenFilter {
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+    private final TypeAttribute type = addAttribute(TypeAttribute.class);
+    private final boolean third;
 
-    FoldedWords(TokenStream input) {
+    FoldedWords(TokenStream input, boolean third) {
       super(input);
+      this.third = third;
     }
 
     @Override
     public boolean incrementToken() throws IOException {
       while (input.incrementToken()) {
+        if (third && term.isEmpty()) {
+          return true;
+        }
         if (!lowerIfAscii()) {
-          String folded = ICUFoldingFilter.NORMALIZER.normalize(term.toString());
-          term.setEmpty().append(folded);
+          fold(term.toString());
         }
         if (!term.isEmpty()) {
           return true;
         }
       }
       return false;
+    }
+
+    private void fold(String word) {
+      term.setEmpty().append(ICUFoldingFilter.NORMALIZER.normalize(word));
+      String other = third ? OkinaForms.withApostrophes(word) : word;
+      if (!other.equals(word)) {
+        OkinaForms.note(type, ICUFoldingFilter.NORMALIZER.normalize(other));
+      }
     }
 
     private boolean lowerIfAscii() {

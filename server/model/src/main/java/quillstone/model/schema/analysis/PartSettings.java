@@ -18,16 +18,21 @@ final class PartSettings {
 
   private final JsonNode node;
   private final boolean revised;
+  private final boolean third;
   private final Set<String> asked = new HashSet<>(Set.of("type", Revision.KEY));
 
-  private PartSettings(JsonNode node, boolean revised) {
+  private PartSettings(JsonNode node, boolean revised, boolean third) {
+    this.third = third;
     this.node = node;
     this.revised = revised;
   }
 
   static PartSettings parse(String json) {
     try {
-      return new PartSettings(JSON.readTree(json), Revision.isMarked(json));
+      return new PartSettings(
+          JSON.readTree(ThirdReading.unmarked(json)),
+          Revision.isMarked(json),
+          ThirdReading.isMarked(json));
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(e);
     }
@@ -35,7 +40,7 @@ final class PartSettings {
 
   /** A part with no options. */
   static PartSettings named(String type) {
-    return new PartSettings(JsonNodeFactory.instance.objectNode().put("type", type), false);
+    return new PartSettings(JsonNodeFactory.instance.objectNode().put("type", type), false, false);
   }
 
   boolean isOfSynonyms() {
@@ -61,6 +66,11 @@ final class PartSettings {
     return revised;
   }
 
+  /** Whether it has that of the {@link ThirdReading}. */
+  boolean isThird() {
+    return third;
+  }
+
   boolean has(String key) {
     asked.add(key);
     return node.hasNonNull(key);
@@ -68,11 +78,11 @@ final class PartSettings {
 
   PartSettings part(String key) {
     require(key);
-    return new PartSettings(node.get(key), revised);
+    return new PartSettings(node.get(key), revised, third);
   }
 
   List<PartSettings> parts(String key) {
-    return values(key).map(part -> new PartSettings(part, revised)).toList();
+    return values(key).map(part -> new PartSettings(part, revised, third)).toList();
   }
 
   String text(String key, String ifAbsent) {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.stream.Stream;
-import quillstone.model.schema.Mapping;
 
 /**
  * Marks a new definition that release 5c2822c0 would have misread. A stored definition must give
@@ -57,24 +56,6 @@ public final class Revision {
       revised.put(KEY, MARK);
     }
     return revised;
-  }
-
-  /**
-   * Whether a node of that release would index, search or change these fields otherwise.
-   *
-   * @param stored the fields that the index has so far
-   */
-  public static boolean isNeededBy(List<Mapping.Field> fields, List<Mapping.Field> stored) {
-    return (takesDefaultOfPhrases(fields) && !takesDefaultOfPhrases(stored))
-        || fields.stream()
-            .flatMap(it -> Stream.of(it.analyzer(), it.searchAnalyzer(), it.quoteAnalyzer()))
-            .anyMatch(spec -> spec != null && spec.isRevised());
-  }
-
-  private static boolean takesDefaultOfPhrases(List<Mapping.Field> fields) {
-    return fields.stream()
-        .map(Mapping.Field::quoteAnalyzer)
-        .anyMatch(spec -> spec != null && spec.name().equals(OF_PHRASES));
   }
 
   static boolean isMarked(String definition) {

@@ -66,7 +66,9 @@ final class TokenFilters {
       }
       case "icu_folding" -> Rescans.normalizing(ICUFoldingFilter.NORMALIZER, ICUFoldingFilter::new);
       case "folded" ->
-          Rescans.normalizing(ICUFoldingFilter.NORMALIZER, FoldingAnalyzer.FoldedWords::new)
+          Rescans.normalizing(
+                  ICUFoldingFilter.NORMALIZER,
+                  in -> new FoldingAnalyzer.FoldedWords(in, settings.isThird()))
               .as(Kind.FOLDED);
       case "asciifolding" -> {
         Part<TokenStream> plain = Part.of(Kind.CHARS, ASCIIFoldingFilter::new);

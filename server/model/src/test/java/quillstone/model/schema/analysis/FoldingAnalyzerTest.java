@@ -10,6 +10,7 @@ import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
@@ -39,7 +40,8 @@ class FoldingAnalyzerTest {
   @MethodSource("spellings")
   void everySpellingGivesTheSameTerms(String terms, String spellings) {
     for (String spelling : spellings.split("\\|", -1)) {
-      assertThat(termsOf(spelling)).as(spelling).isEqualTo(terms);
+      assertThat(termsOf(Analysis.FOLDED, spelling)).as(spelling).isEqualTo(terms);
+      assertThat(termsOf(Analysis.EARLIER_FOLDED, spelling)).as(spelling).isEqualTo(terms);
     }
   }
 
@@ -50,19 +52,29 @@ class FoldingAnalyzerTest {
   }
 
   /** Stored terms would no longer be found. If a library changes this, keep the old one's data. */
-  @Test
-  void noCharacterIsFoldedOtherwiseThanInStoredIndexes() {
+  @ParameterizedTest
+  @CsvSource({"EARLIER_FOLDED, 341400340", "FOLDED, 1927838794"})
+  void noCharacterIsFoldedOtherwiseThanInStoredIndexes(Analysis analysis, long expected) {
     var sum = new CRC32();
     for (int each = 0; each < 0x30000; each++) {
-      var terms = new BytesRef(termsOf("A" + Character.toString(each) + "b"));
+      var terms = new BytesRef(termsOf(analysis, "A" + Character.toString(each) + "b"));
       sum.update(terms.bytes, 0, terms.length);
     }
-    assertThat(sum.getValue()).isEqualTo(341_400_340L);
+    assertThat(sum.getValue()).isEqualTo(expected);
   }
 
-  private static String termsOf(String text) {
-    List<Analyzers.Token> tokens = Analyzers.tokens(Analysis.FOLDED, text, 10);
-    assertThat(tokens.getLast().position()).isEqualTo(tokens.size() - 1);
+  @Test
+  void aBrokenWordIsJoinedWhereverTheTokenizersBufferEnds() {
+    for (int before = 0; before < 600; before++) {
+      String text = " ".repeat(before) + "juris\u00AD  \r\n    diction a\u00AD  b\u00AD ";
+      assertThat(termsOf(Analysis.FOLDED, text)).as("%d", before).isEqualTo("jurisdiction a b");
+    }
+  }
+
+  private static String termsOf(Analysis analysis, String text) {
+    List<Analyzers.Token> tokens = Analyzers.tokens(analysis, text, 10);
+    long words = tokens.stream().map(Analyzers.Token::offset).distinct().count();
+    assertThat(tokens.getLast().position()).isEqualTo(words - 1);
     return tokens.stream().map(Analyzers.Token::term).collect(Collectors.joining(" "));
   }
 }
