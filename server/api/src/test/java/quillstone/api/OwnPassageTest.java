@@ -48,6 +48,8 @@ class OwnPassageTest {
         "'type':'stop'",
         "'type':'pattern'",
         "'type':'snowball'",
+        "'tokenizer':'whitespace','filter':['word_delimiter_graph','lowercase']",
+        "'tokenizer':'standard','filter':['lowercase',{'type':'synonym'," + SYNONYMS + "}]",
         "'tokenizer':'whitespace','filter':['icu_folding','elision','apostrophe','trim']",
         "'tokenizer':'whitespace','filter':[{'type':'word_delimiter'}," + ZEROS + ",'folded']",
         "'tokenizer':'whitespace','filter':[{'type':'word_delimiter','preserve_original':true},"
