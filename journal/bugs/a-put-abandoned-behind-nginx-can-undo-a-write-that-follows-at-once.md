@@ -8,4 +8,4 @@
 
 **Test.** That of [a put that a proxy holds](a-put-that-a-proxy-holds-undoes-a-later-delete.md), which is the same race with a longer delay.
 
-**Since then.** It counts as a form of [a put that a proxy holds](a-put-that-a-proxy-holds-undoes-a-later-delete.md), which has the `@KnownBug` test and the line in the README.
+**Since then.** It counts as a form of [a put that a proxy holds](a-put-that-a-proxy-holds-undoes-a-later-delete.md), which is among the README's limits.

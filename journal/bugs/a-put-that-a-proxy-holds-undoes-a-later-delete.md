@@ -1,6 +1,6 @@
 # A put that a proxy holds undoes a later delete (no fix is possible)
 
-**Open. Found by** the developer of the HTTP fixes, a model, as a lead, and shown on three real nodes behind HAProxy 2.6 with `maxconn 1` on the server line. A put waited in HAProxy's queue, its client gave up after 3 s and deleted the id at another node, and when the queue moved the document came back. With `option abortonclose` it did not.
+**A limit, and no fault:** a request with no reply is concurrent with all that follows. **Found by** the developer of the HTTP fixes, a model, as a lead, and shown on three real nodes behind HAProxy 2.6 with `maxconn 1` on the server line. A put waited in HAProxy's queue, its client gave up after 3 s and deleted the id at another node, and when the queue moved the document came back. With `option abortonclose` it did not.
 
 **Cause.** HAProxy sends a queued request on although its client has closed, and keeps the node's side open. The node gets the same bytes, at the same times, as from a client that has just sent the put and is waiting.
 
@@ -25,4 +25,4 @@
 **Two parts claim too much.** A client can protect its own puts from this proxy with `Expect: 100-continue`, which the manual now says. The Java client does not send it: that costs each put a round trip, and helps neither a delete nor behind a proxy that answers it itself.
 And probing every bulk is possible, so that is declined for its cost, and because a proxy that reads the whole answer first would pass the probe.
 
-**Test.** `HangUpTest.aPutThatAProxyHeldWhileItsClientGaveUpDoesNotUndoADelete`, which is expected to fail.
+**Test.** `HangUpTest.aPutThatAProxyHeldCannotUndoADeleteIfItNamesWhatItReplaces` shows that `if_seq_no` protects. It replaces one that demanded the same of a plain put, which nothing can pass.
