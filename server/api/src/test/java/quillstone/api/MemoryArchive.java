@@ -232,7 +232,15 @@ final class MemoryArchive implements Documents, Searches {
       return new Outcome.Written(kept.head(), true, new byte[0]);
     }
     long external = Math.max(write.externalVersion(), old.version().external());
-    var version = new Version(takedown, external, new Stamp(1, ++clock, clock));
+    var version =
+        new Version(
+            takedown,
+            0,
+            external,
+            new Stamp(1, ++clock, clock),
+            null,
+            0,
+            write.action() == Action.PUT ? write.routing() : null);
     var change = new Change(old.key(), version, write.body());
     changes.put(write.id(), change);
     storedNanos.put(change.head(), nanos.getAsLong());

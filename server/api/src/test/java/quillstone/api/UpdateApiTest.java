@@ -74,7 +74,7 @@ class UpdateApiTest {
     Reply created = client.call("PUT /archive/_create/1?routing=a", "{}");
     String first = conditionOf(created);
     assertThat(client.call("PUT /archive/_doc/1?op_type=create", "{}").status()).isEqualTo(409);
-    assertThat(conditionOf(client.call("GET /archive/_doc/1?routing=b"))).isEqualTo(first);
+    assertThat(conditionOf(client.call("GET /archive/_doc/1?routing=a"))).isEqualTo(first);
 
     Reply updated = client.call(UPDATE + first, "{'doc':{'n':1}}");
 
@@ -213,17 +213,27 @@ class UpdateApiTest {
     assertThat(statuses(reply)).isEqualTo("429 200");
   }
 
-  @Test
-  void aTakedownWhoseFirstTryMayHaveRemovedTheDocumentDoesNotSayThatThereWasNone()
-      throws IOException {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aTakedownThatIsSentAgainSaysWhatEitherTryFound(boolean found) throws IOException {
     client.call("PUT /archive/_doc/there", "{}");
-    served.collection.forcedBesideOthers = new Outcome.Unknown("no answer in time");
+    served.collection.forcedBesideOthers = new Outcome.Unknown("no answer in time", found);
     String bulk =
         "{'delete':{'_id':2}}\n{'takedown':{'_id':'gone'}}\n{'takedown':{'_id':'there'}}\n";
 
     Reply reply = client.call("POST /archive/_bulk", bulk);
 
-    assertThat(reply.at("/items").findValuesAsText("was_live")).containsExactly("null", "true");
+    assertThat(reply.at("/items").findValuesAsText("was_live")).containsExactly("" + found, "true");
+  }
+
+  @Test
+  void aBulkThatMakesNoProgressSharesOneTimeoutWithItsTakedowns() throws IOException {
+    client.call("POST /archive/_bulk", "{'delete':{'_id':1}}\n{'delete':{'_id':2}}\n");
+    long wholeNanos = served.collection.lastWriteTimeoutNanos;
+
+    client.call("POST /archive/_bulk", "{'delete':{'_id':1}}\n{'takedown':{'_id':2}}\n");
+
+    assertThat(served.collection.lastWriteTimeoutNanos).isLessThan(wholeNanos * 4 / 5);
   }
 
   private static String statuses(Reply bulk) {

@@ -82,7 +82,11 @@ class EpochsTest {
     trio.world.fabric().setLatency(random -> random.nextLong(20 * MILLIS));
     trio.start(C);
 
-    for (int round = 0; round < 60; round++) {
+    // The first write of each id takes on the copy's number if that has come back by then.
+    trio.mustWrite(IDS.stream().map(Trio::delete).toList());
+    List<String> last =
+        IDS.stream().map(id -> "round59 " + trio.get(id).version().external()).toList();
+    for (int round = 1; round < 60; round++) {
       String text = round % 3 == 0 ? "" : "round" + round;
       trio.mustWrite(
           IDS.stream().map(id -> text.isEmpty() ? Trio.delete(id) : Trio.put(id, text)).toList());
@@ -91,7 +95,7 @@ class EpochsTest {
     }
 
     awaitPooled();
-    assertThat(IDS).map(id -> shown(trio.get(id))).containsOnly("round59 1");
+    assertThat(IDS).map(id -> shown(trio.get(id))).isEqualTo(last);
   }
 
   @Test

@@ -47,9 +47,12 @@ class LateWriteTest {
     trio.world.runFor(SECONDS);
     trio.mustWrite(delete("d"));
 
+    client.answer = () -> completedFuture(false);
     seen.complete(true);
 
-    assertThat(trio.world.await(late)).hasOnlyElementsOfType(Outcome.Written.class);
+    assertThat(trio.world.await(late))
+        .as("it was sent")
+        .hasOnlyElementsOfType(Outcome.Unknown.class);
     assertThat(trio.get("d").action()).isEqualTo(Action.DELETE);
   }
 

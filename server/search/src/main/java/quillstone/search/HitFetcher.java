@@ -148,7 +148,8 @@ final class HitFetcher {
         source,
         snippets,
         stamped || !withText ? stored.version().latestStamp() : null,
-        revisions && withText ? Condition.Unchanged.since(stored.version()) : null);
+        revisions && withText ? Condition.Unchanged.since(stored.version()) : null,
+        withText ? stored.version().routing() : null);
   }
 
   /** It stays charged. While it is unpacked, its packed form is held too. */

@@ -40,7 +40,12 @@ class IncrementalBackupTest {
       assertThat(Files.getLastModifiedTime(full.resolve("shard-00000.zst"))).isEqualTo(written);
 
       assertThat(cluster.http("n1").put("d1", "amended").status()).isEqualTo(200);
-      assertThat(cluster.http("n1").put("new", "amended").status()).isEqualTo(201);
+      assertThat(
+              cluster
+                  .http("n1")
+                  .send("PUT", "/archive/_doc/new?routing=a", "{\"body\":\"amended\"}")
+                  .status())
+          .isEqualTo(201);
       quillstone("takedown", dir, "d2").expectSuccess();
       assertThat(quillstone("backup", dir, next, "--base", full).expectSuccess())
           .contains("5,000 documents, 0 deletions and 1 takedowns", "\n3 copied");
@@ -55,6 +60,8 @@ class IncrementalBackupTest {
       }
       assertThat(cluster.http("n1").match("amended", "20s").ids())
           .containsExactlyInAnyOrder("d1", "new");
+      assertThat(cluster.http("n1").send("PUT", "/archive/_doc/new?routing=b", "{}").status())
+          .isEqualTo(409);
       assertThat(cluster.http("n1").put("d2", "again").status()).isEqualTo(410);
       Path again = folder.resolve("again");
       assertThat(quillstone("backup", "--dir", cluster.folder(), again, "--base", next).output())

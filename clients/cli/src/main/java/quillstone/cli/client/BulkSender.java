@@ -80,9 +80,14 @@ public final class BulkSender implements AutoCloseable {
   }
 
   /** Queues a put of a source that is on one line. The place names it in a message. */
-  public void put(String id, String source, String place, Listener listener) throws IOException {
+  public void put(
+      String id, @Nullable String routing, String source, String place, Listener listener)
+      throws IOException {
     var action = JsonNodeFactory.instance.objectNode();
-    action.putObject("index").put("_id", id);
+    var options = action.putObject("index").put("_id", id);
+    if (routing != null) {
+      options.put("routing", routing);
+    }
     String lines = action + "\n" + source + "\n";
     lanes.add(id, new Item(lines, place, listener, false), lines.length());
   }

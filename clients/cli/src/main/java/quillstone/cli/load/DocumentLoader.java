@@ -18,7 +18,12 @@ record DocumentLoader(LoadTarget target, BulkSender sender, LoadReport report, T
     if (words.awaited() && !index.fit().after(source).equals(index.fit())) {
       putFirstOfField(document, place, target.refresh(index));
     } else {
-      sender.put(document.id(), source, place, reporting(document, place, index, words));
+      sender.put(
+          document.id(),
+          document.routing(),
+          source,
+          place,
+          reporting(document, place, index, words));
     }
   }
 
@@ -31,6 +36,7 @@ record DocumentLoader(LoadTarget target, BulkSender sender, LoadReport report, T
     var stored = new AtomicBoolean();
     sender.put(
         document.id(),
+        document.routing(),
         source,
         place,
         (index, earlier) -> {

@@ -14,9 +14,9 @@ import quillstone.model.schema.Json;
 
 /**
  * What one record of a file asks to have stored. The record is the source itself, or a hit with
- * {@code _id} and {@code _source}, as elasticdump writes them.
+ * {@code _id}, {@code _source} and perhaps {@code _routing}, as elasticdump writes them.
  */
-record FileDocument(String id, String source) {
+record FileDocument(String id, @Nullable String routing, String source) {
   private static final String HIT_ID = "_id";
   private static final Set<String> BULK_ACTIONS = Set.of("index", "create", "update", "delete");
 
@@ -41,6 +41,7 @@ record FileDocument(String id, String source) {
     String wanted = requireNonNullElse(idField, "id");
     String hitId = null;
     String hitSource = null;
+    String hitRouting = null;
     boolean isAction = false;
     while (json.nextToken() == JsonToken.FIELD_NAME) {
       String key = json.currentName();
@@ -49,6 +50,8 @@ record FileDocument(String id, String source) {
         hitId = idAt(json);
       } else if (key.equals(wanted)) {
         return checked(wanted, idAt(json), record);
+      } else if (key.equals("_routing")) {
+        hitRouting = json.getValueAsString();
       }
       int start = (int) json.currentTokenLocation().getCharOffset();
       json.skipChildren();
@@ -61,10 +64,10 @@ record FileDocument(String id, String source) {
       throw new BadLineException("more JSON follows the end of the record");
     }
     if (hitId != null && (wanted.equals(HIT_ID) || (hitSource != null && idField == null))) {
-      return checked(HIT_ID, hitId, requireNonNullElse(hitSource, record));
+      return checked(HIT_ID, hitId, requireNonNullElse(hitSource, record)).routed(hitRouting);
     }
     if (hitSource != null) {
-      return of(hitSource, idField);
+      return of(hitSource, idField).routed(hitRouting);
     }
     throw new BadLineException(
         isAction
@@ -90,6 +93,10 @@ record FileDocument(String id, String source) {
       throw new BadLineException(
           "an id must be valid Unicode of 1 to " + Names.ID_BYTES + " bytes");
     }
-    return new FileDocument(id, source);
+    return new FileDocument(id, null, source);
+  }
+
+  private FileDocument routed(@Nullable String named) {
+    return new FileDocument(id, named, source);
   }
 }

@@ -23,7 +23,13 @@ class FileDocumentTest {
           """)
   void aHitGivesItsSource(String record, @Nullable String idField, String id, String source)
       throws IOException {
-    assertThat(FileDocument.of(record, idField)).isEqualTo(new FileDocument(id, source));
+    assertThat(FileDocument.of(record, idField)).isEqualTo(new FileDocument(id, null, source));
+  }
+
+  @Test
+  void aHitKeepsItsRouting() throws IOException {
+    assertThat(FileDocument.of("{\"_id\":1,\"_routing\":\"a\",\"_source\":{}}", null))
+        .isEqualTo(new FileDocument("1", "a", "{}"));
   }
 
   @Test

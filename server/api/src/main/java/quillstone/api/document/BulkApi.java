@@ -92,9 +92,7 @@ public final class BulkApi {
   private static List<Item> parse(Request request, IndexNames names) {
     return TimedAnalysis.ofBulk(
         request,
-        () ->
-            new BulkParser(names)
-                .parse(request.body(), request.parameters().text("index"), request.caller()));
+        () -> new BulkParser(names).parse(request.body(), request.parameters(), request.caller()));
   }
 
   private CompletableFuture<Response> run(Request request, List<Item> items) {

@@ -14,6 +14,7 @@ import quillstone.api.input.SourceChoice;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Caller;
+import quillstone.http.Values;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 
@@ -91,14 +92,16 @@ final class BulkParser {
     this.names = names;
   }
 
-  List<Item> parse(byte[] body, @Nullable String defaultIndex, Caller caller) {
+  List<Item> parse(byte[] body, Values url, Caller caller) {
+    String defaultIndex = url.text("index");
+    String defaultRouting = WriteOptions.routing(url, null);
     var lines = new Lines(body);
     var items = new ArrayList<Item>();
     while (lines.skipBlanks()) {
       if (items.size() == MAX_ITEMS) {
         throw ApiException.badRequest("a bulk may have at most " + MAX_ITEMS + " actions");
       }
-      items.add(item(lines, defaultIndex, caller));
+      items.add(item(lines, defaultIndex, defaultRouting, caller));
     }
     if (items.isEmpty()) {
       throw ApiException.badRequest("the bulk has no actions");
@@ -106,7 +109,8 @@ final class BulkParser {
     return items;
   }
 
-  private Item item(Lines lines, @Nullable String defaultIndex, Caller caller) {
+  private Item item(
+      Lines lines, @Nullable String defaultIndex, @Nullable String defaultRouting, Caller caller) {
     Options line = lines.nextOptions();
     String action = line.onlyOtherKey("action");
     Options options = Options.of(line.name(), line.requiredNode(action));
@@ -127,10 +131,10 @@ final class BulkParser {
       Index target = names.toWrite(index, caller, action.equals("takedown"));
       var writes = new Writes(target);
       caller.require(action.equals("takedown") ? Access.TAKEDOWN : Access.WRITE);
-      WriteOptions.checkAction(options);
+      String routing = WriteOptions.checkAction(options, defaultRouting);
       if (action.equals("update")) {
         SourceChoice shown = SourceChoice.NONE.overriddenBy(options);
-        Update update = Update.parse(id, options, shown, source, caller);
+        Update update = Update.parse(id, routing, options, shown, source, caller);
         options.finish();
         return new Updating(requireNonNull(index), target, update);
       }
@@ -142,7 +146,7 @@ final class BulkParser {
             default -> Writes.takedown(id, options, caller);
           };
       options.finish();
-      return new Valid(action, requireNonNull(index), target, write);
+      return new Valid(action, requireNonNull(index), target, write.withRouting(routing));
     } catch (ApiException error) {
       return new Invalid(action, requireNonNullElse(index, ""), id, error);
     }

@@ -68,7 +68,7 @@ final class BulkRun {
     long takedowns = IntStream.range(0, items.size()).filter(this::isTakedown).count();
     boolean mixed =
         takedowns > 0 && takedowns < items.stream().filter(Sendable.class::isInstance).count();
-    reservedNanos = mixed && !terms.patient() ? terms.timeoutNanos() / TAKEDOWNS_DIVISOR : 0;
+    reservedNanos = mixed ? terms.timeoutNanos() / TAKEDOWNS_DIVISOR : 0;
     CompletableFuture<Void> sent = send(1);
     return (mixed ? sent.thenComposeAsync(_ -> sendTakedownsAlone(), Indices.OFF_LOOP) : sent)
         .thenApply(_ -> Arrays.stream(results).filter(Objects::nonNull).toList());
@@ -83,12 +83,16 @@ final class BulkRun {
             .filter(i -> isTakedown(i) && results[i] instanceof Failed failed && failed.isPassing())
             .boxed()
             .toList();
-    reservedNanos = 0;
-    if (places.isEmpty() || leftNanos() <= 0) {
+    // A patient bulk may have gone on for long, but has not progressed for the rest of a timeout.
+    long leftNanos =
+        Math.max(
+            terms.patient() ? reservedNanos : 0,
+            terms.timeoutNanos() - (clock.getAsLong() - startNanos));
+    if (places.isEmpty() || leftNanos <= 0) {
       return completedFuture(null);
     }
     var again = new ArrayList<>(places.stream().map(items::get).toList());
-    var alone = new BulkRun(indices, room, caller, clock, again, terms.withTimeout(leftNanos()));
+    var alone = new BulkRun(indices, room, caller, clock, again, terms.withTimeout(leftNanos));
     return alone
         .send(1)
         .thenRun(
@@ -97,11 +101,11 @@ final class BulkRun {
                 // A refusal of this try does not say that the first had no effect.
                 WriteResult result = alone.results[i];
                 if (result != null && (result.status() == 200 || result.status() == 500)) {
-                  boolean mayBeStored =
-                      results[places.get(i)] instanceof Failed first && first.status() == 500;
+                  boolean wasLive =
+                      results[places.get(i)] instanceof Failed first && first.wasLive();
                   results[places.get(i)] =
-                      mayBeStored && result instanceof WriteResult.Acknowledged done
-                          ? done.asRepeated()
+                      wasLive && result instanceof WriteResult.Acknowledged done
+                          ? done.asLive()
                           : result;
                   items.set(places.get(i), again.get(i));
                 }

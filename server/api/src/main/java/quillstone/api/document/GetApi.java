@@ -34,18 +34,23 @@ public final class GetApi {
   private static final int MAX_IDS = 1000;
   private static final long DOCUMENT_FRAME_BYTES = 200;
 
-  /**
-   * Every read is linearizable, and an id alone decides its shard. So the last four change nothing.
-   */
+  /** Every read is linearizable, so the last three change nothing. */
   private static final String PARAMETERS =
-      SourceChoice.PARAMETERS + " timeout realtime refresh preference routing";
+      SourceChoice.PARAMETERS + " timeout routing realtime refresh preference";
 
   /** For an id that no document could have, which is no reason to fail the others of an _mget. */
   private static final Outcome NONE = new Outcome.Found(Change.absent(new Key(0, "none")));
 
   private final Indices indices;
 
-  private record Wanted(Index index, String id, SourceChoice source) {}
+  private record Wanted(Index index, String id, @Nullable String routing, SourceChoice source) {
+    /** A document of another routing is not the one that was asked for. */
+    Outcome from(Outcome read) {
+      return read instanceof Outcome.Found(Change change) && !change.version().answersTo(routing)
+          ? NONE
+          : read;
+    }
+  }
 
   public GetApi(Indices indices) {
     this.indices = indices;
@@ -74,6 +79,7 @@ public final class GetApi {
         wanted(
             names.toRead(url.text("index"), request.caller()),
             url.text("id"),
+            WriteOptions.routing(url, null),
             SourceChoice.ALL.overriddenBy(url));
     var _ = Names.requireId(wanted.id);
     LongSupplier due = Timeouts.dueNanos(request, 1);
@@ -107,6 +113,7 @@ public final class GetApi {
   private static List<Wanted> parseMany(Request request, IndexNames names, Options body) {
     Parameters url = request.parameters();
     SourceChoice source = SourceChoice.ALL.overriddenBy(url);
+    String routing = WriteOptions.routing(url, null);
     var wanted = new ArrayList<Wanted>();
     // Answers are matched to requests by their place, so the two lists keep the body's order.
     for (String key : body.otherKeys()) {
@@ -115,10 +122,15 @@ public final class GetApi {
             .forEach(
                 id ->
                     wanted.add(
-                        wanted(names.toRead(url.text("index"), request.caller()), id, source)));
+                        wanted(
+                            names.toRead(url.text("index"), request.caller()),
+                            id,
+                            routing,
+                            source)));
       } else if (key.equals("docs")) {
         body.nodes(key)
-            .forEach(doc -> wanted.add(wanted(request, names, Options.of(key, doc), source)));
+            .forEach(
+                doc -> wanted.add(wanted(request, names, Options.of(key, doc), routing, source)));
       }
     }
     body.finish();
@@ -129,19 +141,28 @@ public final class GetApi {
   }
 
   private static Wanted wanted(
-      Request request, IndexNames names, Options doc, SourceChoice source) {
-    var _ = doc.text("routing");
+      Request request,
+      IndexNames names,
+      Options doc,
+      @Nullable String routing,
+      SourceChoice source) {
     WriteOptions.requireAbsent(doc, List.of("version", "version_type"));
     String index =
         doc.node("_index") == null ? request.parameters().text("index") : doc.text("_index");
     Wanted wanted =
-        wanted(names.toRead(index, request.caller()), doc.text("_id"), source.overriddenBy(doc));
+        wanted(
+            names.toRead(index, request.caller()),
+            doc.text("_id"),
+            WriteOptions.routing(doc, routing),
+            source.overriddenBy(doc));
     doc.finish();
     return wanted;
   }
 
-  private static Wanted wanted(Index index, @Nullable String id, SourceChoice source) {
-    return new Wanted(index, id == null || id.isEmpty() ? Names.requireId(id) : id, source);
+  private static Wanted wanted(
+      Index index, @Nullable String id, @Nullable String routing, SourceChoice source) {
+    return new Wanted(
+        index, id == null || id.isEmpty() ? Names.requireId(id) : id, routing, source);
   }
 
   private static CompletableFuture<List<Outcome>> read(Request request, List<Wanted> wanted) {
@@ -175,7 +196,7 @@ public final class GetApi {
                         found -> {
                           for (int i = 0; i < own.size(); i++) {
                             held.add(bytesOf(wanted.get(own.get(i)), found.get(i)));
-                            outcomes.set(own.get(i), found.get(i));
+                            outcomes.set(own.get(i), wanted.get(own.get(i)).from(found.get(i)));
                           }
                         })));
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
@@ -229,6 +250,9 @@ public final class GetApi {
     if (live) {
       json.writeNumberField("_version", change.version().number());
       WriteResult.writeSeqNo(json, change.version().seqNo(), change.version().primaryTerm());
+    }
+    if (change.version().routing() != null) {
+      json.writeStringField("_routing", change.version().routing());
     }
     json.writeBooleanField("found", live);
     if (live && wanted.source.wanted()) {

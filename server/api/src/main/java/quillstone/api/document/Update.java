@@ -22,12 +22,14 @@ import quillstone.model.schema.SourceFilter;
 /**
  * A client's request to change part of a document.
  *
+ * @param routing the one that the request names. With none, the document keeps its own
  * @param upsert the source to create if there is no document, if any
  * @param condition the client's own {@code if_seq_no} and {@code if_primary_term}
  * @param shown the part of the result that the answer is to have
  */
 record Update(
     String id,
+    @Nullable String routing,
     JsonSlice doc,
     @Nullable JsonSlice upsert,
     boolean detectNoop,
@@ -38,7 +40,12 @@ record Update(
 
   /** Takes the options of the URL or the action line, and the choice of source that those make. */
   static Update parse(
-      @Nullable String id, Values options, SourceChoice asked, byte[] body, Caller caller) {
+      @Nullable String id,
+      @Nullable String routing,
+      Values options,
+      SourceChoice asked,
+      byte[] body,
+      Caller caller) {
     if (body.length > Writes.DOCUMENT_BYTES) {
       throw ApiException.tooLarge("an update", Writes.DOCUMENT_BYTES);
     }
@@ -70,7 +77,7 @@ record Update(
     if (shown.wanted()) {
       caller.require(Access.READ);
     }
-    return new Update(Names.requireId(id), doc, upsert, detectNoop, condition, shown);
+    return new Update(Names.requireId(id), routing, doc, upsert, detectNoop, condition, shown);
   }
 
   private static @Nullable JsonSlice takeObject(Map<String, JsonSlice> members, String key) {
@@ -98,16 +105,17 @@ record Update(
       if (upsert == null) {
         throw missing();
       }
-      return put(upsert.toBytes(), new Condition.Absent());
+      return put(read, upsert.toBytes(), new Condition.Absent());
     }
-    Outcome.Refused conflict = put(read.body(), condition).conflictWith(read.head());
+    Outcome.Refused conflict = put(read, read.body(), condition).conflictWith(read.head());
     if (conflict != null) {
       throw WriteResult.errorOf(conflict);
     }
     byte[] merged = doc.mergedInto(read.body());
     return merged == null && detectNoop
         ? Write.keeping(read)
-        : put(merged == null ? read.body() : merged, Condition.Unchanged.since(read.version()));
+        : put(
+            read, merged == null ? read.body() : merged, Condition.Unchanged.since(read.version()));
   }
 
   /** Its answer if an alias's filter hides the document, which an upsert must not replace. */
@@ -132,7 +140,9 @@ record Update(
         : new byte[0];
   }
 
-  private Write put(byte[] source, @Nullable Condition demanded) {
-    return new Write(Action.PUT, id, 0, source).onCondition(demanded);
+  private Write put(Change read, byte[] source, @Nullable Condition demanded) {
+    return new Write(Action.PUT, id, 0, source)
+        .withRouting(routing == null ? read.version().routing() : routing)
+        .onCondition(demanded);
   }
 }

@@ -92,6 +92,7 @@ public final class WriteApi {
     Update update =
         Update.parse(
             url.text("id"),
+            WriteOptions.routing(url, null),
             url,
             SourceChoice.NONE.overriddenBy(url),
             request.body(),

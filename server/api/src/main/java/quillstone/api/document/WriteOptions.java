@@ -1,13 +1,15 @@
 package quillstone.api.document;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.input.Names;
 import quillstone.http.ApiException;
 import quillstone.http.Values;
 
 /**
- * OpenSearch's options that change nothing here. Each is taken with the values that mean what we do
- * anyway, and refused with any other. In JSON a null is no value: shippers write one for each
- * option that is not set.
+ * OpenSearch's options on writes. But for {@code routing} they change nothing here, and each is
+ * taken with the values that mean what we do anyway, and refused with any other. In JSON a null is
+ * no value: shippers write one for each option that is not set.
  */
 final class WriteOptions {
   /** Those of a write's URL. */
@@ -25,13 +27,29 @@ final class WriteOptions {
     checkShared(url);
   }
 
-  static void checkAction(Values action) {
+  /** Gives the action's routing, which is the URL's unless it names one. */
+  static @Nullable String checkAction(Values action, @Nullable String urlRouting) {
     // An update tries again for as long as it has time.
     var _ = action.count("retry_on_conflict", 0, Integer.MAX_VALUE);
-    // An id alone decides its shard, so every routing finds the document.
-    var _ = action.text("routing");
-    var _ = action.text("_routing");
     checkShared(action);
+    return routing(action, validRouting(action.text("_routing"), urlRouting));
+  }
+
+  /** The routing that a URL or an item names. An empty one is none, as in OpenSearch. */
+  static @Nullable String routing(Values options, @Nullable String otherwise) {
+    return validRouting(options.text("routing"), otherwise);
+  }
+
+  private static @Nullable String validRouting(
+      @Nullable String routing, @Nullable String otherwise) {
+    if (routing == null || routing.isEmpty()) {
+      return otherwise;
+    }
+    if (!Names.isId(routing)) {
+      throw ApiException.badRequest(
+          "a routing must be valid Unicode of at most " + Names.ID_BYTES + " bytes");
+    }
+    return routing;
   }
 
   static void requireAbsent(Values options, List<String> names) {

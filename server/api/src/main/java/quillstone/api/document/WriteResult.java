@@ -17,7 +17,7 @@ public sealed interface WriteResult {
   /** The same, with this part of an updated source in the answer unless it is empty. */
   default WriteResult showing(byte[] source) {
     return this instanceof Acknowledged done
-        ? new Acknowledged(done.status, done.result, done.written, source, done.repeated)
+        ? new Acknowledged(done.status, done.result, done.written, source)
         : this;
   }
 
@@ -40,10 +40,14 @@ public sealed interface WriteResult {
     return false;
   }
 
-  /** The write did not happen or, with status 500, may not have. */
-  record Failed(ApiException error, boolean indexChanged) implements WriteResult {
+  /**
+   * The write did not happen or, with status 500, may not have.
+   *
+   * @param wasLive see {@link Outcome.Unknown}
+   */
+  record Failed(ApiException error, boolean indexChanged, boolean wasLive) implements WriteResult {
     Failed(ApiException error) {
-      this(error, false);
+      this(error, false, false);
     }
 
     @Override
@@ -63,24 +67,22 @@ public sealed interface WriteResult {
           status() == 500
               ? ApiException.overloaded(why)
               : new ApiException(status(), error.type(), why),
-          indexChanged);
+          indexChanged,
+          false);
     }
   }
 
-  /**
-   * The write is durable.
-   *
-   * @param repeated whether an earlier try, of which the client knows nothing, may have been stored
-   */
-  record Acknowledged(
-      int status, String result, Outcome.Written written, byte[] source, boolean repeated)
+  /** The write is durable. */
+  record Acknowledged(int status, String result, Outcome.Written written, byte[] source)
       implements WriteResult {
     private static final String NOOP = "noop";
     private static final int REPLICAS = 3;
     private static final int MAJORITY = 2;
 
-    Acknowledged asRepeated() {
-      return new Acknowledged(status, result, written, source, true);
+    /** For a takedown whose first try, of which the client knows nothing, found the document. */
+    Acknowledged asLive() {
+      return new Acknowledged(
+          status, result, new Outcome.Written(written.head(), true, written.receipt()), source);
     }
 
     void writeFields(JsonGenerator json) throws IOException {
@@ -103,11 +105,7 @@ public sealed interface WriteResult {
       }
       if (written.receipt().length > 0) {
         // An id may be taken down before it is loaded, so only this shows a mistyped one.
-        if (repeated && !written.wasLive()) {
-          json.writeNullField("was_live");
-        } else {
-          json.writeBooleanField("was_live", written.wasLive());
-        }
+        json.writeBooleanField("was_live", written.wasLive());
         Response.writeRawField(json, "receipt", written.receipt());
       }
     }
@@ -118,8 +116,7 @@ public sealed interface WriteResult {
       return failure(outcome);
     }
     BiFunction<Integer, String, WriteResult> done =
-        (status, result) ->
-            new Acknowledged(status, result, written, new byte[0], /* repeated= */ false);
+        (status, result) -> new Acknowledged(status, result, written, new byte[0]);
     if (write.isKeeping()) {
       return done.apply(200, Acknowledged.NOOP);
     }
@@ -131,7 +128,10 @@ public sealed interface WriteResult {
   }
 
   static WriteResult failure(Outcome outcome) {
-    return new Failed(errorOf(outcome), outcome.isIndexChanged());
+    return new Failed(
+        errorOf(outcome),
+        outcome.isIndexChanged(),
+        outcome instanceof Outcome.Unknown unknown && unknown.wasLive());
   }
 
   /** The error for a write or read that was refused, or whose fate is unknown. */
@@ -148,7 +148,7 @@ public sealed interface WriteResult {
             case RESTORING, INDEX_CHANGED ->
                 new ApiException(503, "cluster_block_exception", detail);
           };
-      case Outcome.Unknown(String detail) ->
+      case Outcome.Unknown(String detail, _) ->
           new ApiException(500, "write_outcome_unknown_exception", detail);
       case Outcome.Written _, Outcome.Found _ ->
           throw new IllegalStateException("an outcome of the wrong kind: " + outcome.getClass());

@@ -100,6 +100,7 @@ final class Writes {
       throw ApiException.badRequest("[if_seq_no] does not go with [version]");
     }
     return new Write(action, id, version, body)
+        .withRouting(WriteOptions.routing(options, null))
         .onCondition(type.equals("external_gte") ? new Condition.NotNewer() : unchanged);
   }
 }

@@ -63,6 +63,9 @@ record HitWriter(
     json.writeString(plan.nameOf(hit.shard()));
     json.writeFieldName(ID);
     json.writeString(hit.id());
+    if (hit.routing() != null) {
+      json.writeStringField("_routing", hit.routing());
+    }
     json.writeFieldName(SHARD);
     json.writeString(Integer.toString(hit.shard()));
     if (showsVersions) {

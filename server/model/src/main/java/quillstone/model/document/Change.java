@@ -1,5 +1,8 @@
 package quillstone.model.document;
 
+import java.util.Arrays;
+import java.util.Objects;
+
 /**
  * One version of one id.
  *
@@ -23,6 +26,12 @@ public record Change(Key key, Version version, byte[] body) {
     return version.outlasts(other)
         ? new Change(key, new Version(false, other.external(), version.stamp()), body)
         : this;
+  }
+
+  /** Whether the two have the same source and routing. */
+  public boolean hasDocumentOf(Change other) {
+    return Arrays.equals(body, other.body)
+        && Objects.equals(version.routing(), other.version.routing());
   }
 
   public Change shifted(int by) {

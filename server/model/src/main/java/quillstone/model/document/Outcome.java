@@ -36,8 +36,16 @@ public sealed interface Outcome {
     }
   }
 
-  /** The write may or may not take effect. */
-  record Unknown(String detail) implements Outcome {}
+  /**
+   * The write may or may not take effect.
+   *
+   * @param wasLive of a takedown, whether it found a document. Another try may find only this one
+   */
+  record Unknown(String detail, boolean wasLive) implements Outcome {
+    public Unknown(String detail) {
+      this(detail, false);
+    }
+  }
 
   /**
    * What the later puts and deletes of this write's id in the same call get, or null if they go on.
@@ -47,7 +55,7 @@ public sealed interface Outcome {
     return switch (this) {
       case Refused(Reason reason, String why) ->
           reason.isPassing() ? new Refused(reason, EARLIER_FAILED + why) : null;
-      case Unknown(String why) -> new Refused(Reason.OVERLOADED, EARLIER_FAILED + why);
+      case Unknown(String why, _) -> new Refused(Reason.OVERLOADED, EARLIER_FAILED + why);
       case Written _, Found _ -> null;
     };
   }

@@ -20,6 +20,7 @@ import quillstone.model.wire.Added;
  * @param fields how many fields had been added to the mapping that the write was validated against.
  *     Every replica indexes it by that mapping. It is no part of the order, or of a version's
  *     identity
+ * @param routing that of a put which named one. Nor is this part of either
  */
 public record Version(
     boolean takenDown,
@@ -27,7 +28,8 @@ public record Version(
     long external,
     Stamp stamp,
     @Added(2) @Nullable Stamp origin,
-    @Added(3) int fields)
+    @Added(3) int fields,
+    @Added(4) @Nullable String routing)
     implements Comparable<Version> {
   /** The version of an id that was never written. */
   public static final Version NONE = new Version(false, 0, new Stamp(0, 0, 0));
@@ -37,6 +39,17 @@ public record Version(
 
   private static final Comparator<@Nullable Stamp> ORIGINS =
       Comparator.nullsFirst(Stamp::compareTo);
+
+  /** One with no routing. */
+  public Version(
+      boolean takenDown,
+      long epoch,
+      long external,
+      Stamp stamp,
+      @Nullable Stamp origin,
+      int fields) {
+    this(takenDown, epoch, external, stamp, origin, fields, null);
+  }
 
   /** One with no epoch and no ballot, under the founding mapping. */
   public Version(boolean takenDown, long external, Stamp stamp) {
@@ -66,6 +79,11 @@ public record Version(
   @Override
   public int hashCode() {
     return Objects.hash(external, stamp, origin);
+  }
+
+  /** Whether a request with that routing is about this version. None, on either side, fits all. */
+  public boolean answersTo(@Nullable String named) {
+    return named == null || routing == null || routing.equals(named);
   }
 
   /** Whether a restore wrote it, as a backup's put or deletion record. */
@@ -204,7 +222,8 @@ public record Version(
         external,
         Stamp.of(ballot.view(), ballot.clock(), unique),
         new Stamp(plain.view(), plain.clock(), writeId()),
-        fields);
+        fields,
+        routing);
   }
 
   private long viewBeforeReaders() {

@@ -1,5 +1,6 @@
 package quillstone.model.document;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.wire.Added;
 
@@ -15,6 +16,7 @@ import quillstone.model.wire.Added;
  * @param condition only {@link Condition.NotNewer} and {@link Condition.Copies} go with an external
  *     version. A takedown's is checked against the version that it reads, and it outranks a write
  *     that overlaps it
+ * @param routing what a put stores, and what the document that it or a delete replaces must have
  */
 public record Write(
     Action action,
@@ -23,7 +25,8 @@ public record Write(
     byte[] body,
     boolean restored,
     @Added(1) int fields,
-    @Added(2) @Nullable Condition condition) {
+    @Added(2) @Nullable Condition condition,
+    @Added(3) @Nullable String routing) {
   public Write {
     if (restored && action == Action.TAKEDOWN) {
       throw new IllegalArgumentException("a takedown yields to nothing");
@@ -38,7 +41,13 @@ public record Write(
   }
 
   public Write(Action action, String id, long externalVersion, byte[] body) {
-    this(action, id, externalVersion, body, false, 0, null);
+    this(action, id, externalVersion, body, false, 0, null, null);
+  }
+
+  /** The write that puts the same document, or its absence, into another shard. */
+  public static Write copying(Change original, long externalVersion) {
+    return new Write(original.action(), original.key().id(), externalVersion, original.body())
+        .withRouting(original.version().routing());
   }
 
   /**
@@ -47,7 +56,7 @@ public record Write(
    */
   public static Write keeping(Change read) {
     Version version = read.version();
-    return new Write(Action.PUT, read.key().id(), 0, read.body())
+    return copying(read, 0)
         .withFields(version.fields())
         .onCondition(new Condition.Stands(version.writeId()));
   }
@@ -93,13 +102,24 @@ public record Write(
             && !(condition instanceof Condition.NotNewer));
   }
 
-  /** The 409 that its condition or its external version earns it after the given head, if any. */
+  /** The 409 that its routing, condition or external version earns it after that head, if any. */
   public Outcome.@Nullable Refused conflictWith(Head head) {
-    String why = whyNotAfter(head.version(), head.live());
+    String why =
+        isForAnother(head.version())
+            ? "a document with another routing has this id, and an index has one for each id"
+            : whyNotAfter(head.version(), head.live());
     return why == null
         ? null
         : new Outcome.Refused(
             Outcome.Reason.VERSION_CONFLICT, "[" + id + "]: version conflict, " + why);
+  }
+
+  /** A put replaces the routing, so even one without any must match. A copier has compared. */
+  private boolean isForAnother(Version read) {
+    return action != Action.TAKEDOWN
+        && !(condition instanceof Condition.Copies)
+        && (!read.answersTo(routing)
+            || (action == Action.PUT && routing == null && read.routing() != null));
   }
 
   private @Nullable String whyNotAfter(Version read, boolean live) {
@@ -134,15 +154,21 @@ public record Write(
   }
 
   public Write asRestored() {
-    return new Write(action, id, externalVersion, body, true, fields, condition);
+    return new Write(action, id, externalVersion, body, true, fields, condition, routing);
   }
 
   /** This write, as validated against a mapping of so many fields. */
   public Write withFields(int count) {
-    return new Write(action, id, externalVersion, body, restored, count, condition);
+    return new Write(action, id, externalVersion, body, restored, count, condition, routing);
   }
 
   public Write onCondition(@Nullable Condition demanded) {
-    return new Write(action, id, externalVersion, body, restored, fields, demanded);
+    return new Write(action, id, externalVersion, body, restored, fields, demanded, routing);
+  }
+
+  public Write withRouting(@Nullable String named) {
+    return Objects.equals(named, routing)
+        ? this
+        : new Write(action, id, externalVersion, body, restored, fields, condition, named);
   }
 }

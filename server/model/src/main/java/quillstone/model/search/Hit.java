@@ -16,6 +16,7 @@ import quillstone.model.wire.Added;
  * @param source the wanted part of the source as a JSON object, or empty if none was wanted
  * @param stamp that of its version, where a hit and its text are sent apart, and otherwise null
  * @param revision comes with the text, if it was asked for
+ * @param routing comes with the text too, if the document has one
  */
 public record Hit(
     int shard,
@@ -26,7 +27,8 @@ public record Hit(
     byte[] source,
     Map<String, List<String>> highlights,
     @Nullable Stamp stamp,
-    @Added(1) Condition.@Nullable Unchanged revision) {
+    @Added(1) Condition.@Nullable Unchanged revision,
+    @Added(2) @Nullable String routing) {
   public Hit(
       int shard,
       String id,
@@ -35,7 +37,7 @@ public record Hit(
       List<Value> sortValues,
       byte[] source,
       Map<String, List<String>> highlights) {
-    this(shard, id, version, score, sortValues, source, highlights, null, null);
+    this(shard, id, version, score, sortValues, source, highlights, null, null, null);
   }
 
   /** Only stamps can tell, since several writes may have one {@code version}. */
@@ -44,7 +46,8 @@ public record Hit(
   }
 
   Hit inShard(int other) {
-    return new Hit(other, id, version, score, sortValues, source, highlights, stamp, revision);
+    return new Hit(
+        other, id, version, score, sortValues, source, highlights, stamp, revision, routing);
   }
 
   public boolean awaitsText() {
@@ -62,7 +65,8 @@ public record Hit(
         other.source,
         other.highlights,
         null,
-        other.revision);
+        other.revision,
+        other.routing);
   }
 
   /** About the length of its source, snippets and sort values. */

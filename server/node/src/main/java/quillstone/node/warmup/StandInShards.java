@@ -120,6 +120,7 @@ final class StandInShards implements Prover, ShardSearcher {
             ? Map.of()
             : Map.of("body", List.of("a <em>sealed</em> record")),
         shard < search.fetch().firstHits() ? null : STAMP,
+        null,
         null);
   }
 }

@@ -2,6 +2,7 @@ package quillstone.records.backup;
 
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Write;
@@ -19,6 +20,10 @@ import quillstone.records.listing.Page;
  */
 public record Bundle(List<Write> writes, boolean last) {
   private static final int FORMAT = 1;
+
+  /** The same layout, for one with routings. An earlier release would drop those in silence. */
+  private static final int ROUTED_FORMAT = 2;
+
   private static final Codec<Fields> FIELDS = Codec.of(Fields.class);
   private static final Codec<Bundle> VERSIONED = Codec.of(Bundle::write, Bundle::read);
 
@@ -26,14 +31,24 @@ public record Bundle(List<Write> writes, boolean last) {
 
   /** What a backup keeps of a write. Its epoch, stamp and ballot mean nothing in another shard. */
   private record Entry(
-      Action action, String id, long externalVersion, byte[] body, @Added(1) int fields) {
+      Action action,
+      String id,
+      long externalVersion,
+      byte[] body,
+      @Added(1) int fields,
+      @Added(2) @Nullable String routing) {
     static Entry of(Write write) {
       return new Entry(
-          write.action(), write.id(), write.externalVersion(), write.body(), write.fields());
+          write.action(),
+          write.id(),
+          write.externalVersion(),
+          write.body(),
+          write.fields(),
+          write.routing());
     }
 
     Write toWrite() {
-      return new Write(action, id, externalVersion, body).withFields(fields);
+      return new Write(action, id, externalVersion, body).withFields(fields).withRouting(routing);
     }
   }
 
@@ -42,8 +57,7 @@ public record Bundle(List<Write> writes, boolean last) {
   }
 
   public static Write writeOf(Change change) {
-    return new Write(change.action(), change.key().id(), change.version().external(), change.body())
-        .withFields(change.version().fields());
+    return Write.copying(change, change.version().external()).withFields(change.version().fields());
   }
 
   /** Tells what a backup keeps of this write from what it keeps of any other. */
@@ -66,15 +80,19 @@ public record Bundle(List<Write> writes, boolean last) {
   }
 
   private static void write(WireWriter out, Bundle bundle) {
-    out.number(FORMAT);
+    boolean routed = bundle.writes.stream().anyMatch(write -> write.routing() != null);
+    out.number(routed ? ROUTED_FORMAT : FORMAT);
     FIELDS.write(out, new Fields(bundle.writes.stream().map(Entry::of).toList(), bundle.last));
   }
 
   private static Bundle read(WireReader in) {
     long format = in.number();
-    if (format != FORMAT) {
+    if (format != FORMAT && format != ROUTED_FORMAT) {
       throw new MalformedException(
-          "it is in format " + format + ", and this program reads only format " + FORMAT);
+          "it is in format "
+              + format
+              + ", and this program reads only formats up to "
+              + ROUTED_FORMAT);
     }
     Fields fields = FIELDS.read(in);
     return new Bundle(fields.entries.stream().map(Entry::toWrite).toList(), fields.last);

@@ -86,7 +86,8 @@ final class MatchChanger {
           if ((held.action() == Action.PUT && matching.contains(id))
               || (held.action() == Action.TAKEDOWN && action == Action.TAKEDOWN)) {
             try {
-              Write checked = index.puts().get().check(write.apply(id, held.body()));
+              Write routed = write.apply(id, held.body()).withRouting(held.version().routing());
+              Write checked = index.puts().get().check(routed);
               writes.add(
                   looks.getOrDefault(id, 0) < MatchReader.MAX_LOOKS
                       ? checked.onCondition(Condition.Unchanged.since(held.version()))

@@ -222,11 +222,16 @@ record LineageDocuments(
       }
       for (int i = 0; i < sharing.size(); i++) {
         int first = sharing.get(i).getFirst();
-        if (theirs.get(i) instanceof Outcome.Written other) {
-          if (other.wasLive() && outcomes.get(first) instanceof Outcome.Written own) {
-            outcomes.set(first, new Outcome.Written(own.head(), true, own.receipt()));
-          }
-        } else if (!again) {
+        if (foundDocument(theirs.get(i))) {
+          outcomes.set(
+              first,
+              switch (outcomes.get(first)) {
+                case Outcome.Written own -> new Outcome.Written(own.head(), true, own.receipt());
+                case Outcome.Unknown own -> new Outcome.Unknown(own.detail(), true);
+                case Outcome other -> other;
+              });
+        }
+        if (!(theirs.get(i) instanceof Outcome.Written) && !again) {
           sharing.get(i).forEach(place -> withdraw(place, Reason.NO_MAJORITY, unreached(member)));
         }
       }
@@ -242,9 +247,16 @@ record LineageDocuments(
       outcomes.set(
           place,
           switch (outcomes.get(place)) {
-            case Outcome.Written _, Outcome.Unknown _ -> new Outcome.Unknown(why);
+            case Outcome.Written _, Outcome.Unknown _ ->
+                new Outcome.Unknown(why, foundDocument(outcomes.get(place)));
             case Outcome.Found _, Outcome.Refused _ -> new Outcome.Refused(reason, why);
           });
+    }
+
+    private static boolean foundDocument(Outcome takedown) {
+      return takedown instanceof Outcome.Written done
+          ? done.wasLive()
+          : takedown instanceof Outcome.Unknown unknown && unknown.wasLive();
     }
 
     private static String unreached(CollectionEntry member) {

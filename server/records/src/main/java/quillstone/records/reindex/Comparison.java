@@ -1,6 +1,5 @@
 package quillstone.records.reindex;
 
-import java.util.Arrays;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Condition;
@@ -40,11 +39,7 @@ record Comparison(Copy edge, Change original, Change held) {
   }
 
   static Write replacing(int source, Change original, long external, Change held) {
-    return new Write(
-            original.action(),
-            original.key().id(),
-            external > held.version().external() ? external : 0,
-            original.body())
+    return Write.copying(original, external > held.version().external() ? external : 0)
         .onCondition(new Condition.Copies(held.version().writeId(), source));
   }
 
@@ -173,7 +168,7 @@ record Comparison(Copy edge, Change original, Change held) {
     if (!isSources() && isUnseen()) {
       return mayBeNoop ? unlessStoredSince(edge.ownSince()) : Need.NOTHING;
     }
-    if (Arrays.equals(original.body(), held.body())) {
+    if (original.hasDocumentOf(held)) {
       return mayBeNoop ? Need.REWRITE : Need.NOTHING;
     }
     return edge.whole() || (mayBeNoop && isOwn()) ? Need.COPY : Need.NOTHING;
@@ -254,7 +249,7 @@ record Comparison(Copy edge, Change original, Change held) {
   }
 
   boolean isSame() {
-    return Arrays.equals(original.body(), held.body())
+    return original.hasDocumentOf(held)
         && held.version().external() >= original.version().external();
   }
 

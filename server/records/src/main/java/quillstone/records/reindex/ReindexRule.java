@@ -108,11 +108,7 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
   /** The write that a client would send for the same. */
   private Write asked(Change original) {
     boolean versioned = mode == Mode.EXTERNAL || mode == Mode.EXTERNAL_GTE;
-    return new Write(
-            Action.PUT,
-            original.key().id(),
-            versioned ? original.version().number() : 0,
-            original.body())
+    return Write.copying(original, versioned ? original.version().number() : 0)
         .onCondition(
             switch (mode) {
               case CREATE -> new Condition.Absent();

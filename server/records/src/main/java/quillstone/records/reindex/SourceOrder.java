@@ -1,7 +1,6 @@
 package quillstone.records.reindex;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +40,7 @@ record SourceOrder(CollectionCatalog catalog, List<Integer> sources) {
 
   /** The rule for an id of two rivals. It writes nothing. */
   static @Nullable Write requireAlike(Change one, Change other) {
-    if (one.action() == Action.PUT
-        && other.action() == Action.PUT
-        && !Arrays.equals(one.body(), other.body())) {
+    if (one.action() == Action.PUT && other.action() == Action.PUT && !one.hasDocumentOf(other)) {
       throw new ApiException(
           409,
           "version_conflict_engine_exception",

@@ -131,8 +131,13 @@ public final class Coordinator {
     var deadline = new Deadline(loop, terms.timeoutNanos(), terms.patient());
     boolean anyPut = writes.stream().anyMatch(write -> write.action() == Action.PUT);
     Allowance allowance = allowance(anyPut ? Intent.PUT : Intent.REMOVE);
+    // An earlier release would store the document without its routing.
+    List<Write> storable =
+        controllers.state().featureVersion() >= FeatureVersion.ROUTING
+            ? writes
+            : writes.stream().map(write -> write.withRouting(null)).toList();
     var documentCall =
-        DocumentCall.toWrite(writes, collection, allowance, deadline, terms.requester());
+        DocumentCall.toWrite(storable, collection, allowance, deadline, terms.requester());
     return documentCall.requestBytes() > largeCallBytes
         ? admit(documentCall, loop, Quorums::enqueue)
         : admitSmall(documentCall);

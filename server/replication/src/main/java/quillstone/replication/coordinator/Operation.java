@@ -3,6 +3,7 @@ package quillstone.replication.coordinator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.model.document.Action;
@@ -45,6 +46,11 @@ final class Operation {
   private ReadRepair.@Nullable AwaitedBody awaitedBody;
   private @Nullable Proposer proposer;
   private Proposer.@Nullable Stamped stamped;
+  private @Nullable Claimant claimant;
+
+  /** Gives the answer that a settled write has, should it fail to find a better one. */
+  private @Nullable Runnable lastResort;
+
   private Reason obstacle = Reason.OVERLOADED;
   private long silentSinceNanos;
   private int versionRounds;
@@ -70,6 +76,7 @@ final class Operation {
     boolean both =
         requireNonNull(last.write).isPlain()
             && write.isPlain()
+            && Objects.equals(write.routing(), last.write.routing())
             && (hasPut || write.action() != Action.PUT);
     if (both) {
       last = new Item(index, write, last);
@@ -169,6 +176,34 @@ final class Operation {
       proposer = new Proposer(quorums, this, last.write, stamped);
     }
     return proposer;
+  }
+
+  /** Has it claim existence from now on, unless it is a read, a takedown, a check or restored. */
+  void beginClaiming(Quorums quorums) {
+    Write write = last.write;
+    if (claimant == null
+        && write != null
+        && write.action() != Action.TAKEDOWN
+        && !write.restored()
+        && !write.isChecking()) {
+      claimant = new Claimant(quorums, this, write);
+    }
+  }
+
+  @Nullable Claimant claimant() {
+    return claimant;
+  }
+
+  /** Notes that the write is about to be stored, as what follows that head. */
+  void noteFollows(Head read) {
+    lastResort = null;
+    if (claimant != null) {
+      claimant.follow(read);
+    }
+  }
+
+  void setLastResort(@Nullable Runnable answer) {
+    lastResort = answer;
   }
 
   /** Notes the change that a write without a ballot has become, and what that replaces. */
@@ -293,7 +328,8 @@ final class Operation {
             // A client's write may be under way that the round did not see, with an earlier stamp.
             write.restored() ? stamp.beforeAllViews() : stamp,
             /* origin= */ null,
-            write.fields());
+            write.fields(),
+            isPut(last) ? write.routing() : null);
     return new Change(key, version, write.body());
   }
 
@@ -318,6 +354,9 @@ final class Operation {
   /** Notes that this write has been sent to a replica. From now on it cannot be refused. */
   void expose() {
     exposed = true;
+    if (claimant != null) {
+      claimant.noteSent();
+    }
   }
 
   boolean isExposed() {
@@ -328,8 +367,12 @@ final class Operation {
     acknowledge(settled, wasLive, /* replaced= */ false);
   }
 
-  private void acknowledge(Change settled, boolean wasLive, boolean replaced) {
-    if (!done) {
+  private void acknowledge(Change settled, boolean readLive, boolean replaced) {
+    boolean wasLive = claimant == null ? readLive : claimant.wasLive(readLive);
+    lastResort = null;
+    if (claimant != null && claimant.isInDoubt()) {
+      giveUpAsHeldUp();
+    } else if (!done) {
       Version version = settled.version();
       byte[] receipt = version.takenDown() ? settled.body() : new byte[0];
       for (Item item = last; item != null; item = item.earlier) {
@@ -347,17 +390,29 @@ final class Operation {
     }
   }
 
+  void giveUpAsHeldUp() {
+    finish(new Outcome.Unknown("the write was held up, and others have followed or replaced it"));
+  }
+
   /** Acknowledges a plain write that counts as made just before the one that now stands. */
-  void acknowledgeAsReplaced(Change own, boolean wasLive) {
+  void acknowledgeAsReplaced(Change own, Head later, boolean wasLive) {
+    if (claimant != null) {
+      claimant.replacedBy(later);
+    }
     acknowledge(own, wasLive, /* replaced= */ true);
   }
 
   void finish(Outcome outcome) {
-    if (exposed && proposer != null && outcome instanceof Refused refused) {
+    if (lastResort != null) {
+      lastResort.run();
+    } else if (exposed && proposer != null && outcome instanceof Refused refused) {
       // Only such a write goes back to the earlier steps after it was sent.
       finish(new Outcome.Unknown(refused.detail()));
     } else if (!done) {
-      recordForEachItem(outcome);
+      recordForEachItem(
+          outcome instanceof Outcome.Unknown unknown && stamped != null
+              ? new Outcome.Unknown(unknown.detail(), stamped.read().live())
+              : outcome);
       if (refusalOfLater == null) {
         refusalOfLater = outcome.refusalOfLaterWrites();
       }
@@ -421,6 +476,9 @@ final class Operation {
     done = true;
     if (proposer != null) {
       proposer.release();
+    }
+    if (claimant != null) {
+      claimant.release();
     }
     if (window != null) {
       window.ended(this);

@@ -48,8 +48,11 @@ final class Proposer {
   private final Quorums quorums;
   private final Operation operation;
   private final @Nullable Write write;
-  private final @Nullable Change plain;
   private final long writeId;
+  private @Nullable Change plain;
+
+  /** Whether the plain write is known to have had no effect, whatever has come after it. */
+  private boolean afresh;
 
   /** The external number of the contest in which the next round makes its claim. */
   private long external;
@@ -188,27 +191,46 @@ final class Proposer {
     } else if (++doubts < MAX_DOUBTS) {
       tryAgain();
     } else {
-      operation.finish(
-          new Outcome.Unknown("the write was held up, and others have followed or replaced it"));
+      operation.giveUpAsHeldUp();
     }
   }
 
-  /** Goes on with a plain write that was not confirmed. */
+  /** Has a plain write that no replica has ever shown take effect after all that is there. */
+  void beginAfresh() {
+    afresh = true;
+    tryAgain();
+  }
+
+  /** Goes on with a plain write that was not confirmed, or that begins afresh. */
   private void resumePlain(Change own, Reading reading, Consumer<ReadRepair.Item> repairs) {
     Version first = own.version();
     if (first.epoch() < operation.epochIn(reading.group())) {
       operation.giveUpForNewEpoch();
-    } else if (reading.version().accountsFor(first)) {
+    } else if (reading.version().accountsFor(first) && !(afresh && reading.isOfContest(first))) {
       decide(reading, repairs, this::acknowledge);
+    } else if (operation.refusal(reading.head()) != null) {
+      operation.giveUpAsHeldUp();
     } else {
       Stamp ballot = ballotFor(first.external(), reading);
-      Version again = ballot == null ? null : first.underBallot(ballot);
-      if (again != null && again.isAbove(reading.version())) {
-        send(new Change(own.key(), again, own.body()), reading);
+      Version again =
+          ballot == null
+              ? null
+              : (afresh ? operation.change(first, ballot, reading.group()).version() : first)
+                  .underBallot(ballot);
+      if (isCleared(reading) && again != null && again.isAbove(reading.version())) {
+        var change = new Change(own.key(), again, own.body());
+        plain = afresh ? change : own;
+        afresh = false;
+        send(change, reading);
       } else {
         tryAgain();
       }
     }
+  }
+
+  private boolean isCleared(Reading reading) {
+    Claimant claimant = operation.claimant();
+    return claimant == null || claimant.mayFollow(reading.head());
   }
 
   private boolean hasHadNoEffect(Head read) {
@@ -243,7 +265,7 @@ final class Proposer {
     Group group = reading.group();
     Stamp ballot =
         ballotFor(own.isConditional() ? read.external() : own.externalVersion(), reading);
-    if (ballot == null) {
+    if (!isCleared(reading) || ballot == null) {
       tryAgain();
       return;
     }
@@ -284,6 +306,7 @@ final class Proposer {
 
   private void send(Change change, Reading reading) {
     base = reading.head();
+    operation.noteFollows(base);
     if (requireNonNull(write).isKeeping()) {
       // It changes no document, so it can still be refused once it has been sent.
       store(change, reading, /* own= */ false, kept -> operation.acknowledge(kept, true));
@@ -314,7 +337,9 @@ final class Proposer {
   /** Stores a version again, unchanged, above every rival that it may have. */
   private void rewrite(Change held, Stamp ballot, Reading reading, Consumer<Change> then) {
     Version raised = reading.version().rewrittenUnder(ballot);
-    if (held.version().equals(reading.version()) && raised.isAbove(held.version())) {
+    if (isCleared(reading)
+        && held.version().equals(reading.version())
+        && raised.isAbove(held.version())) {
       store(new Change(held.key(), raised, held.body()), reading, /* own= */ false, then);
     } else {
       tryAgain();
@@ -338,7 +363,7 @@ final class Proposer {
     if (decided.version().writeId() == writeId) {
       operation.acknowledge(decided, base.live());
     } else if (plain != null && decided.version().accountsFor(plain.version())) {
-      operation.acknowledgeAsReplaced(plain, base.live());
+      operation.acknowledgeAsReplaced(plain, decided.head(), base.live());
     } else {
       tryAgain();
     }

@@ -37,6 +37,7 @@ final class Quorums {
   private final Map<Intent, Batcher<Operation>> versionRounds = new EnumMap<>(Intent.class);
   private final Map<StoreRound.Kind, Batcher<StoreRound.Item>> stores =
       new EnumMap<>(StoreRound.Kind.class);
+  private final Controllers controllers;
   private final BulkWindows windows;
   private long clock;
 
@@ -49,14 +50,12 @@ final class Quorums {
       MeterRegistry meters) {
     this.placement = new Placement(loop, controllers);
     this.loop = loop;
+    this.controllers = controllers;
     this.exchanges = new Exchanges(loop, network, placement, Protocols.TO_COORDINATOR);
     this.releases = new ClaimReleases(loop, placement, exchanges);
     this.notices =
         new AcknowledgementNotices(
-            loop,
-            placement,
-            exchanges,
-            () -> controllers.state().featureVersion() >= FeatureVersion.SUCCESSION);
+            loop, placement, exchanges, () -> hasFeature(FeatureVersion.SUCCESSION));
     this.grace = new Grace(loop, settings.graceNanos());
     this.marker = new Marker(loop, controllers, meters);
     this.probes =
@@ -90,6 +89,10 @@ final class Quorums {
   /** Takes up the latest state, from which a caller may have had its collection. */
   void refresh() {
     placement.refresh();
+  }
+
+  boolean hasFeature(int version) {
+    return controllers.state().featureVersion() >= version;
   }
 
   /** Whether no operation awaits a replica. */

@@ -48,6 +48,14 @@ record Reading(
     return version.mayHaveRivals() && version.stamp().view() >= group.epoch();
   }
 
+  /** Whether only the stamps order that version and the one that was read. */
+  boolean isOfContest(Version other) {
+    Version read = version();
+    return !read.takenDown()
+        && read.epoch() == other.epoch()
+        && read.external() == other.external();
+  }
+
   /** Whether a majority might confirm it, once those that lack it have it. */
   boolean mayBeConfirmed() {
     return holders.size() < Group.REPLICAS && standings.contains(Standing.CONFIRMED);

@@ -109,6 +109,7 @@ final class StoreRound implements Exchanges.Listener {
   private final Set<NodeId> working = new HashSet<>();
   private final Set<NodeId> full = new HashSet<>();
   private final Map<Stamp, Set<NodeId>> unconfirmedBy = new HashMap<>();
+  private final Map<Stamp, Map<NodeId, Reply.Overtaken>> overtaken = new HashMap<>();
   private long longGraceNanos;
   private Loop.@Nullable Timer graceTimer;
   private boolean marking;
@@ -163,6 +164,9 @@ final class StoreRound implements Exchanges.Listener {
     stored.put(from, confirmation.position());
     for (Stamp ballot : confirmation.unconfirmed()) {
       unconfirmedBy.computeIfAbsent(ballot, _ -> new HashSet<>()).add(from);
+    }
+    for (Reply.Overtaken report : confirmation.overtaken()) {
+      overtaken.computeIfAbsent(report.stamp(), _ -> new TreeMap<>()).put(from, report);
     }
     if (confirmation.overtook()) {
       longGraceNanos = OVERTAKING_GRACE_NANOS;
@@ -249,6 +253,9 @@ final class StoreRound implements Exchanges.Listener {
   @Override
   public void onViewEnded() {
     if (end()) {
+      if (stored.size() >= MAJORITY) {
+        batch.items().forEach(this::tellClaimant);
+      }
       batch.items().forEach(quorums::store);
     }
   }
@@ -280,13 +287,45 @@ final class StoreRound implements Exchanges.Listener {
   private void settled() {
     if (end()) {
       for (Item item : batch.items()) {
-        if (lacksConfirmation(item)) {
+        Claimant claimant = tellClaimant(item);
+        boolean confirmed = !lacksConfirmation(item);
+        if (claimant != null && claimant.goesOn(item, reportsOn(item))) {
+          item.operation.setLastResort(confirmed ? item.onSettled : null);
+        } else if (!confirmed) {
           item.operation.proposer(quorums).tryAgain();
         } else {
           finish(item);
         }
       }
     }
+  }
+
+  private @Nullable Claimant tellClaimant(Item item) {
+    Claimant claimant = item.own ? item.operation.claimant() : null;
+    if (claimant != null) {
+      claimant.stored(witnessesOf(item.change.version().stamp()), reportsOn(item));
+    }
+    return claimant;
+  }
+
+  /** A replica forgets claims only between views, and then confirms no stamp from before. */
+  private int witnessesOf(Stamp stamp) {
+    Set<NodeId> forgetful =
+        stamp.view() == batch.scope().view()
+            ? Set.of()
+            : unconfirmedBy.getOrDefault(stamp, Set.of());
+    Map<NodeId, Reply.Overtaken> reports = overtaken.getOrDefault(stamp, Map.of());
+    int witnesses = 0;
+    for (NodeId node : stored.keySet()) {
+      Reply.Overtaken report = reports.get(node);
+      witnesses += forgetful.contains(node) || (report != null && report.hasRival()) ? 0 : 1;
+    }
+    return witnesses;
+  }
+
+  private List<Reply.Overtaken> reportsOn(Item item) {
+    Map<NodeId, Reply.Overtaken> reports = overtaken.get(item.change.version().stamp());
+    return reports == null ? List.of() : List.copyOf(reports.values());
   }
 
   private boolean lacksConfirmation(Item item) {

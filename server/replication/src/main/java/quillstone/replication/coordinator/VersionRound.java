@@ -1,6 +1,7 @@
 package quillstone.replication.coordinator;
 
 import static java.util.Comparator.naturalOrder;
+import static java.util.Objects.requireNonNull;
 import static quillstone.control.shards.Group.MAJORITY;
 import static quillstone.control.shards.Group.REPLICAS;
 
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
@@ -55,6 +57,7 @@ final class VersionRound {
   /** For each operation, the place of its claim among those of the request, or -1. */
   private final int[] claimPlaces;
 
+  private final List<Request.ExistenceClaim> existenceClaims = new ArrayList<>();
   private final List<Exchange> exchanges = new ArrayList<>();
   private Loop.@Nullable Timer graceTimer;
   private long clock;
@@ -81,8 +84,12 @@ final class VersionRound {
         intent == Intent.READ
             && batch.items().stream().anyMatch(each -> each.documentCall().wantsAge());
     quorums.notices.sendAheadOf(keys);
+    List<Request.Claim> claims = claims();
+    if (quorums.hasFeature(FeatureVersion.EXACT_EXISTENCE)) {
+      claimExistence(claims);
+    }
     ask(
-        new Request.ReadVersions(intent, keys, clock, claims(), ages),
+        new Request.ReadVersions(intent, keys, clock, claims, ages, existenceClaims),
         (from, reply) -> versionsRead(from, (VersionsRead) reply));
   }
 
@@ -100,6 +107,20 @@ final class VersionRound {
       }
     }
     return claims;
+  }
+
+  private void claimExistence(List<Request.Claim> ballots) {
+    for (int i = 0; i < keys.size(); i++) {
+      Operation operation = batch.items().get(i);
+      Request.Claim ballot = claimPlaces[i] < 0 ? null : ballots.get(claimPlaces[i]);
+      operation.beginClaiming(quorums);
+      Claimant claimant = operation.claimant();
+      if (claimant != null && !operation.hasProposer()) {
+        existenceClaims.add(claimant.nextClaim(i, batch.scope().view(), clock));
+      } else if (claimant != null && ballot != null && ballot.renewal() == null) {
+        existenceClaims.add(claimant.nextClaim(i, ballot.ballot()));
+      }
+    }
   }
 
   private void ask(Request request, BiConsumer<NodeId, Reply> onReply) {
@@ -139,11 +160,15 @@ final class VersionRound {
     for (int i = 0; i < reply.ageNanos().size(); i++) {
       batch.items().get(i).documentCall().noteAge(reply.heads().get(i), reply.ageNanos().get(i));
     }
-    replies.put(from, reply);
+    if (replies.put(from, reply) == null) {
+      tellClaimants(reply);
+    }
     obstacles.remove(from);
     if (replies.size() == MAJORITY) {
       boolean needsStamp =
-          intent != Intent.READ && !batch.items().stream().allMatch(Operation::hasProposer);
+          intent != Intent.READ
+              && batch.items().stream()
+                  .anyMatch(each -> !each.hasProposer() && each.claimant() == null);
       if (!needsStamp || replies.values().stream().allMatch(r -> r.clock() < clock)) {
         raised = MAJORITY;
         proceed();
@@ -153,6 +178,14 @@ final class VersionRound {
       }
     } else if (raised >= MAJORITY) {
       settle();
+    }
+  }
+
+  private void tellClaimants(VersionsRead reply) {
+    for (int i = 0; i < existenceClaims.size(); i++) {
+      Request.ExistenceClaim claim = existenceClaims.get(i);
+      requireNonNull(batch.items().get(claim.place()).claimant())
+          .heard(claim.stamp(), reply.clearances().get(i), reply.heads().get(claim.place()));
     }
   }
 
@@ -198,7 +231,8 @@ final class VersionRound {
             return proposeAtOnce(i, repairs);
           }
           Head read = greatest(i);
-          boolean free = !batch.items().get(i).restsOn(read, batch.group());
+          boolean free =
+              !batch.items().get(i).restsOn(read, batch.group()) && !awaitsThird(i, read);
           if (free) {
             write(batch.items().get(i), read);
           }
@@ -212,6 +246,11 @@ final class VersionRound {
       graceTimer =
           quorums.grace.after(third.findFirst().orElseThrow(), startNanos, this::graceEnded);
     }
+  }
+
+  private boolean awaitsThird(int index, Head read) {
+    Claimant claimant = batch.items().get(index).claimant();
+    return claimant != null && claimant.awaitsThird(read);
   }
 
   private void graceEnded() {
@@ -240,7 +279,7 @@ final class VersionRound {
   private boolean proposeAtOnce(int index, List<ReadRepair.Item> repairs) {
     Proposer proposer = batch.items().get(index).proposer(quorums);
     Reading reading = readingOf(index);
-    boolean free = !proposer.awaitsThird(reading);
+    boolean free = !proposer.awaitsThird(reading) && !awaitsThird(index, reading.head());
     if (free) {
       proposer.proceed(reading, repairs::add);
     }
@@ -254,6 +293,8 @@ final class VersionRound {
       Reading reading = readingOf(i);
       if (operation.needsProposerFor(reading)) {
         operation.proposer(quorums).proceed(reading, items::add);
+      } else if (!operation.restsOn(reading.head(), batch.group())) {
+        write(operation, reading.head());
       } else {
         Goal goal = intent == Intent.READ ? Goal.DECIDE : Goal.SETTLE;
         items.add(
@@ -312,11 +353,16 @@ final class VersionRound {
       operation.finish(refusal);
       return;
     }
-    long writeId = operation.clientsWriteId(quorums.loop.random().nextLong());
-    var stamp = Stamp.of(batch.scope().view(), clock, writeId);
+    Claimant claimant = operation.claimant();
+    if (claimant != null && !claimant.mayFollow(read)) {
+      claimant.tryAgain();
+      return;
+    }
+    Stamp stamp = claimant == null ? newStamp(operation) : claimant.stamp();
     Change change = operation.change(read.version(), stamp, batch.group());
     if (change.version().isAbove(read.version())) {
       operation.noteStamped(change, read);
+      operation.noteFollows(read);
       var terms = change.version().mayHaveRivals() ? StoreRound.BallotTerms.OF_PLAIN_WRITE : null;
       quorums.store(
           new StoreRound.Item(
@@ -324,6 +370,11 @@ final class VersionRound {
     } else {
       quorums.startAgainAbove(operation, read.version(), stamp.view());
     }
+  }
+
+  private Stamp newStamp(Operation operation) {
+    long writeId = operation.clientsWriteId(quorums.loop.random().nextLong());
+    return Stamp.of(batch.scope().view(), clock, writeId);
   }
 
   private Head greatest(int index) {

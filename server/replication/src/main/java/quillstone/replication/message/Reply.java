@@ -25,6 +25,7 @@ public sealed interface Reply {
    * @param ageNanos for each head, the least time for which it has been here, if that was asked
    * @param recalled for each head, whether its log from before a restart calls it decided. Empty if
    *     it says so of none
+   * @param clearances one for each claim on existence
    */
   @Tag(1)
   record VersionsRead(
@@ -35,7 +36,8 @@ public sealed interface Reply {
       @Added(2) List<Boolean> granted,
       @Added(3) List<Standing> standings,
       @Added(4) List<Long> ageNanos,
-      @Added(5) List<Boolean> recalled)
+      @Added(5) List<Boolean> recalled,
+      @Added(6) List<Clearance> clearances)
       implements Reply {
     public boolean isEverywhere(int index) {
       return index < everywhere.size() && everywhere.get(index);
@@ -65,6 +67,43 @@ public sealed interface Reply {
     DECIDED
   }
 
+  /** The answer to a {@link Request.ExistenceClaim}. */
+  enum Clearance {
+    @Tag(0)
+    CLEAR,
+    /** Clear, but another write may have a stamp as high. */
+    @Tag(1)
+    LOW_CLOCK,
+    /** Another write is about to change the occupant. */
+    @Tag(2)
+    LEASED,
+    /** Another was about to, and can be overtaken. */
+    @Tag(3)
+    STALLED
+  }
+
+  /**
+   * Says of a change that other writes have not waited for it.
+   *
+   * @param displaced whether a rival leaves another occupant than the change, or is not known
+   * @param unseen whether a greater version was here before it, so that it was never shown here
+   */
+  record Overtaken(Stamp stamp, Rival rival, boolean displaced, boolean unseen) {
+    /** How far a write has got that was cleared by another occupant than the change leaves. */
+    public enum Rival {
+      @Tag(0)
+      NONE,
+      @Tag(1)
+      CLAIMED,
+      @Tag(2)
+      SENT
+    }
+
+    public boolean hasRival() {
+      return rival != Rival.NONE;
+    }
+  }
+
   /** Those renewals of a {@link Request.Recall} that had no rival at the former member. */
   @Tag(21)
   record Recalled(List<Request.Claim> unrivalled) implements Reply {}
@@ -87,7 +126,11 @@ public sealed interface Reply {
    * @param unconfirmed those of the changes' stamps that may have a {@linkplain Standing rival}
    */
   @Tag(3)
-  record Stored(LogPosition position, boolean overtook, @Added(1) List<Stamp> unconfirmed)
+  record Stored(
+      LogPosition position,
+      boolean overtook,
+      @Added(1) List<Stamp> unconfirmed,
+      @Added(2) List<Overtaken> overtaken)
       implements Reply {}
 
   /** Not yet an answer: the changes have been taken, and the log and the index are moving. */

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
+import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
@@ -47,6 +48,34 @@ public sealed interface Request {
   }
 
   /**
+   * Asks whether a put or a delete can rely on the {@link Occupant} that it reads, and if it
+   * changes that, for other writes to wait.
+   *
+   * @param place that of the id among the request's keys
+   * @param stamp that which the write will have
+   * @param external the number that the write names, or 0
+   * @param follows what its last round read, which this replica may lack
+   * @param overtakes whether it passes over the claims whose leases have ended
+   */
+  record ExistenceClaim(
+      int place,
+      Stamp stamp,
+      Occupant leaves,
+      @Added(1) long external,
+      @Added(2) @Nullable Head follows,
+      @Added(3) boolean overtakes) {
+    /** All that a coordinator's pause can cost another write of the id. */
+    public static final long LEASE_NANOS = MILLISECONDS.toNanos(100);
+
+    /** A write that waits asks again at least this often. */
+    public static final long LONGEST_PAUSE_NANOS = MILLISECONDS.toNanos(16);
+
+    public Head greatestWith(Head own) {
+      return follows != null && follows.version().isAbove(own.version()) ? follows : own;
+    }
+  }
+
+  /**
    * A version that has been sent, perhaps in an earlier view. Its claim is granted again if it
    * would be confirmed.
    *
@@ -73,21 +102,26 @@ public sealed interface Request {
       List<Key> keys,
       long clock,
       @Added(1) List<Claim> claims,
-      @Added(2) boolean ages)
+      @Added(2) boolean ages,
+      @Added(3) List<ExistenceClaim> existenceClaims)
       implements FromCoordinator {
-    /** The keys that are to get a stamp and no ballot. */
+    /** The keys that are to get a stamp, and claim nothing. */
     public List<Key> keysOfPlainWrites() {
-      if (intent == Intent.READ || claims.isEmpty()) {
+      if (intent == Intent.READ || (claims.isEmpty() && existenceClaims.isEmpty())) {
         return intent == Intent.READ ? List.of() : keys;
       }
       var plain = new BitSet();
       plain.set(0, keys.size());
       claims.forEach(claim -> plain.clear(claim.place()));
+      existenceClaims.forEach(claim -> plain.clear(claim.place()));
       return plain.stream().mapToObj(keys::get).toList();
     }
   }
 
-  /** Takes back claims under which nothing was sent, or ever will be. It gets no reply. */
+  /**
+   * Takes back claims of either kind under which nothing was sent, or ever will be. It gets no
+   * reply.
+   */
   @Tag(20)
   record Release(List<Key> keys, List<Claim> claims) implements FromCoordinator {}
 

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -30,6 +31,7 @@ import quillstone.replication.message.Request.Claim;
 import quillstone.replication.message.Request.Intent;
 import quillstone.replication.storage.AcknowledgedVersions;
 import quillstone.replication.storage.DecidedVersions;
+import quillstone.replication.storage.ExistenceClaims;
 import quillstone.replication.storage.History;
 import quillstone.replication.storage.Promises;
 
@@ -43,6 +45,8 @@ final class Responder {
   private final Clocks clocks;
   private final AcknowledgedVersions acknowledged;
   private final Promises promises;
+  private final ExistenceClaims existence;
+  private final Clearances clearances;
   private final Predecessors predecessors;
   private final Exports exports;
   private final Lookups lookups;
@@ -57,6 +61,8 @@ final class Responder {
     this.lookups = new Lookups(local.loop, local.settings.intakeBytes());
     local.meters.gauge("quillstone.replica.lookup.bytes", lookups, Lookups::heldBytes);
     this.clocks = new Clocks(local.settings.clockSlots());
+    this.existence = new ExistenceClaims(local.loop);
+    this.clearances = new Clearances(existence, promises, clocks);
     this.acknowledged =
         new AcknowledgedVersions(ACKNOWLEDGED_PER_CLOCK * local.settings.clockSlots());
     this.ports =
@@ -78,6 +84,7 @@ final class Responder {
     private final ShardSet shards;
     private Loop.@Nullable Timer queuedTimer;
     private Lookups.@Nullable Share share;
+    private ExistenceClaims.@Nullable Lookup lookup;
 
     Answer(NodeId from, Call call) {
       this.from = from;
@@ -92,7 +99,10 @@ final class Responder {
       }
       if (call.request() instanceof Request.Release(List<Key> keys, List<Claim> claims)) {
         // Promises outlast their view, so this holds in any.
-        claims.forEach(claim -> promises.release(keys.get(claim.place()), claim));
+        for (Claim claim : claims) {
+          promises.release(keys.get(claim.place()), claim);
+          existence.release(keys.get(claim.place()), claim.ballot());
+        }
         return;
       }
       local.placement.catchUpWith(call.scope().view());
@@ -169,20 +179,25 @@ final class Responder {
         long before = raiseClocks(readVersions, grants);
         predecessors.ask(readVersions.keys(), readVersions.claims(), call.scope());
         long askedAt = promises.moment();
+        lookup = readVersions.existenceClaims().isEmpty() ? null : existence.beginLookup();
         Consumer<List<Head>> then =
-            heads ->
-                reply(
-                    new Reply.VersionsRead(
-                        heads,
-                        before,
-                        clocks.highest(),
-                        everywhere(heads),
-                        grants.tell(heads),
-                        standings(heads, readVersions, askedAt),
-                        readVersions.ages()
-                            ? keys.stream().map(local.intake::unchangedNanos).toList()
-                            : List.of(),
-                        recalled(heads)));
+            heads -> {
+              List<Boolean> granted = grants.tell(heads);
+              List<Reply.Clearance> cleared = clearances.judge(readVersions, heads, granted);
+              reply(
+                  new Reply.VersionsRead(
+                      heads,
+                      before,
+                      clocks.highest(),
+                      everywhere(heads),
+                      granted,
+                      standings(heads, readVersions, askedAt),
+                      readVersions.ages()
+                          ? keys.stream().map(local.intake::unchangedNanos).toList()
+                          : List.of(),
+                      recalled(heads),
+                      cleared));
+            };
         if (readVersions.intent() == Intent.PUT) {
           local.screen.readVersions(readVersions.keys(), then, () -> decline(Obstacle.NOT_READY));
         } else {
@@ -243,8 +258,12 @@ final class Responder {
     }
 
     /** Even a change that is screened out counts, since this replica has it or a greater one. */
-    private Supplier<List<Stamp>> acceptBallots() {
-      return promises.accept(((Request.Store) call.request()).changes(), call.scope().view());
+    private BiFunction<LogPosition, Boolean, Reply> accept() {
+      List<Change> changes = ((Request.Store) call.request()).changes();
+      Supplier<List<Stamp>> unconfirmed = promises.accept(changes, call.scope().view());
+      Supplier<List<Reply.Overtaken>> overtaken = existence.accept(changes);
+      return (position, overtook) ->
+          new Reply.Stored(position, overtook, unconfirmed.get(), overtaken.get());
     }
 
     /**
@@ -287,14 +306,11 @@ final class Responder {
       if (local.intake.removalBytes() > 2 * local.settings.intakeBytes()) {
         declineAsBusy();
       } else {
-        Supplier<List<Stamp>> unconfirmed = acceptBallots();
+        var stored = accept();
         local.intake.takeRemovals(
             shards,
             changes,
-            position ->
-                reply(
-                    new Reply.Stored(
-                        position, local.intake.end().isBefore(position), unconfirmed.get())));
+            position -> reply(stored.apply(position, local.intake.end().isBefore(position))));
       }
     }
 
@@ -339,6 +355,10 @@ final class Responder {
         lookups.release(share);
         share = null;
       }
+      if (lookup != null) {
+        lookup.end();
+        lookup = null;
+      }
     }
 
     private void store(List<Change> changes, boolean inBulk) {
@@ -354,8 +374,8 @@ final class Responder {
         long ticket =
             Math.max(local.intake.take(shards, changes, inBulk), local.intake.ticketOfAllShown());
         sayQueuedFromTimeToTime();
-        Supplier<List<Stamp>> unconfirmed = acceptBallots();
-        local.intake.after(ticket, () -> confirmPuts(unconfirmed.get()));
+        var stored = accept();
+        local.intake.after(ticket, () -> confirmPuts(stored.apply(local.intake.end(), false)));
       }
     }
 
@@ -371,9 +391,9 @@ final class Responder {
               });
     }
 
-    private void confirmPuts(List<Stamp> unconfirmed) {
+    private void confirmPuts(Reply stored) {
       Objects.requireNonNull(queuedTimer).cancel();
-      reply(new Reply.Stored(local.intake.end(), /* overtook= */ false, unconfirmed));
+      reply(stored);
     }
 
     private void readBodies(List<Key> keys) {

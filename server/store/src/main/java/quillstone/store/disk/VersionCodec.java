@@ -1,8 +1,11 @@
 package quillstone.store.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Objects;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.store.DataOutput;
@@ -11,23 +14,26 @@ import quillstone.model.document.Version;
 
 /**
  * A version in a row: a byte of flags, the external number, the stamp, and then whichever of the
- * epoch, the origin and the count of fields the flags name. Format 4 knew only the first flag, so
- * its rows read alike.
+ * epoch, the origin, the count of fields and the routing the flags name. Format 4 knew only the
+ * first flag, so its rows read alike.
  */
 public final class VersionCodec {
   private static final int TAKEN_DOWN = 1;
   private static final int HAS_EPOCH = 2;
   private static final int HAS_ORIGIN = 4;
   private static final int HAS_FIELDS = 8;
-  private static final int ALL_FLAGS = TAKEN_DOWN | HAS_EPOCH | HAS_ORIGIN | HAS_FIELDS;
+  private static final int HAS_ROUTING = 16;
+  private static final int ALL_FLAGS =
+      TAKEN_DOWN | HAS_EPOCH | HAS_ORIGIN | HAS_FIELDS | HAS_ROUTING;
 
-  /** Ten numbers, of at most ten bytes each. */
-  private static final int MAX_BYTES = 100;
+  /** Ten numbers, of at most ten bytes each, and the length of a routing. */
+  private static final int MAX_BYTES = 105;
 
   private VersionCodec() {}
 
   public static byte[] encode(Version version) {
-    byte[] bytes = new byte[MAX_BYTES];
+    String routing = version.routing();
+    byte[] bytes = new byte[MAX_BYTES + (routing == null ? 0 : routing.getBytes(UTF_8).length)];
     var out = new ByteArrayDataOutput(bytes);
     try {
       write(version, out);
@@ -43,7 +49,8 @@ public final class VersionCodec {
         (version.takenDown() ? TAKEN_DOWN : 0)
             | (version.epoch() != 0 ? HAS_EPOCH : 0)
             | (origin != null ? HAS_ORIGIN : 0)
-            | (version.fields() != 0 ? HAS_FIELDS : 0));
+            | (version.fields() != 0 ? HAS_FIELDS : 0)
+            | (version.routing() != null ? HAS_ROUTING : 0));
     out.writeZLong(version.external());
     writeStamp(version.stamp(), out);
     if (version.epoch() != 0) {
@@ -56,6 +63,9 @@ public final class VersionCodec {
     if (version.fields() != 0) {
       out.writeVInt(version.fields());
     }
+    if (version.routing() != null) {
+      out.writeString(version.routing());
+    }
   }
 
   public static Version read(ByteArrayDataInput in) {
@@ -66,10 +76,21 @@ public final class VersionCodec {
       long epoch = (flags & HAS_EPOCH) == 0 ? 0 : stamp.view() - in.readZLong();
       Stamp origin = (flags & HAS_ORIGIN) == 0 ? null : readStamp(in);
       int fields = (flags & HAS_FIELDS) == 0 ? 0 : in.readVInt();
-      return new Version((flags & TAKEN_DOWN) != 0, epoch, external, stamp, origin, fields);
+      String routing = (flags & HAS_ROUTING) == 0 ? null : readRouting(in);
+      return new Version(
+          (flags & TAKEN_DOWN) != 0, epoch, external, stamp, origin, fields, routing);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The bytes may be damaged, so the length is checked before it takes any memory. */
+  private static String readRouting(ByteArrayDataInput in) throws IOException {
+    int length = in.readVInt();
+    Objects.checkFromIndexSize(in.getPosition(), length, in.length());
+    byte[] bytes = new byte[length];
+    in.readBytes(bytes, 0, length);
+    return new String(bytes, UTF_8);
   }
 
   static boolean mayBeginWith(int firstByte) {

@@ -15,7 +15,7 @@ import quillstone.model.document.Version;
 class VersionCodecTest {
   static Stream<Version> everyCombination() {
     var largest = new Stamp(Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE);
-    return IntStream.range(0, 32)
+    return IntStream.range(0, 64)
         .mapToObj(
             bits ->
                 new Version(
@@ -24,7 +24,8 @@ class VersionCodecTest {
                     Long.MAX_VALUE,
                     (bits & 4) != 0 ? largest : largest.beforeAllViews(),
                     (bits & 8) != 0 ? largest : null,
-                    (bits & 16) != 0 ? Integer.MAX_VALUE : 0));
+                    (bits & 16) != 0 ? Integer.MAX_VALUE : 0,
+                    (bits & 32) != 0 ? "é".repeat(256) : null));
   }
 
   @ParameterizedTest

@@ -55,6 +55,7 @@ public final class Workload {
   private final List<String> ids;
   private final int externalPercent;
   private final int takedownPercent;
+  private final boolean routed;
   private final Delay timeout;
   private final Predicate<NodeId> mustServe;
   private int serial;
@@ -79,6 +80,7 @@ public final class Workload {
             ? dice.oneOf(0, 1)
             : (scale == Scale.ERASURE ? 2 : dice.oneOf(0, 1, 2)) * Math.min(count, 12);
     timeout = dice.oneOf(Delay.fixed(FULL_TIMEOUT_NANOS), Delay.anyScale(2 * MILLIS, 500 * MILLIS));
+    routed = (scale == Scale.SMALL || scale == Scale.CONDITIONS) && dice.oneIn(4);
   }
 
   public List<String> ids() {
@@ -162,12 +164,14 @@ public final class Workload {
         read.live() && dice.oneIn(4) ? new Write(Action.DELETE, id, 0, new byte[0]) : put(id, 0);
     Condition condition =
         read.live() ? Condition.Unchanged.since(read.version()) : new Condition.Absent();
-    var _ = send(dice.among(clients), List.of(write.onCondition(condition)));
+    Write named = read.live() ? write.withRouting(read.version().routing()) : write;
+    var _ = send(dice.among(clients), List.of(named.onCondition(condition)));
   }
 
   /** A put that no other write can be mistaken for. */
   public Write put(String id, long external) {
-    return new Write(Action.PUT, id, external, Filing.source(++serial, occurrencesIn(id)));
+    return new Write(Action.PUT, id, external, Filing.source(++serial, occurrencesIn(id)))
+        .withRouting(routed ? dice.oneOf("a", "a", "b") : null);
   }
 
   private int occurrencesIn(String id) {

@@ -17,6 +17,7 @@ public final class Describe {
         + write.id()
         + external
         + condition
+        + (write.routing() == null ? "" : " routing " + write.routing())
         + " "
         + new String(write.body(), UTF_8);
   }

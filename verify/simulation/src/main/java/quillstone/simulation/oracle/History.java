@@ -128,6 +128,15 @@ final class History {
     }
     checkAuthors();
     checkSuccession();
+    if (isCounted() && !ExistenceCount.by(began, attempts).allows(change.head().live())) {
+      throw Promise.EXISTENCE_CHANGES_ONCE.broken(
+          "GET gave " + Describe.change(change) + " after " + attempts);
+    }
+  }
+
+  /** A write may be acknowledged and then lose to a takedown, or to an override. */
+  private boolean isCounted() {
+    return overriddenAt == 0 && !versions.lastKey().takenDown();
   }
 
   /** The floor cannot tell, since an old write gets a higher version when it is stored again. */
@@ -218,6 +227,10 @@ final class History {
       raiseFloor(leastThatMayReplace(attempt, written.head()), attempt.started);
     }
     checkSuccession();
+    ExistenceCount count = ExistenceCount.by(attempt.ended(), attempts);
+    if (isCounted() && !count.allows(true) && !count.allows(false)) {
+      throw Promise.EXISTENCE_CHANGES_ONCE.broken(count + " after " + attempts);
+    }
   }
 
   /** A write that is acknowledged as replaced already needs another that could follow it. */

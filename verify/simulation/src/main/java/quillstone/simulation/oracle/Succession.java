@@ -35,6 +35,10 @@ final class Succession {
   }
 
   static boolean mayFollow(Write write, Head head) {
+    String routing = head.version().routing();
+    if (routing != null && write.routing() != null && !routing.equals(write.routing())) {
+      return false;
+    }
     long held = head.version().external();
     return switch (write.condition()) {
       case Condition.Follows _, Condition.Copies _ ->
@@ -75,10 +79,15 @@ final class Succession {
           throw A_WRITE_TAKES_EFFECT_ONCE.broken(version + " came back after " + previous);
         }
         for (Attempt attempt : attempts) {
-          if (attempt.version != null
-              && attempt.version.writeId() == version.writeId()
-              && attempt.write.isExclusive()) {
-            checkStep(previous, attempt, version);
+          if (attempt.version != null && attempt.version.writeId() == version.writeId()) {
+            // A routing protects only a document whose put was acknowledged.
+            Write write =
+                isAcknowledged(previous, attempts)
+                    ? attempt.write
+                    : attempt.write.withRouting(null);
+            if (write.isExclusive() || write.routing() != null) {
+              checkStep(previous, write, version);
+            }
           }
         }
       }
@@ -86,14 +95,24 @@ final class Succession {
     }
   }
 
+  private static boolean isAcknowledged(Version version, List<Attempt> attempts) {
+    return attempts.stream()
+        .anyMatch(
+            it ->
+                it.acknowledged()
+                    && it.version != null
+                    && it.version.writeId() == version.writeId());
+  }
+
   /**
    * The write must have followed the last version that was shown, or an unshown one since. A
    * backup's copy yields to any.
    */
-  private void checkStep(Version previous, Attempt attempt, Version version) {
+  private void checkStep(Version previous, Write write, Version version) {
     if (versions.subMap(previous, version).values().stream()
-        .noneMatch(base -> base.version().isRestored() || mayFollow(attempt.write, base.head()))) {
-      throw CONDITIONS_HOLD.broken(attempt + " took effect at " + version + ", after " + previous);
+        .noneMatch(base -> base.version().isRestored() || mayFollow(write, base.head()))) {
+      throw CONDITIONS_HOLD.broken(
+          Describe.write(write) + " took effect at " + version + ", after " + previous);
     }
   }
 }

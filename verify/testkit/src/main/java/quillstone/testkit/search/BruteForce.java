@@ -252,6 +252,7 @@ public final class BruteForce {
             new byte[0],
             Map.of(),
             hit.stamp(),
+            null,
             null);
   }
 
@@ -295,7 +296,8 @@ public final class BruteForce {
             : new byte[0],
         Map.of(),
         change.version().latestStamp(),
-        fetch.revisions() ? Condition.Unchanged.since(change.version()) : null);
+        fetch.revisions() ? Condition.Unchanged.since(change.version()) : null,
+        change.version().routing());
   }
 
   private static Value sortValue(SortKey key, ParsedDocument document, float score) {

@@ -1,0 +1,252 @@
+package quillstone.replication.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static quillstone.control.shards.Group.MAJORITY;
+import static quillstone.control.shards.Group.REPLICAS;
+import static quillstone.replication.message.Request.ExistenceClaim.LONGEST_PAUSE_NANOS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.document.Action;
+import quillstone.model.document.Condition;
+import quillstone.model.document.Head;
+import quillstone.model.document.Outcome.Reason;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Write;
+import quillstone.replication.message.Occupant;
+import quillstone.replication.message.Reply.Clearance;
+import quillstone.replication.message.Reply.Overtaken;
+import quillstone.replication.message.Request;
+import quillstone.replication.message.Request.ExistenceClaim;
+
+/**
+ * Makes sure that a put or a delete is right about the {@link Occupant} that it replaces. The write
+ * is sent only once a majority has cleared it, each by a head with the occupant that it read. If it
+ * changes that occupant, it may say so only if a majority also stores it before any other write has
+ * overtaken it.
+ */
+final class Claimant {
+  private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(2);
+
+  /** A rival that has not died sends its write, or gives up its claim, within a few pauses. */
+  private static final int MAX_DOUBTS = 4;
+
+  /** Later than this share of its time, a write that is stored does not begin again. */
+  private static final double AGAIN_BY = 0.75;
+
+  /** Whether it may say what it read of the occupant. */
+  private enum Credit {
+    /** It may, as it changes nothing or has changed it for all to see. */
+    EARNED,
+    /** It may, unless it is found replaced. */
+    UNCONFIRMED,
+    /** Another write has made the same change without reading it. */
+    TAKEN,
+    /** Another may have answered in a way that no answer of this one fits. */
+    UNKNOWN
+  }
+
+  private record Answer(Clearance clearance, Occupant occupant) {}
+
+  private final Quorums quorums;
+  private final Operation operation;
+  private final Write write;
+  private final Occupant leaves;
+  private final long writeId;
+  private final List<Answer> answers = new ArrayList<>(REPLICAS);
+  private @Nullable ExistenceClaim claim;
+  private @Nullable Head follows;
+  private boolean overtakes;
+
+  /** Whether the latest claim has been neither used nor released. */
+  private boolean open;
+
+  /** The view in which a majority has told it their clocks, so that its next stamp is above. */
+  private long heardInView;
+
+  private long pauseNanos = FIRST_PAUSE_NANOS;
+  private int doubts;
+  private long claimedNanos;
+  private boolean renewed;
+  private boolean changes;
+  private Credit credit = Credit.UNCONFIRMED;
+
+  Claimant(Quorums quorums, Operation operation, Write write) {
+    this.quorums = quorums;
+    this.operation = operation;
+    this.write = write;
+    this.leaves = Occupant.of(write.action() == Action.PUT, write.routing());
+    this.writeId = operation.clientsWriteId(quorums.loop.random().nextLong());
+  }
+
+  /** The claim of a round that begins, for a write that needs no ballot. */
+  ExistenceClaim nextClaim(int place, long view, long clock) {
+    open = true;
+    return nextClaim(place, Stamp.of(view, clock, writeId));
+  }
+
+  /** The same for one with a ballot, which its {@link Proposer} releases. */
+  ExistenceClaim nextClaim(int place, Stamp stamp) {
+    answers.clear();
+    claimedNanos = quorums.loop.nanos();
+    claim = new ExistenceClaim(place, stamp, leaves, write.externalVersion(), follows, overtakes);
+    return claim;
+  }
+
+  Stamp stamp() {
+    return requireNonNull(claim).stamp();
+  }
+
+  /** Takes a replica's answer to the claim with that stamp, which may be an earlier one. */
+  void heard(Stamp claimed, Clearance clearance, Head head) {
+    if (claim != null && claim.stamp().equals(claimed)) {
+      answers.add(new Answer(clearance, Occupant.of(claim.greatestWith(head))));
+    }
+  }
+
+  /** Whether the third replica's answer could spare it a pause. */
+  boolean awaitsThird(Head read) {
+    return clearedBy(read) == MAJORITY - 1 && got(Clearance.LEASED);
+  }
+
+  /** Whether it may be sent as what follows that head. If not, it notes what to claim next. */
+  boolean mayFollow(Head read) {
+    // It may have been overtaken, and claiming again is cheaper than finding that out once sent.
+    boolean lapsed =
+        heedsRivals(read)
+            && !renewed
+            && quorums.loop.nanos() - claimedNanos >= ExistenceClaim.LEASE_NANOS;
+    renewed |= lapsed;
+    if (!lapsed && clearedBy(read) >= MAJORITY) {
+      return true;
+    }
+    follows = read;
+    overtakes |= got(Clearance.STALLED);
+    heardInView = stamp().view();
+    return false;
+  }
+
+  /** Only a write that others must learn of needs a stamp that is above all theirs. */
+  private int clearedBy(Head read) {
+    Occupant found = Occupant.of(read);
+    boolean anyClock =
+        leaves.equals(found)
+            && !overtakes
+            && (operation.hasProposer() || heardInView == stamp().view());
+    int count = 0;
+    for (Answer answer : answers) {
+      boolean clear =
+          answer.clearance == Clearance.CLEAR
+              || (anyClock && answer.clearance == Clearance.LOW_CLOCK);
+      count += clear && answer.occupant.equals(found) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private boolean got(Clearance clearance) {
+    return answers.stream().anyMatch(answer -> answer.clearance == clearance);
+  }
+
+  /** Unless it has a rival to wait for, it keeps what it was granted for the next round. */
+  void tryAgain() {
+    operation.blockedBy(Reason.OVERLOADED);
+    if (got(Clearance.LEASED)) {
+      release();
+      quorums.loop.schedule(
+          quorums.loop.random().nextLong(pauseNanos), () -> quorums.readVersions(operation));
+      pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
+    } else {
+      quorums.readVersions(operation);
+    }
+  }
+
+  /** Notes that it is about to be stored as what follows that head. */
+  void follow(Head read) {
+    changes = !leaves.equals(Occupant.of(read));
+    credit = heedsRivals(read) ? Credit.UNCONFIRMED : Credit.EARNED;
+  }
+
+  /** Any other write counts as made just before one that overtakes it. */
+  private boolean heedsRivals(Head read) {
+    return write.externalVersion() != 0 || !leaves.equals(Occupant.of(read));
+  }
+
+  void noteSent() {
+    open = false;
+  }
+
+  void release() {
+    if (open) {
+      open = false;
+      quorums.releases.add(operation.key(), new Request.Claim(0, 0, stamp(), null, false));
+    }
+  }
+
+  /**
+   * Takes what a majority, or all three, said on storing the write. Once two that remember every
+   * claim since its own have named no rival, every later write has read it.
+   *
+   * @param witnesses how many of them do both
+   */
+  void stored(int witnesses, List<Overtaken> reports) {
+    if (credit == Credit.EARNED) {
+      return;
+    }
+    if (witnesses >= MAJORITY) {
+      credit = Credit.EARNED;
+    } else if (reports.stream().noneMatch(Overtaken::hasRival)) {
+      credit = Credit.UNCONFIRMED;
+    } else {
+      boolean taken = isRivalSent(reports) && reports.stream().noneMatch(Overtaken::displaced);
+      credit = taken ? Credit.TAKEN : Credit.UNKNOWN;
+    }
+  }
+
+  /** Notes that it has been replaced, by writes that may not have read it. */
+  void replacedBy(Head later) {
+    if (changes && credit == Credit.UNCONFIRMED && !later.version().takenDown()) {
+      credit = leaves.equals(Occupant.of(later)) ? Credit.TAKEN : Credit.UNKNOWN;
+    }
+  }
+
+  /** Whether the write, which is stored, has no answer that is sure to be true. */
+  boolean isInDoubt() {
+    boolean demandsOccupant =
+        write.condition() instanceof Condition.Absent
+            || write.condition() instanceof Condition.Unchanged;
+    return credit == Credit.UNKNOWN || (credit == Credit.TAKEN && demandsOccupant);
+  }
+
+  /** Whether its answer is to say that it replaced a document. */
+  boolean wasLive(boolean readLive) {
+    return credit == Credit.TAKEN ? leaves.live() : readLive;
+  }
+
+  private static boolean isRivalSent(List<Overtaken> reports) {
+    return reports.stream().anyMatch(each -> each.rival() == Overtaken.Rival.SENT);
+  }
+
+  /**
+   * Goes on with a write that is settled, unless it is to be answered now. One that no replica has
+   * ever shown can take effect afresh, after the write that overtook it.
+   */
+  boolean goesOn(StoreRound.Item item, List<Overtaken> reports) {
+    if (credit == Credit.EARNED
+        || credit == Credit.UNCONFIRMED
+        || operation.deadline().hasSpent(AGAIN_BY)) {
+      return false;
+    }
+    if (!operation.hasProposer()
+        && reports.stream().filter(Overtaken::unseen).count() == REPLICAS) {
+      operation.proposer(quorums).beginAfresh();
+      return true;
+    }
+    if (isRivalSent(reports) || ++doubts > MAX_DOUBTS) {
+      return false;
+    }
+    quorums.loop.schedule(LONGEST_PAUSE_NANOS, () -> quorums.store(item));
+    return true;
+  }
+}

@@ -1,0 +1,73 @@
+package quillstone.replication.replica;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import quillstone.model.document.Head;
+import quillstone.replication.message.Occupant;
+import quillstone.replication.message.Reply.Clearance;
+import quillstone.replication.message.Request;
+import quillstone.replication.message.Request.ExistenceClaim;
+import quillstone.replication.storage.ExistenceClaims;
+import quillstone.replication.storage.Promises;
+
+/**
+ * Answers a version round's claims on existence. A claim is judged, and its id's clock raised, in
+ * one step. So of two writes, the one with the higher stamp is the one that learns of the other.
+ */
+record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
+  /**
+   * @param granted for each of the request's ballots, whether it was promised. That of a write
+   *     which has to wait is taken back, or the write that it waits for would not be confirmed
+   */
+  List<Clearance> judge(Request.ReadVersions request, List<Head> heads, List<Boolean> granted) {
+    List<ExistenceClaim> claims = request.existenceClaims();
+    var balloted = new BitSet();
+    var refused = new BitSet();
+    for (int i = 0; i < granted.size(); i++) {
+      balloted.set(request.claims().get(i).place());
+      refused.set(request.claims().get(i).place(), !granted.get(i));
+    }
+    var clearances = new ArrayList<>(Collections.nCopies(claims.size(), Clearance.LEASED));
+    // These writes share a clock, so those that change the occupant must make the others wait.
+    for (boolean changing : List.of(true, false)) {
+      for (int i = 0; i < claims.size(); i++) {
+        ExistenceClaim claim = claims.get(i);
+        Head head = heads.get(claim.place());
+        if (!refused.get(claim.place())
+            && changing != claim.leaves().equals(Occupant.of(claim.greatestWith(head)))) {
+          // A ballot has raised the clock already.
+          long highest = claim.stamp().clock() - (balloted.get(claim.place()) ? 0 : 1);
+          Clearance clearance = existence.judge(claim, head);
+          boolean low = clearance == Clearance.CLEAR && clocks.of(head.key()) > highest;
+          clearances.set(i, low ? Clearance.LOW_CLOCK : clearance);
+        }
+      }
+    }
+    var writing = new BitSet();
+    var waiting = new BitSet();
+    for (int i = 0; i < claims.size(); i++) {
+      int place = claims.get(i).place();
+      writing.set(place);
+      switch (clearances.get(i)) {
+        case CLEAR -> clocks.raise(request.keys().get(place), claims.get(i).stamp().clock());
+        case LOW_CLOCK -> {}
+        case LEASED, STALLED -> waiting.set(place);
+      }
+    }
+    for (int i = 0; i < granted.size(); i++) {
+      Request.Claim ballot = request.claims().get(i);
+      int place = ballot.place();
+      boolean reading = !writing.get(place) && ballot.renewal() == null;
+      if (granted.get(i)
+          && (reading
+              ? !existence.admitsReader(ballot.ballot(), heads.get(place))
+              : waiting.get(place))) {
+        promises.release(request.keys().get(place), ballot);
+        granted.set(i, false);
+      }
+    }
+    return clearances;
+  }
+}

@@ -1,0 +1,411 @@
+package quillstone.replication.storage;
+
+import static java.util.Comparator.naturalOrder;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static quillstone.replication.message.Request.ExistenceClaim.LEASE_NANOS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.document.Change;
+import quillstone.model.document.Head;
+import quillstone.model.document.Key;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.model.runtime.Loop;
+import quillstone.replication.message.Occupant;
+import quillstone.replication.message.Reply.Clearance;
+import quillstone.replication.message.Reply.Overtaken;
+import quillstone.replication.message.Request;
+import quillstone.replication.message.Request.ExistenceClaim;
+
+/**
+ * The writes that are on their way to this replica and may change an id's {@link Occupant}. While
+ * one is, what another write reads may not be what it replaces, so that one has to wait. After a
+ * short lease it may overtake instead, and the first is told so when it arrives.
+ *
+ * <p>No change is ever turned away here. Nothing is durable, and the loop owns it all.
+ */
+public final class ExistenceClaims {
+  /** At about 200 bytes each. The oldest go first, which are those of writes that never came. */
+  private static final int MAX_IDS = 65_536;
+
+  private static final int MAX_ENTRIES_PER_ID = 256;
+
+  /** Of those that are past. Every write of the id looks through them. */
+  private static final int KEPT_PER_ID = 16;
+
+  /**
+   * A new view may have a member that knows of no earlier claim. So for this long, any write may be
+   * passing over one of the last view unawares, and is kept. One that comes later still is doubted.
+   */
+  private static final long YOUNG_VIEW_NANOS = SECONDS.toNanos(5);
+
+  /** One write, under one stamp. */
+  private static final class Entry {
+    final Key key;
+    final Stamp stamp;
+    final long external;
+
+    /** Null for a reader, who stores again what it read, and for one that was only released. */
+    final @Nullable Occupant leaves;
+
+    long leasedUntilNanos;
+
+    /** What its writer was told here, if it may have passed over another. */
+    @Nullable Head overtookAt;
+
+    boolean overtakesOwnView;
+
+    /** The last version that was stored while it had not arrived. */
+    @Nullable Version storedMeanwhile;
+
+    @Nullable Version arrived;
+
+    /** Whether it was cleared here, and whatever has overtaken it here is still known. */
+    boolean claimed;
+
+    /** The occupant by which it was cleared here. */
+    @Nullable Occupant found;
+
+    boolean released;
+
+    /** The moment at which it was stored or released, or 0. */
+    long endedAt;
+
+    Entry(Key key, Stamp stamp, long external, @Nullable Occupant leaves) {
+      this.key = key;
+      this.stamp = stamp;
+      this.external = external;
+      this.leaves = leaves;
+    }
+
+    boolean changes() {
+      return found != null && !found.equals(leaves);
+    }
+
+    boolean mayFollow(Version version) {
+      if (arrived != null) {
+        return arrived.isAbove(version);
+      }
+      return !released && (external > version.external() || stamp.compareTo(version.stamp()) > 0);
+    }
+
+    /** One that is stored and yet was not read can never be passed over. */
+    boolean isLeased(long nowNanos) {
+      return endedAt != 0 || leasedUntilNanos - nowNanos > 0;
+    }
+
+    boolean isPast(long seenByAll, long nowNanos) {
+      return endedAt == 0 ? storedMeanwhile != null && !isLeased(nowNanos) : endedAt <= seenByAll;
+    }
+
+    boolean isUnsentBy(Stamp writers) {
+      return arrived == null && stamp.unique() == writers.unique() && stamp.compareTo(writers) < 0;
+    }
+
+    boolean overtook(Entry other, Version version) {
+      if (overtookAt == null
+          || released
+          || stamp.unique() == version.stamp().unique()
+          || stamp.compareTo(version.stamp()) < 0
+          || !(overtakesOwnView || stamp.view() > version.stamp().view())
+          || !version.isAbove(overtookAt.version())) {
+        return false;
+      }
+      if (leaves == null
+          || version.external() <= Math.max(external, overtookAt.version().external())) {
+        return !other.claimed || other.changes();
+      }
+      // Its number puts it last after all, so it replaces what this leaves, and not what it read.
+      return !leaves.equals(other.found);
+    }
+  }
+
+  /** What is known of a shard's claims beyond their entries. */
+  private static final class ShardMemory {
+    long view;
+    long viewNanos;
+
+    /** A write that is not above this may have been overtaken by one that has no entry. */
+    Stamp floor = Version.NONE.stamp();
+
+    /** Takes the view of a claim that is being cleared. */
+    boolean isYoung(long claimed, long nowNanos) {
+      if (claimed > view) {
+        view = claimed;
+        viewNanos = nowNanos;
+      }
+      boolean young = nowNanos - viewNanos < YOUNG_VIEW_NANOS;
+      if (!young && floor.view() < view) {
+        floor = new Stamp(view, 0, 0);
+      }
+      return young;
+    }
+  }
+
+  /** A reading of heads that is under way, and may miss what is stored meanwhile. */
+  public final class Lookup {
+    private final long begunAt = moment;
+
+    public void end() {
+      lookups.remove(this);
+      forgetEnded();
+    }
+  }
+
+  private final Loop loop;
+  private final SequencedMap<Key, List<Entry>> entries = new LinkedHashMap<>();
+  private final SequencedSet<Lookup> lookups = new LinkedHashSet<>();
+  private final Queue<Entry> ended = new ArrayDeque<>();
+  private final Map<Integer, ShardMemory> memories = new HashMap<>();
+  private final ExistenceTurns turns = new ExistenceTurns();
+  private long moment;
+
+  public ExistenceClaims(Loop loop) {
+    this.loop = loop;
+  }
+
+  public Lookup beginLookup() {
+    var lookup = new Lookup();
+    lookups.add(lookup);
+    return lookup;
+  }
+
+  /** Judges a claim by the head that a lookup has just given, before that ends. */
+  public Clearance judge(ExistenceClaim claim, Head own) {
+    Head head = claim.greatestWith(own);
+    Version version = head.version();
+    if (version.takenDown()) {
+      return Clearance.CLEAR;
+    }
+    long nowNanos = loop.nanos();
+    Occupant present = Occupant.of(head);
+    boolean changes = !claim.leaves().equals(present);
+    boolean known = false;
+    boolean holds = false;
+    boolean leased = false;
+    boolean stalled = false;
+    for (Entry other : entriesOf(head.key())) {
+      if (other.stamp.unique() == claim.stamp().unique()) {
+        known |= other.stamp.compareTo(claim.stamp()) >= 0;
+        holds |= other.claimed && !other.released;
+        if (other.isUnsentBy(claim.stamp())) {
+          release(other);
+        }
+      } else if (other.leaves != null
+          && other.mayFollow(version)
+          && (!other.leaves.equals(present)
+              || (changes && other.external > Math.max(claim.external(), version.external())))) {
+        leased |= other.isLeased(nowNanos);
+        stalled = true;
+      }
+    }
+    if (changes && !holds) {
+      if (turns.isAnothers(head.key(), claim, present, nowNanos)) {
+        return Clearance.LEASED;
+      }
+      if (leased) {
+        turns.keepFor(head.key(), claim, nowNanos);
+      }
+    }
+    if (leased || (stalled && !claim.overtakes())) {
+      return leased ? Clearance.LEASED : Clearance.STALLED;
+    }
+    boolean overtakes =
+        memoryOf(head.key()).isYoung(claim.stamp().view(), nowNanos) || claim.overtakes();
+    // A write with a number may rank above one that begins later, whatever the clocks say.
+    if (!known && (changes || overtakes || claim.external() != 0)) {
+      var entry = new Entry(head.key(), claim.stamp(), claim.external(), claim.leaves());
+      entry.leasedUntilNanos = nowNanos + LEASE_NANOS;
+      entry.overtookAt = overtakes ? head : null;
+      entry.overtakesOwnView = claim.overtakes();
+      entry.claimed = true;
+      entry.found = present;
+      if (entry.mayFollow(version)) {
+        add(entry);
+      }
+    }
+    return Clearance.CLEAR;
+  }
+
+  /**
+   * Whether a reader may have this ballot, under which it would store a version again above any
+   * write that is on its way. It overtakes those whose leases have ended.
+   */
+  public boolean admitsReader(Stamp ballot, Head head) {
+    long nowNanos = loop.nanos();
+    for (Entry other : entriesOf(head.key())) {
+      if (other.changes() && other.mayFollow(head.version()) && other.isLeased(nowNanos)) {
+        return false;
+      }
+    }
+    Entry entry = entryFor(head.key(), ballot, 0, null);
+    if (entry.overtookAt == null) {
+      entry.overtookAt = head;
+      entry.overtakesOwnView = true;
+    }
+    return true;
+  }
+
+  /** Nothing was sent under this stamp, or ever will be. The claim may still be being looked up. */
+  public void release(Key key, Stamp stamp) {
+    Entry entry = entryFor(key, stamp, 0, null);
+    if (entry.arrived == null) {
+      release(entry);
+    }
+    forgetEnded();
+  }
+
+  private void release(Entry entry) {
+    entry.released = true;
+    end(entry);
+  }
+
+  /**
+   * Notes that a coordinator's changes are entering the log.
+   *
+   * @return to be called once they are searchable, and gives those that were overtaken
+   */
+  public Supplier<List<Overtaken>> accept(List<Change> changes) {
+    record Accepted(Version version, Entry entry, boolean unseen) {}
+    long leasedUntilNanos = loop.nanos() + Request.Claim.LEASE_NANOS;
+    var accepted = new ArrayList<Accepted>(changes.size());
+    for (Change change : changes) {
+      Version version = change.version();
+      Entry entry =
+          entryFor(change.key(), version.stamp(), version.external(), Occupant.of(change.head()));
+      boolean unseen = entry.storedMeanwhile != null && entry.storedMeanwhile.isAbove(version);
+      entry.arrived = version;
+      entry.leasedUntilNanos = leasedUntilNanos;
+      accepted.add(new Accepted(version, entry, unseen));
+    }
+    return () -> {
+      var overtaken = new ArrayList<Overtaken>();
+      for (Accepted each : accepted) {
+        List<Entry> rivals = stored(each.entry, each.version);
+        if (!each.entry.claimed
+            && each.entry.stamp.compareTo(memoryOf(each.entry.key).floor) <= 0) {
+          overtaken.add(new Overtaken(each.entry.stamp, Overtaken.Rival.SENT, true, false));
+        } else if (each.unseen || !rivals.isEmpty()) {
+          overtaken.add(report(each.entry, rivals, each.unseen));
+        }
+        if (each.entry.changes()) {
+          turns.changed(each.entry.key, requireNonNull(each.entry.leaves), loop.nanos());
+        }
+        end(each.entry);
+      }
+      forgetEnded();
+      return overtaken;
+    };
+  }
+
+  /** Gives those that overtook it. */
+  private List<Entry> stored(Entry own, Version version) {
+    var rivals = new ArrayList<Entry>();
+    for (Entry other : entriesOf(own.key)) {
+      if (other.isUnsentBy(own.stamp)) {
+        release(other);
+      } else if (other.arrived == null) {
+        other.storedMeanwhile = version;
+      }
+      if (other.overtook(own, version)) {
+        rivals.add(other);
+      }
+    }
+    return rivals;
+  }
+
+  private static Overtaken report(Entry own, List<Entry> rivals, boolean unseen) {
+    Overtaken.Rival furthest =
+        rivals.stream()
+            .map(rival -> rival.arrived == null ? Overtaken.Rival.CLAIMED : Overtaken.Rival.SENT)
+            .max(naturalOrder())
+            .orElse(Overtaken.Rival.NONE);
+    boolean displaced =
+        rivals.stream().anyMatch(rival -> !Objects.equals(rival.leaves, own.leaves));
+    return new Overtaken(own.stamp, furthest, displaced, unseen);
+  }
+
+  private List<Entry> entriesOf(Key key) {
+    return entries.getOrDefault(key, List.of());
+  }
+
+  private Entry entryFor(Key key, Stamp stamp, long external, @Nullable Occupant leaves) {
+    for (Entry entry : entriesOf(key)) {
+      if (entry.stamp.equals(stamp)) {
+        return entry;
+      }
+    }
+    var entry = new Entry(key, stamp, external, leaves);
+    add(entry);
+    return entry;
+  }
+
+  private void add(Entry entry) {
+    List<Entry> ofId = entries.computeIfAbsent(entry.key, _ -> new ArrayList<>(1));
+    ofId.add(entry);
+    if (ofId.size() > MAX_ENTRIES_PER_ID) {
+      dropFirst(ofId);
+    } else if (ofId.size() > 1) {
+      entries.putLast(entry.key, ofId);
+    } else if (entries.size() > MAX_IDS) {
+      entries.pollFirstEntry().getValue().forEach(this::dropped);
+    }
+  }
+
+  private void dropFirst(List<Entry> ofId) {
+    Entry first = ofId.removeFirst();
+    dropped(first);
+    for (Entry other : ofId) {
+      other.claimed &= first.overtookAt == null || other.stamp.compareTo(first.stamp) > 0;
+    }
+  }
+
+  private void dropped(Entry entry) {
+    ShardMemory memory = memoryOf(entry.key);
+    memory.floor = ShardPromises.higher(memory.floor, entry.stamp);
+  }
+
+  private ShardMemory memoryOf(Key key) {
+    return memories.computeIfAbsent(key.shard(), _ -> new ShardMemory());
+  }
+
+  private void end(Entry entry) {
+    if (entry.endedAt == 0) {
+      entry.endedAt = ++moment;
+      ended.add(entry);
+    }
+  }
+
+  /** One that may have passed over another is kept, since that other may arrive at any time. */
+  private void forgetEnded() {
+    long seenByAll = lookups.isEmpty() ? moment : lookups.getFirst().begunAt;
+    while (!ended.isEmpty() && ended.element().endedAt <= seenByAll) {
+      Entry entry = ended.remove();
+      List<Entry> ofId = entries.get(entry.key);
+      if (ofId == null) {
+        continue;
+      }
+      if (entry.released || entry.overtookAt == null) {
+        ofId.remove(entry);
+      }
+      if (ofId.isEmpty()) {
+        entries.remove(entry.key);
+      } else if (ofId.size() > KEPT_PER_ID && ofId.getFirst().isPast(seenByAll, loop.nanos())) {
+        dropFirst(ofId);
+      }
+    }
+  }
+}
