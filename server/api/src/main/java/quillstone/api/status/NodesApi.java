@@ -1,6 +1,7 @@
 package quillstone.api.status;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -29,6 +30,9 @@ import quillstone.model.store.StoreSize;
 public record NodesApi(NodeId self, ClusterStatus status, NodeUsage.Source usages) {
   private static final List<String> INFO_SECTIONS = List.of("http", "transport");
   private static final List<String> STATS_SECTIONS = List.of("indices", "fs", "jvm");
+
+  /** That of a bulk. */
+  private static final int LARGEST_BODY_BYTES = 100 << 20;
 
   /** OpenSearch has these too, so they must be refused and not taken for nodes' names. */
   private static final List<String> OTHER_SECTIONS =
@@ -79,14 +83,18 @@ public record NodesApi(NodeId self, ClusterStatus status, NodeUsage.Source usage
 
   /** A client sends its requests to every node that has {@code http}, so only coordinators do. */
   private static void addAddresses(Member member, List<String> sections, ObjectNode json) {
+    json.put("build_type", "quillstone").put("build_hash", "unknown");
     for (String section : sections) {
       boolean http = section.equals("http");
       if (!http || member.has(Role.COORDINATOR)) {
         String address = http ? member.http().replaceFirst("^https?://", "") : member.address();
-        json.putObject(section)
-            .put("publish_address", address)
-            .putArray("bound_address")
-            .add(address);
+        ObjectNode listener = json.putObject(section).put("publish_address", address);
+        listener.putArray("bound_address").add(address);
+        if (http) {
+          listener.put("max_content_length_in_bytes", LARGEST_BODY_BYTES);
+        } else {
+          listener.putObject("profiles");
+        }
       }
     }
   }
@@ -164,10 +172,17 @@ public record NodesApi(NodeId self, ClusterStatus status, NodeUsage.Source usage
         .put("ip", NodeSelection.hostOf(member))
         .put("version", StatusApi.COMPATIBLE_VERSION);
     ArrayNode roles = json.putArray("roles");
-    for (Role role : member.roles()) {
-      roles.add(role == Role.CONTROLLER ? "cluster_manager" : role.name().toLowerCase(Locale.ROOT));
+    // Clients know only OpenSearch's roles, and there a node that just coordinates has none.
+    if (member.has(Role.DATA)) {
+      roles.add("data");
+    }
+    if (member.has(Role.CONTROLLER)) {
+      roles.add("cluster_manager");
     }
     json.putObject("attributes")
+        .put(
+            "roles",
+            member.roles().stream().map(Enum::name).collect(joining(",")).toLowerCase(Locale.ROOT))
         .put("rack", member.rack())
         .put("feature_version", Integer.toString(member.featureVersion()));
   }

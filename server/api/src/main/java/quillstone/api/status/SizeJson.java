@@ -11,6 +11,20 @@ import quillstone.model.store.StoreSize;
 final class SizeJson {
   static final List<String> SECTIONS = List.of("docs", "store", "segments");
 
+  /** They measure parts of Lucene that a node does not have, and the Java client demands them. */
+  private static final List<String> IDLE_FIGURES =
+      List.of(
+          "memory",
+          "terms_memory",
+          "stored_fields_memory",
+          "term_vectors_memory",
+          "norms_memory",
+          "points_memory",
+          "doc_values_memory",
+          "index_writer_memory",
+          "version_map_memory",
+          "fixed_bit_set_memory");
+
   private SizeJson() {}
 
   /** The sections that a path lists, or all that are known if it lists none. */
@@ -32,7 +46,9 @@ final class SizeJson {
     if (size != null) {
       json.withObjectProperty("docs").put("deleted", size.deleted());
       json.putObject("store").put("size_in_bytes", size.bytes()).put("reserved_in_bytes", 0);
-      json.putObject("segments").put("count", size.segments());
+      ObjectNode segments = json.putObject("segments").put("count", size.segments());
+      IDLE_FIGURES.forEach(name -> segments.put(name + "_in_bytes", 0));
+      segments.put("max_unsafe_auto_id_timestamp", -1).putObject("file_sizes");
     }
     return json.retain(sections);
   }

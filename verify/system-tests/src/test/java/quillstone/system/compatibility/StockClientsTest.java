@@ -87,6 +87,9 @@ class StockClientsTest {
     assertThat(client.indices().exists(e -> e.index("other")).value()).isFalse();
     assertThat(client.indices().getMapping(m -> m.index(INDEX)).get(INDEX).mappings().properties())
         .containsKeys("title", "published");
+    assertThat(client.indices().stats(s -> s.index(INDEX)).indices()).containsOnlyKeys(INDEX);
+    assertThat(client.nodes().stats().nodes()).containsOnlyKeys("n1", "n2", "n3");
+    assertThat(client.nodes().info().nodes().get("n1").http().publishAddress()).contains(":");
   }
 
   @Test
