@@ -114,7 +114,7 @@ final class Build {
             home.resolve(RUNNER).resolve("target/classes").toString());
     int parts = tests.methods().equals(Selection.Tests.ALL) ? needs.parts() : 1;
     var javaOptions = new ArrayList<>(needs.javaOptions());
-    if (hasArchive && !needs.warm()) {
+    if (hasArchive && !needs.asShipped()) {
       javaOptions.addAll(archive.javaOptions());
     }
     var jobs = new ArrayList<Job>();
@@ -124,6 +124,7 @@ final class Build {
       command.add("@" + home.resolve("bin/test.options"));
       command.addAll(
           List.of("-ea", "-Dquillstone.home=" + home, "-Dquillstone.coldNodes=" + !needs.warm()));
+      command.addAll(needs.compilerOptions());
       command.addAll(options);
       command.addAll(selection.jvmOptions());
       command.addAll(List.of("-cp", classPath, "quillstone.runner.TestClassMain"));

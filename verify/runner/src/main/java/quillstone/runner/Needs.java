@@ -13,7 +13,7 @@ import java.util.Set;
 record Needs(int cores, int parts, Set<Mark> marks) {
   /** A word in {@code needs.txt}. */
   enum Mark {
-    /** Its nodes and commands do without the optimizing compiler. */
+    /** Its JVM, its nodes and its commands do without the optimizing compiler. */
     QUICK,
     /** Its nodes warm up, as they do for users. */
     WARM,
@@ -25,8 +25,16 @@ record Needs(int cores, int parts, Set<Mark> marks) {
     return marks.contains(Mark.WARM);
   }
 
+  boolean asShipped() {
+    return warm() && !marks.contains(Mark.QUICK);
+  }
+
   boolean alone() {
     return marks.contains(Mark.ALONE);
+  }
+
+  List<String> compilerOptions() {
+    return marks.contains(Mark.QUICK) ? List.of("-XX:TieredStopAtLevel=1") : List.of();
   }
 
   /** For the nodes and commands that it starts. */
@@ -37,10 +45,8 @@ record Needs(int cores, int parts, Set<Mark> marks) {
       // What `cluster up` gives each of four nodes on so many cores.
       options.add("-XX:ActiveProcessorCount=" + Math.max(2, cores / 2));
     }
-    if (marks.contains(Mark.QUICK)) {
-      options.add("-XX:TieredStopAtLevel=1");
-    }
-    if (!warm()) {
+    options.addAll(compilerOptions());
+    if (!asShipped()) {
       options.add("-XX:-UseTransparentHugePages"); // They would double a small node's memory.
     }
     return options;
