@@ -242,6 +242,11 @@ public final class LocalCluster implements AutoCloseable {
     insist(via, new Endpoint.Call(draining ? "PUT" : "DELETE", "/_cluster/drain/" + name, ""));
   }
 
+  /** Gives the operator's word that the data folder which a node has replaced is gone. */
+  void declareWiped(String name) throws IOException, InterruptedException {
+    insist(name, new Endpoint.Call("POST", "/_cluster/override/wiped/" + name, ""));
+  }
+
   /** Adds one of the faults of {@code /_faults}, until it is cleared. */
   void inject(String name, Map<String, ?> fault) throws IOException, InterruptedException {
     insist(name, new Endpoint.Call("POST", "/_faults", JSON.writeValueAsString(fault)));

@@ -35,6 +35,7 @@ public final class Nemesis {
   private final Random random;
   private final Disks disks;
   private final int maxNodes;
+  private final List<String> emptied = new ArrayList<>();
   private Map<Integer, Set<String>> placement = Map.of();
   private Strikes strikes;
 
@@ -82,6 +83,9 @@ public final class Nemesis {
       inflict(fault, eachFault && moves ? bySizeOfRack(trio) : trio);
       history.accept(Phase.of("healing"));
       status.awaitHealthy();
+      while (!emptied.isEmpty()) {
+        cluster.declareWiped(emptied.removeFirst());
+      }
     }
   }
 
@@ -367,6 +371,7 @@ public final class Nemesis {
     strikes.kill(nodes);
     for (String node : nodes) {
       disks.empty(node);
+      emptied.add(node);
     }
     cluster.start(nodes);
   }
