@@ -61,3 +61,8 @@ The last row shows that code which is being profiled is the slow part, and it st
 
 At 100 queries a second, 73% of the first 8 s were complete. A warm-up of 16 s in place of 2 made that 95%, with nearly all misses in the first second: the rehearsal's words were in no document, so no real postings had been read.
 With 12 s and words from the archive it is 99.4 to 99.5%, in three runs. Counting the common words, which begins with the first queries, takes most of such a node's search thread meanwhile.
+
+## Doing without it
+
+`warm-up=false` is for clusters that live for minutes and serve no one, as on a laptop or in an application's tests. With three nodes on four cores, a start takes 7.6 s of processor time for each node in place of 21,
+and 410 MB in place of 760. It is on by default because a cold node's first searches miss their deadline. A coordinator still rehearses on the real shards, which its readiness rests on.

@@ -11,13 +11,13 @@ final class CostTable {
   private static final String HEAD =
       "# Made by bin/test, as target/test-logs/costs.txt. Job, seconds, CPU seconds, megabytes.";
 
-  /** A job that takes fewer, of either kind, gets no line. */
+  /** A job of two cores that takes fewer, of either kind, gets no line. */
   private static final int LEAST_SECONDS = 20;
 
   private static final Cost SMALL = new Cost(5, 6, 700);
 
-  /** A job that asks for more than two cores mostly starts a cluster. */
-  private static final Cost WIDE = new Cost(LEAST_SECONDS, 2 * LEAST_SECONDS, 2000);
+  /** A wider job without a line is new. It may be long, so it must not be left for the end. */
+  private static final Cost NEW = new Cost(90, 135, 2000);
 
   private final Map<String, Cost> byName = new TreeMap<>();
 
@@ -33,16 +33,23 @@ final class CostTable {
   }
 
   Cost of(String job, Needs needs) {
-    return byName.getOrDefault(job, needs.cores() > 2 ? WIDE : SMALL);
+    return byName.getOrDefault(job, isWide(needs) ? NEW : SMALL);
   }
 
-  /** The lines, with the costs of the jobs that have passed in place of their former ones. */
-  List<String> linesAfter(List<Outcome> outcomes) {
-    var costs = new TreeMap<>(byName);
-    outcomes.stream()
-        .filter(outcome -> !outcome.failed())
-        .forEach(outcome -> costs.put(outcome.name(), outcome.cost()));
-    costs.values().removeIf(cost -> Math.max(cost.seconds(), cost.cpuSeconds()) < LEAST_SECONDS);
+  private static boolean isWide(Needs needs) {
+    return needs.cores() > 2;
+  }
+
+  /** The lines of these jobs. One that has failed keeps its former cost. */
+  static List<String> linesOf(List<Outcome> outcomes) {
+    var costs = new TreeMap<String, Cost>();
+    for (Outcome outcome : outcomes) {
+      Cost cost = outcome.failed() ? outcome.job().cost() : outcome.cost();
+      if (isWide(outcome.job().needs())
+          || Math.max(cost.seconds(), cost.cpuSeconds()) >= LEAST_SECONDS) {
+        costs.put(outcome.name(), cost);
+      }
+    }
     var lines = new ArrayList<>(List.of(HEAD));
     costs.forEach(
         (name, cost) ->

@@ -51,7 +51,7 @@ final class JobProcess {
     if (tally.failed() == 0) {
       new ProcessBuilder("rm", "-rf", folder.toString()).inheritIO().start().waitFor();
     }
-    var outcome = new Outcome(job.name(), usage.soFar(), tally, log);
+    var outcome = new Outcome(job, usage.soFar(), tally, log);
     printer.accept((outcome.failed() ? watcher.end() : "") + outcome);
     return outcome;
   }

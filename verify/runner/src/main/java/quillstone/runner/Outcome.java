@@ -3,7 +3,11 @@ package quillstone.runner;
 import java.nio.file.Path;
 
 /** How a job ended. */
-record Outcome(String name, Cost cost, Tally tally, Path log) {
+record Outcome(Job job, Cost cost, Tally tally, Path log) {
+  String name() {
+    return job.name();
+  }
+
   boolean failed() {
     return tally.failed() > 0;
   }
@@ -11,6 +15,6 @@ record Outcome(String name, Cost cost, Tally tally, Path log) {
   @Override
   public String toString() {
     return "%-4s %-46s %4.0f s, %4.0f s of CPU: %s"
-        .formatted(failed() ? "FAIL" : "ok", name, cost.seconds(), cost.cpuSeconds(), tally);
+        .formatted(failed() ? "FAIL" : "ok", name(), cost.seconds(), cost.cpuSeconds(), tally);
   }
 }

@@ -55,15 +55,15 @@ final class Runner {
     System.out.printf(
         "%d jobs on %d cores. Their output is in %s.%n", jobs.size(), pool.all().size(), logs);
     List<Outcome> outcomes = scheduler.run(jobs);
-    Files.write(logs.resolve("costs.txt"), costs.linesAfter(outcomes));
+    Files.write(logs.resolve("costs.txt"), CostTable.linesOf(outcomes));
     Files.write(
         logs.resolve("times.txt"),
         outcomes.stream()
-            .sorted(Comparator.comparingDouble((Outcome job) -> job.cost().cpuSeconds()).reversed())
+            .sorted(Comparator.comparingDouble((Outcome one) -> one.cost().cpuSeconds()).reversed())
             .map(Outcome::toString)
             .toList());
     outcomes.stream().filter(Outcome::failed).forEach(System.out::println);
-    double used = outcomes.stream().mapToDouble(job -> job.cost().cpuSeconds()).sum();
+    double used = outcomes.stream().mapToDouble(one -> one.cost().cpuSeconds()).sum();
     System.out.printf(
         "The jobs used %.0f s of CPU. The budget of a whole run is %d s%s%n",
         used,
