@@ -13,6 +13,8 @@
 
 So the three signs find 83% of the labelled abbreviations that the list missed, and about one in 17 of the stops that they take back ends a sentence. Many of those come before a citation. Nearly half of the rest are "Messrs." and "Reorg.", which joined the list with some thirty others. Then come "etc." and "ibid.", which do end sentences.
 
+Eight of the ten wrong cases without a vowel had two letters, such as "km." and the label "Lc.", and a test's invented words of two letters lost their sentences too. So both signs of shape now need three letters, and a dozen abbreviations of two are listed.
+
 None of the three counts before a word such as "The" or "See", so "the INS. The court" is still two sentences.
 
 | not built | why |

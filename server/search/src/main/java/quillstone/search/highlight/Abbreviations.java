@@ -21,7 +21,7 @@ final class Abbreviations {
       setOf(
           """
           Mr Mrs Ms Messrs Dr Prof Hon Rev Sen Rep Gov Gen Col Lt Sgt Capt Maj Adm Atty Asst Pres \
-          Supt Jr Sr Esq Geo Edw Jas Chas Thos St Mt Ft Ave Ry \
+          Supt Jr Sr Esq Geo Edw Jas Chas Thos St Mt Ft Ave Rd Ry Wm Ld So Sp Eq Cr Bl Pt \
           Inc Corp Co Ltd Bros Assn Assoc Dept Govt Univ Hosp Ins Mfg Mut Nat Natl Intl Am Bd Comm \
           Educ Sch Admin Constr Elec Indus Inst Pac Sav Serv Servs Soc Tel Transp Treas \
           Ct Cir App Dist Div Sup Super Supp Fed Civ Crim Evid Proc Bankr Stat Stats Ann Reg Const \
@@ -29,7 +29,7 @@ final class Abbreviations {
           Pl Pet Resp Op Aff Decl Rec \
           Ala Ariz Ark Cal Colo Conn Del Fla Ga Ill Ind Kan Ky La Md Mass Mich Minn Miss Mo Mont \
           Neb Nev Okla Pa Tenn Tex Va Vt Wash Wis Wyo \
-          vs cf Cf al rel seq viz cert supp approx tit vol\
+          vs cf Cf al rel seq viz cert supp approx tit vol pt ch cl\
           """);
 
   private static final Set<String> IN_CAPITALS =
@@ -48,6 +48,9 @@ final class Abbreviations {
   /** In capitals such a word is as a rule a name, as "NLRB" is. */
   private static final Pattern WITHOUT_VOWEL =
       Pattern.compile("[B-Z&&[^EIOU]][b-z&&[^eiou]]+|[b-z&&[^eiouy]]+");
+
+  /** Two letters are as often a unit, a label or a word, so only the list speaks for them. */
+  private static final int MIN_CUT_CHARS = 3;
 
   private static final int MAX_CUT_CHARS = 6;
 
@@ -71,7 +74,8 @@ final class Abbreviations {
             && next.length() <= MAX_CUT_CHARS
             && word.length() <= MAX_CUT_CHARS
             && Character.isUpperCase(word.charAt(0));
-    return inRow || IN_CAPITALS.contains(word) || WITHOUT_VOWEL.matcher(word).matches();
+    return IN_CAPITALS.contains(word)
+        || (word.length() >= MIN_CUT_CHARS && (inRow || WITHOUT_VOWEL.matcher(word).matches()));
   }
 
   private static Set<String> setOf(String words) {
