@@ -1,5 +1,7 @@
 # Scrolls and points in time without snapshots
 
+A scroll now [lists its matches](scroll-lists.md), which replaces the cures under "Clients that stop at the total". The rest still holds for points in time, and for scrolls with no list.
+
 Every export tool opens a scroll, and so failed on its first request. OpenSearch's holds a snapshot on each shard. Here that would serve a document after
 its takedown, keep its text from being erased, and tie the walk to three replicas. So a walk is `search_after`, with its state in the id.
 
@@ -69,5 +71,5 @@ How many of 5,118 documents that were there throughout came out, on three nodes,
 
 No run repeated a document. A larger page that is rejected is searched again at the usual size: `scan` read all of 150 MB that were added behind its last counted page.
 
-What is left is [an open bug](bugs/a-dump-that-stops-at-the-first-total-misses-documents.md).
+What was left was [a bug](bugs/a-dump-that-stops-at-the-first-total-misses-documents.md).
 `elasticdump --searchAfter` 6.125 fails on its first request, against OpenSearch 3.9 too.

@@ -9,6 +9,7 @@ import quillstone.api.document.UpdateRoom;
 import quillstone.api.document.WriteApi;
 import quillstone.api.index.IndexApi;
 import quillstone.api.index.Indices;
+import quillstone.api.search.ScrollLists;
 import quillstone.api.search.ScrollTokens;
 import quillstone.api.search.SearchApi;
 import quillstone.api.search.SearchDefaults;
@@ -28,7 +29,8 @@ public final class CollectionApi {
     return routes(
         new Indices(new SoleCollection(collection, documents, searches)),
         () -> SearchDefaults.STANDARD,
-        ScrollTokens.local());
+        ScrollTokens.local(),
+        ScrollLists.NONE);
   }
 
   /**
@@ -36,10 +38,10 @@ public final class CollectionApi {
    * looked up for each search.
    */
   public static List<Route> routes(
-      Indices indices, Supplier<SearchDefaults> defaults, ScrollTokens tokens) {
+      Indices indices, Supplier<SearchDefaults> defaults, ScrollTokens tokens, ScrollLists lists) {
     var updates = new UpdateRoom();
     return Stream.of(
-            new SearchApi(indices, defaults, tokens).routes(),
+            new SearchApi(indices, defaults, tokens, lists).routes(),
             new WriteApi(indices, updates).routes(),
             new BulkApi(indices, updates).routes(),
             new GetApi(indices).routes(),

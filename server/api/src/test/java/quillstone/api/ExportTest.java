@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -15,8 +16,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.api.RawClient.Reply;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Key;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Coverage;
+import quillstone.model.search.Finding;
 import quillstone.model.search.Query;
-import quillstone.testkit.KnownBug;
 
 /** Scrolls, points in time, slices and {@code fields}. */
 class ExportTest {
@@ -102,8 +106,7 @@ class ExportTest {
   }
 
   @Test
-  @KnownBug("a-dump-that-stops-at-the-first-total-misses-documents")
-  void soHasOneWhoseLastPageCannotHoldAllThatIsLeft() throws IOException {
+  void soHasOneThoughMoreAreAddedThanAPageCanHold() throws IOException {
     Reply first = ok(client.call(OPEN, "{'size':40}"));
     for (int i = 0; i < 40; i++) {
       put("d53-" + i, "{}");
@@ -112,43 +115,63 @@ class ExportTest {
 
     Reply last = next(first);
 
-    assertThat(last.status() != 200 || ids(last).contains("d54")).isTrue();
+    assertThat(ids(ok(last))).isEqualTo(IDS.subList(40, 45));
   }
 
   @Test
-  void aLastCountedPageThatIsTooLargeComesInTheUsualSize() throws IOException {
-    Reply first = ok(client.call(OPEN, "{'size':40}"));
-    for (int i = 0; i < 50; i++) {
-      put("e" + i, "{}");
+  void aScrollThatGetsNoListHasNoTotalAndOnlyAnOrderThatNoEditChanges() throws IOException {
+    served.lists.away = true;
+    for (String options :
+        List.of(
+            "'sort':'_doc'",
+            "'query':{'match_all':{}}",
+            "'sort':'pages','track_total_hits':false")) {
+      Reply first = ok(client.call(OPEN, "{'size':40," + options + "}"));
+      Reply second = ok(next(first));
+
+      assertThat(ids(second)).hasSize(5).doesNotContainAnyElementsOf(ids(first));
+      assertThat(List.of(first, second)).allMatch(page -> page.at("/hits/total").isMissingNode());
     }
-    served.collection.mostHits = 40;
+    assertThat(client.call(OPEN, "{'size':40,'sort':'pages'}").status()).isEqualTo(503);
+    assertThat(ok(client.call(OPEN, "{'size':45,'sort':'pages'}")).at("/hits/total/value").asInt())
+        .as("one page needs no list")
+        .isEqualTo(45);
+  }
 
+  @Test
+  void tooManyMatchesToListAreRefusedInAnOrderThatAnEditCouldChange() throws IOException {
+    var many = new Finding.Ranked(List.of(), 300_000_000, true, List.of());
+    served.collection.forcedAnswer =
+        CompletableFuture.completedFuture(
+            new Answer.Found(many, new Coverage(8, ShardSet.range(0, 8))));
+
+    assertThat(client.call(OPEN, "{'sort':'pages'}").reason()).contains("too many matches to list");
+    assertThat(ok(client.call(OPEN, "{'sort':'_doc'}")).at("/hits/total").isMissingNode()).isTrue();
+  }
+
+  @Test
+  void aPageIsAnErrorWhileItsListIsAwayAndOnceThatIsCleared() throws IOException {
+    Reply first = ok(client.call(OPEN, "{'size':7}"));
+    served.lists.away = true;
+    assertThat(next(first).status()).isEqualTo(503);
+    served.lists.away = false;
     Reply second = ok(next(first));
+    ok(client.call("DELETE /_search/scroll/" + second.at("/_scroll_id").asText()));
 
-    assertThat(ids(second)).hasSize(40).startsWith("d50");
-    assertThat(ids(ok(next(second)))).hasSize(15);
+    assertThat(ids(second)).isEqualTo(IDS.subList(7, 14));
+    assertThat(next(second).status()).isEqualTo(404);
   }
 
   @Test
-  void elasticdumpGetsVersionsUnasked() throws IOException {
-    Reply first = ok(client.call(OPEN, "{'size':40}", "User-Agent: elasticdump"));
-
-    assertThat(first.at("/hits/hits").findValues("_version")).hasSize(40);
-    assertThat(ok(next(first)).at("/hits/hits").findValues("_version")).isNotEmpty();
-  }
-
-  @Test
-  void elasticdumpGetsNoTotalToStopAt() throws IOException {
-    String agent = "User-Agent: elasticdump";
-    Reply first = ok(client.call(OPEN, "{'size':40,'track_total_hits':true}", agent));
-    for (int i = 0; i < 50; i++) {
-      put("e" + i, "{}");
+  void aListedScrollThatTakesPartialPagesGoesOnWithoutAShard() throws IOException {
+    Reply page = ok(client.call(OPEN + "&allow_partial_search_results=true", "{'size':1}"));
+    served.collection.missing = ShardSet.of(4);
+    var walked = new ArrayList<String>();
+    for (page = ok(next(page)); walked.addAll(ids(page)); page = ok(next(page))) {
+      assertThat(page.at("/coverage/missing").asText()).isEqualTo("4");
     }
-    Reply second = ok(next(first));
-
-    assertThat(List.of(first, second))
-        .allMatch(page -> page.at("/hits/total").isMissingNode() && ids(page).size() == 40);
-    assertThat(client.call(SEARCH, "{}", agent).at("/hits/total/value").asInt()).isEqualTo(95);
+    assertThat(walked)
+        .isEqualTo(IDS.stream().skip(1).filter(id -> Key.of(id, 8).shard() != 4).toList());
   }
 
   @Test
@@ -179,6 +202,7 @@ class ExportTest {
 
   @Test
   void laterPagesCountNothingAndKeepTheMeaningOfNow() throws IOException {
+    served.lists.away = true;
     String body =
         "{'size':1,'aggs':{'p':{'terms':{'field':'pages'}}},"
             + "'query':{'bool':{'must_not':{'range':{'published':{'gte':'now'}}}}}}";

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.api.RawClient.Reply;
 import quillstone.api.index.Indices;
+import quillstone.api.search.ScrollLists;
 import quillstone.api.search.ScrollTokens;
 import quillstone.api.search.SearchApi;
 import quillstone.api.search.SearchDefaults;
@@ -113,7 +114,8 @@ class LanesTest {
                 new Indices(
                     new SoleCollection(Served.COLLECTION, served.collection, served.collection)),
                 () -> patient,
-                ScrollTokens.local())
+                ScrollTokens.local(),
+                ScrollLists.NONE)
             .routes());
     block(Lane.SEARCHES);
     String search = withTimeoutLast(inBody);
@@ -133,7 +135,8 @@ class LanesTest {
                 new Indices(
                     new SoleCollection(Served.COLLECTION, served.collection, served.collection)),
                 () -> defaults,
-                ScrollTokens.local())
+                ScrollTokens.local(),
+                ScrollLists.NONE)
             .routes());
     block(Lane.SEARCHES);
     send("POST /_search", withTimeoutLast("1m"), true);
@@ -153,7 +156,8 @@ class LanesTest {
                 new Indices(
                     new SoleCollection(Served.COLLECTION, served.collection, served.collection)),
                 () -> defaults,
-                ScrollTokens.local())
+                ScrollTokens.local(),
+                ScrollLists.NONE)
             .routes());
     block(Lane.SEARCHES);
     String put = "PUT /archive/_doc/ahead?timeout=1m";

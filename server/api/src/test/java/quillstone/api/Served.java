@@ -46,6 +46,7 @@ final class Served implements AutoCloseable {
       new CollectionSpec("archive", 8, MappingJson.parse(MAPPING.getBytes(UTF_8)));
 
   final MemoryArchive collection = new MemoryArchive(COLLECTION);
+  final MemoryLists lists = new MemoryLists();
   final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final HttpServer server;
   final Indices indices;
@@ -80,7 +81,7 @@ final class Served implements AutoCloseable {
     server = new HttpServer(settings, threads, meters);
     indices = new Indices(through.apply(new SoleCollection(COLLECTION, collection, collection)));
     server.serve(
-        CollectionApi.routes(indices, () -> SearchDefaults.STANDARD, ScrollTokens.local()));
+        CollectionApi.routes(indices, () -> SearchDefaults.STANDARD, ScrollTokens.local(), lists));
     client = connect();
   }
 

@@ -22,6 +22,8 @@ class WalkOverVariantsTest {
   @BeforeEach
   void start() throws IOException {
     served = Served.ready();
+    // Only a scroll with no list chooses its matches again for each page.
+    served.lists.away = true;
     put("b", "order");
     put("c", "order");
   }

@@ -148,7 +148,6 @@ final class Call {
               arrivalNanos,
               pass.elapsedMillis(),
               pass.callId(),
-              pass.agent(),
               pass.cluster(),
               channel.eventLoop(),
               workers,

@@ -40,7 +40,6 @@ final class HeadCheck {
       @Nullable PathFilter filter,
       long elapsedMillis,
       long callId,
-      String agent,
       @Nullable String cluster) {
     Route route() {
       return endpoint.route();
@@ -116,7 +115,6 @@ final class HeadCheck {
         PathFilter.of(parameters),
         number(head.headers(), ELAPSED, Integer.MAX_VALUE),
         number(head.headers(), CALL, Long.MAX_VALUE),
-        head.headers().get(HttpHeaderNames.USER_AGENT, ""),
         cluster);
   }
 

@@ -54,6 +54,7 @@ import quillstone.records.listing.Lister;
 import quillstone.records.reindex.ReindexApi;
 import quillstone.records.reindex.Swaps;
 import quillstone.records.reindex.WatchedCopies;
+import quillstone.records.scrolls.SharedScrollLists;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.coordinator.Coordinator;
 import quillstone.replication.coordinator.MarkReader;
@@ -173,7 +174,8 @@ final class CoordinatorRole {
                 indices,
                 () -> SearchDefaults.of(new Parameters(controllers.state().settings())),
                 SharedScrollTokens.start(
-                    writes, network, () -> coordinatorsIn(controllers.state()))),
+                    writes, network, () -> coordinatorsIn(controllers.state())),
+                SharedScrollLists.start(writes, network, () -> controllers.state().members())),
             new IndexAdminApi(indices, collections, swaps).routes(),
             new IndexEditApi(indices, collections).routes(),
             new TemplateApi(indices, collections).routes(),

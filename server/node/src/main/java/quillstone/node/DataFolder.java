@@ -147,6 +147,11 @@ public final class DataFolder implements AutoCloseable {
     return root.resolve("log");
   }
 
+  /** The lists of open scrolls, of which other nodes have copies. */
+  Path scrolls() {
+    return root.resolve("scrolls");
+  }
+
   Path index() {
     return root.resolve("index");
   }

@@ -25,6 +25,7 @@ import quillstone.records.erasure.Copies;
 import quillstone.records.erasure.Eraser;
 import quillstone.records.erasure.Purger;
 import quillstone.records.listing.PageReader;
+import quillstone.records.scrolls.ListKeeper;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.replica.Replica;
 import quillstone.scatter.SearchLeaf;
@@ -117,6 +118,7 @@ final class DataRole {
         () -> new Fitness(!machine.diskProblems().isEmpty(), replica.status().silentPeers()));
     PageReader.start(loop, network, replica, index, () -> controllers.state().groups());
 
+    ListKeeper.start(machine.newLoop("scrolls"), network, machine.disk(machine.folder().scrolls()));
     // A cold node is a hundred times slower. Until it listens, queries are routed around it.
     warmUp.join();
     SearchLeaf.start(

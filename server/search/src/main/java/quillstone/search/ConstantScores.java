@@ -3,6 +3,7 @@ package quillstone.search;
 import java.util.List;
 import java.util.stream.Stream;
 import quillstone.model.schema.Mapping;
+import quillstone.model.search.EqualScores;
 import quillstone.model.search.Query;
 
 /** Knows the queries that give one score to all their matches, and test a document cheaply. */
@@ -12,40 +13,7 @@ final class ConstantScores {
   private ConstantScores() {}
 
   static boolean holdFor(Query query, Mapping mapping) {
-    return isConstant(query, mapping) && cost(query) <= MAX_CLAUSES;
-  }
-
-  private static boolean isConstant(Query query, Mapping mapping) {
-    return switch (query) {
-      case Query.Term term -> {
-        Mapping.Field field = mapping.field(term.field());
-        yield field != null && field.type() == Mapping.Type.KEYWORD;
-      }
-      case Query.Phrase _, Query.Proximity _, Query.DisMax _, Query.Draft _ -> false;
-      case Query.Boost boost -> isConstant(boost.query(), mapping);
-      case Query.Bool bool -> bool.should().isEmpty() && areConstant(bool.must(), mapping);
-      case Query.ConstantScore _,
-          Query.Terms _,
-          Query.TermRange _,
-          Query.Wildcard _,
-          Query.Regexp _,
-          Query.Range _,
-          Query.Ids _,
-          Query.Ranges _,
-          Query.Exists _,
-          Query.MatchAll _,
-          Query.MatchNone _ ->
-          true;
-    };
-  }
-
-  private static boolean areConstant(List<Query> clauses, Mapping mapping) {
-    for (int i = 0; i < clauses.size(); i++) {
-      if (!isConstant(clauses.get(i), mapping)) {
-        return false;
-      }
-    }
-    return true;
+    return EqualScores.in(query, mapping) && cost(query) <= MAX_CLAUSES;
   }
 
   /** In clauses. A phrase reads positions, so it counts as too many. */

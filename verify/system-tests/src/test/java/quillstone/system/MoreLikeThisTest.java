@@ -131,10 +131,13 @@ class MoreLikeThisTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"_doc", "_score"})
-  void aScrollGoesOnUntilItsTermsChange(String order) {
+  void aScrollGoesOnThoughItsTermsChange(String order) {
     String index = "walked" + order;
     create(index);
     String body = "{'size':1,'sort':'" + order + "'," + query(LIKE_FIRST) + "}";
+    List<String> whole =
+        ok(send("POST /" + index + "/_search?timeout=30s", body.replace("'size':1", "'size':9")))
+            .ids();
     Http.Reply page = ok(send("POST /" + index + "/_search?scroll=1m&timeout=30s", body));
     var seen = new ArrayList<>(page.ids());
     put(index, "d9", "flood");
@@ -143,7 +146,10 @@ class MoreLikeThisTest {
     assertThat(seen).containsExactly("d1", "d2");
 
     put(index, "d0", "storm storm");
-    assertRefused(next(page), "start at the first page");
+    do {
+      page = ok(next(page));
+    } while (seen.addAll(page.ids()));
+    assertThat(seen).isEqualTo(whole);
   }
 
   private static Http.Reply next(Http.Reply page) {

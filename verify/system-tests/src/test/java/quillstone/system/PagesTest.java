@@ -1,5 +1,6 @@
 package quillstone.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.system.harness.JsonCalls.json;
@@ -7,6 +8,7 @@ import static quillstone.system.harness.JsonCalls.json;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -279,16 +281,52 @@ class PagesTest {
   }
 
   @Test
-  void theLastCountedPageHasMoreHitsThanOneSearchGives() {
-    create("flooded", "");
-    fill("flooded", List.of("a", "z"), _ -> "{}");
-    JsonNode first = open("flooded", "'size': 1, 'sort': '_doc'");
-    fill("flooded", IntStream.range(0, 21_000).mapToObj(id -> "m" + id).toList(), _ -> "{}");
+  void aLongScrollKeepsItsOrderThroughWritesAndTheLossOfANode() throws IOException {
+    create("long", "'k': {'type': 'keyword'}");
+    int count = 25_000;
+    List<String> ids = IntStream.range(0, count).mapToObj(i -> "%05d".formatted(i)).toList();
+    fill("long", ids, id -> "{'k': 'secret" + id + "'}");
+    JsonNode page = open("long", "'size': 4000, 'sort': {'k': 'desc'}, '_source': false");
+    var seen = new ArrayList<>(namesIn(page));
+    fill("long", List.of("added"), _ -> "{'k': 'secret1'}");
+    fill("long", ids.subList(0, 10), _ -> "{'k': 'z'}");
+    fill("long", ids.subList(count - 10, count), _ -> "{'k': 'a'}");
+    calls.ok("POST /long/_takedown/10000", "{}");
+    cluster.kill("n2");
+    page = pageAfter(page);
+    seen.addAll(namesIn(page));
+    cluster.start("n2");
+    cluster.awaitGreen("n1");
+    for (int pages = 2; pages < Math.ceilDiv(count, 4000); pages++) {
+      page = pageAfter(page);
+      seen.addAll(namesIn(page));
+    }
 
-    List<String> last = namesIn(pageAfter(first));
+    assertThat(page.at("/hits/total/value").asInt()).isEqualTo(count);
+    assertThat(page.findValues("sort").getLast()).hasToString("[\"z\"]");
+    assertThat(seen)
+        .isEqualTo(
+            ids.reversed().stream()
+                .filter(id -> !id.equals("10000"))
+                .map(id -> "long/" + id)
+                .toList());
+    try (Stream<Path> files = Files.list(cluster.data("n1").resolve("scrolls"))) {
+      assertThat(files)
+          .isNotEmpty()
+          .allSatisfy(file -> assertThat(file).content(ISO_8859_1).doesNotContain("secret"));
+    }
+  }
 
-    assertThat(last.getLast()).isEqualTo("flooded/z");
-    assertThat(last).hasSize(21_001);
+  @Test
+  void aScrollShowsNothingThatItsAliasHasComeToHide() {
+    create("embargoed", "'open': {'type': 'boolean'}, 'body': {'type': 'text'}");
+    calls.ok("PUT /embargoed/_alias/released", "{'filter': {'term': {'open': true}}}");
+    fill("embargoed", List.of("1", "2", "3", "4"), _ -> "{'open': true, 'body': 'seal'}");
+    JsonNode first = open("released", "'size': 1, 'query': {'match': {'body': 'seal'}}");
+    fill("embargoed", List.of("2"), _ -> "{'open': false, 'body': 'seal'}");
+    fill("embargoed", List.of("3"), _ -> "{'open': true, 'body': 'other'}");
+
+    assertThat(scroll(first)).containsExactly("embargoed/1", "embargoed/3", "embargoed/4");
   }
 
   @Test

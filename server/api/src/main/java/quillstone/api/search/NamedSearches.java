@@ -26,9 +26,10 @@ import quillstone.model.search.Answer;
  * Runs a search on the indices that some names stand for. The read of the marks brings this node's
  * catalog up to date, so only the answer shows that the names and mappings were current.
  *
- * @param room for the large queries that wait or run
+ * @param room for the large queries that wait or run, and the lists of scrolls that are opening
  */
-record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowance room) {
+record NamedSearches(
+    Indices indices, Supplier<SearchDefaults> defaults, ScrollLists lists, Allowance room) {
   private static final long LONGEST_READ_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** Reads the request for one of the chosen indices, or for all of them. */
@@ -94,9 +95,12 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
                         SearchPlan.of(
                             held.charging(chosen), indices.gate(), lookups::sourceFor, read),
                         request.clock()::nanos);
-                return !chosen.isEmpty() && selection.isOpenEnded(names)
-                    ? confirmingNames(plan, request)
-                    : plan;
+                boolean openEnded = !chosen.isEmpty() && selection.isOpenEnded(names);
+                return ScrollRun.addTo(
+                    openEnded ? confirmingNames(plan, request) : plan,
+                    lists,
+                    room,
+                    request.clock()::nanos);
               };
           return held.during(
               () ->
@@ -160,8 +164,7 @@ record NamedSearches(Indices indices, Supplier<SearchDefaults> defaults, Allowan
       SearchPlan plan,
       CompletableFuture<Void> others,
       Function<Answer.Found, Result> present) {
-    return new SearchRunner(
-            RestOfScroll.of(plan, room, request.clock()::nanos), plan.shardCount(), room)
+    return new SearchRunner(plan.searches(), plan.shardCount(), room)
         .run(request, plan.request(), others, present);
   }
 

@@ -31,7 +31,10 @@ record PlaceCheck(Searches searches, boolean scoresMove) implements Searches {
   /** What runs the request on so many indices. A hit's whole {@code sort} seldom needs a check. */
   static Searches around(Searches searches, SearchRequest request, int indices) {
     Sorting sorting = request.sorting();
-    if (sorting.after() == null || request.search().limit() == 0 || request.grouping() != null) {
+    if (sorting.after() == null
+        || request.search().limit() == 0
+        || request.grouping() != null
+        || request.scroll() != null) {
       return searches;
     }
     boolean scoresMove =
@@ -63,10 +66,7 @@ record PlaceCheck(Searches searches, boolean scoresMove) implements Searches {
         searches instanceof JoinedSearches several
             ? several.running(i -> fromPlace(several.parts().get(i).search()))
             : searches;
-    Search scored =
-        scoresMove
-            ? ScoreCursor.resume(search, ScoreCursor.write(search, page.statistics()))
-            : search;
+    Search scored = scoresMove ? ScoreCursor.scoredAs(search, page.statistics()) : search;
     return target.search(fromPlace(scored), false, deadlineNanos);
   }
 

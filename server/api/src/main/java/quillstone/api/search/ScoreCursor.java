@@ -69,6 +69,12 @@ final class ScoreCursor {
     return ".f" + mapping.fields().size();
   }
 
+  /** The search, scored as the page after one with these statistics would be. */
+  static Search scoredAs(Search search, Statistics statistics) {
+    String cursor = write(search, statistics);
+    return cursor.isEmpty() ? search : resume(search, cursor);
+  }
+
   /** The search, scored on the statistics that the cursor holds. */
   static Search resume(Search search, String cursor) {
     return open(

@@ -5,23 +5,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
 import quillstone.http.Limits;
 import quillstone.http.Parameters;
-import quillstone.http.Request;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
 
 /**
- * All that there is of a scroll: the request that opened it, and where its last page ended. So any
- * coordinator can go on with it, and it pins no document. It comes from a client, and each part of
- * it is checked again as a request's is.
+ * The request that opened a scroll, and where its last page ended. So any coordinator can go on
+ * with it, and it pins no document. It comes from a client, and each part of it is checked again as
+ * a request's is.
  *
  * @param nowMillis what {@code now} means on every page
  * @param position a JSON object with the next page's {@code search_after}, unless no hit has come
  * @param total that of the first page, which every later one repeats
- * @param pagesLeft how many more a client would ask for if it went by that total
+ * @param listMark {@link #LISTED} if a place follows, so that an id which is cut off before that is
+ *     refused. Earlier releases counted pages here
  * @param token unless it is 0, the id may be used only once: see {@link ScrollTokens}
+ * @param place null unless the scroll has a list. The position then only holds its scores still
  */
 record ScrollId(
     WalkTarget index,
@@ -31,33 +34,23 @@ record ScrollId(
     byte[] position,
     long total,
     boolean totalExact,
-    long pagesLeft,
-    long token) {
+    long listMark,
+    long token,
+    @Added(1) @Nullable ListPlace place) {
   static final String PARAMETER = "scroll";
   static final String AFTER = "search_after";
 
   private static final Codec<ScrollId> CODEC = Codec.of(ScrollId.class);
   private static final long UNCOUNTED = -1;
+  private static final long LISTED = -1;
 
   /** Its text is a third longer, and must fit in a body beside the longest sort values. */
   private static final int MAX_BODY_BYTES = Limits.BODY_BYTES / 2;
 
-  /**
-   * The URL of a search, as its client needs it read. Elasticdump asks for only as many pages as
-   * the total fills, which is too few once documents are added. With no total it reads to the end.
-   * It also dumps versions without asking for them.
-   */
-  static Parameters urlOf(Request request) {
-    Parameters url = request.parameters();
-    if (!request.agent().startsWith("elasticdump")) {
-      return url;
+  ScrollId {
+    if ((listMark == LISTED) != (place != null)) {
+      throw new IllegalArgumentException("the id is cut off");
     }
-    var changed = new HashMap<>(url.values());
-    changed.putIfAbsent("version", "true");
-    if (url.text(PARAMETER) != null) {
-      changed.put("track_total_hits", "false");
-    }
-    return new Parameters(changed);
   }
 
   /** What the first page is asked for with. No client sees it. */
@@ -69,7 +62,16 @@ record ScrollId(
     var parameters = new HashMap<>(url.values());
     parameters.keySet().removeAll(List.of("index", PARAMETER));
     return new ScrollId(
-        index, parameters, body, System.currentTimeMillis(), new byte[0], UNCOUNTED, false, 0, 0);
+        index,
+        parameters,
+        body,
+        System.currentTimeMillis(),
+        new byte[0],
+        UNCOUNTED,
+        false,
+        0,
+        0,
+        null);
   }
 
   static ScrollId parse(String text) {
@@ -80,39 +82,35 @@ record ScrollId(
     return total == UNCOUNTED;
   }
 
-  /**
-   * Whether a client that goes by the total stops after this id's page. Added documents have taken
-   * the places of others, so that page must have all that is left, whatever the search's size.
-   */
-  boolean isLastCounted() {
-    return pagesLeft == 1;
-  }
-
-  /** The same place, for a page of the search's own size. */
-  ScrollId ofUsualSize() {
-    return new ScrollId(index, parameters, body, nowMillis, position, total, totalExact, 0, token);
-  }
-
   /** The sort values of the last hit so far, if there was one. */
   List<JsonNode> after() {
     return Options.parse("scroll_id", position).nodes(AFTER);
   }
 
-  /** The id of the page after this one's, which had this total and size. */
-  String next(byte[] nextPosition, long pageTotal, boolean exact, int size) {
-    long counted = isOpening() && exact ? Math.ceilDiv(pageTotal, size) : pagesLeft;
+  /** The id of the page after this one's, which had this total, and showed it or not. */
+  String next(
+      byte[] nextPosition,
+      @Nullable ListPlace nextPlace,
+      long pageTotal,
+      boolean exact,
+      boolean shown) {
+    var url = new HashMap<>(parameters);
+    if (!shown) {
+      url.put("track_total_hits", "false");
+    }
     long nextToken = isOpening() ? ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE) : 0;
     return OpaqueIds.write(
         CODEC,
         new ScrollId(
             index,
-            parameters,
+            url,
             body,
             nowMillis,
             nextPosition,
             pageTotal,
             exact,
-            Math.max(0, counted - 1),
-            nextToken));
+            nextPlace == null ? 0 : LISTED,
+            nextToken,
+            nextPlace));
   }
 }

@@ -42,19 +42,23 @@ public final class SearchApi {
   private final Supplier<SearchDefaults> defaults;
   private final NamedSearches searches;
   private final ScrollTokens tokens;
+  private final ScrollLists lists;
 
   private final Allowance waiting = Allowance.of(HeapShare.WAITING_FINDINGS);
 
-  public SearchApi(Indices indices, Supplier<SearchDefaults> defaults, ScrollTokens tokens) {
+  public SearchApi(
+      Indices indices, Supplier<SearchDefaults> defaults, ScrollTokens tokens, ScrollLists lists) {
     this.indices = indices;
     this.defaults = defaults;
     this.tokens = tokens;
+    this.lists = lists;
     // Large queries get as much room as reads by id have.
-    this.searches = new NamedSearches(indices, defaults, Allowance.of(HeapShare.READ_REQUESTS));
+    this.searches =
+        new NamedSearches(indices, defaults, lists, Allowance.of(HeapShare.READ_REQUESTS));
   }
 
   public List<Route> routes() {
-    var routes = new ArrayList<>(new WalkApi(indices).routes());
+    var routes = new ArrayList<>(new WalkApi(indices, lists).routes());
     Collections.addAll(
         routes,
         Route.of(
@@ -90,7 +94,7 @@ public final class SearchApi {
     if (SearchRunner.turnsAway(indices.gate(), request, policy)) {
       return CompletableFuture.completedFuture(turnedAway());
     }
-    Parameters url = ScrollId.urlOf(request);
+    Parameters url = request.parameters();
     Options body = Options.parse("search", request.body());
     IndexSelection selection = IndexSelection.of(url);
     NamedSearches.Reader reader =
@@ -114,20 +118,14 @@ public final class SearchApi {
         .thenApply(Result::toResponse);
   }
 
-  /** Runs the search that opened a scroll again, after the last hit so far. */
+  /** Runs the search that opened a scroll again, from where its last page ended. */
   private CompletableFuture<Response> scroll(Request request) {
     Options asked = Options.parse("scroll", request.body());
     Values named = asked.text("scroll_id") == null ? request.parameters() : asked;
     ScrollId id = ScrollId.parse(named.required("scroll_id"));
     var _ = asked.timeout(ScrollId.PARAMETER, Limits.TIMEOUT);
     asked.finish();
-    // Hits that are too large for one answer must not end the walk of a client that reads on.
     return page(request, id)
-        .thenCompose(
-            result ->
-                id.isLastCounted() && result.status() == 400
-                    ? page(request, id.ofUsualSize())
-                    : CompletableFuture.completedFuture(result))
         .thenCompose(result -> unlessRepeated(request, result, id.token()))
         .thenApply(Result::toResponse);
   }

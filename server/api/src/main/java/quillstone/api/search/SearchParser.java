@@ -102,7 +102,7 @@ record SearchParser(
     var parser = new QueryParser(mapping, nowMillis, regexps, likenesses).among(searched);
     var aggregations =
         SearchAggregations.parse(mapping, parser, nowMillis, url.flag("typed_keys", false), body);
-    long countUpTo = countUpTo(url, countUpTo(body, scroll == null ? DEFAULT_COUNT : COUNT_ALL));
+    long countUpTo = countUpTo(url, countUpTo(body, DEFAULT_COUNT));
     boolean showTotal = countUpTo != NO_TOTAL;
     if (scroll != null) {
       if (from > 0 || size == 0 || sorting.after() != null || pit != null) {
@@ -110,13 +110,9 @@ record SearchParser(
             "[scroll] cannot go with [from], a [size] of 0, [search_after] or [pit]");
       }
       sorting = sorting.forScroll(scroll.after(), nowMillis);
-      if (!scroll.isOpening()) {
-        aggregations = SearchAggregations.NONE;
-        countUpTo = 0;
-      }
-      if (scroll.isLastCounted()) {
-        size = MAX_WINDOW;
-      }
+      // The count says whether the matches can be listed, and the list's length is the total.
+      countUpTo = scroll.isOpening() ? COUNT_ALL : 0;
+      aggregations = scroll.isOpening() ? aggregations : SearchAggregations.NONE;
     }
     SourceChoice source = source(url, body);
     HitFields fields = HitFields.parse(mapping, body, source);
@@ -127,24 +123,32 @@ record SearchParser(
       fields = fields == null ? null : fields.with(grouping.field());
     }
     boolean isWalk = scroll != null || pit != null;
-    Query asked = query(parser, url, body);
+    boolean listed = scroll != null && scroll.place() != null;
+    Query asked = query(parser, url, body, listed);
     Query unfiltered = filter.isEmpty() ? null : asked;
     var search =
         new Search(
                 limited(asked),
                 size == 0 ? 0 : from + size,
                 sorting.indexedKeys(),
-                sorting.after(),
+                listed ? null : sorting.after(),
                 Math.max(0, countUpTo),
                 aggregations.facets(),
                 fetch(mapping, parser, fields == null ? source : fields.fetched(mapping), body)
                     .marking(unfiltered)
                     .withRevisions(url.flag(SEQ_NO, body.flag(SEQ_NO, false))))
             .shownFrom(from)
-            .refinedBy(refinement(parser, body, grouping))
+            .refinedBy(refinement(parser, body, grouping, listed))
             .within(slice(body, isWalk));
     if (!sorting.scoreCursor().isEmpty() && !parser.isProvisional()) {
-      search = scoredAsBefore(search, sorting.scoreCursor(), url, body, nowMillis);
+      try {
+        search = scoredAsBefore(search, sorting.scoreCursor(), url, body, nowMillis, listed);
+      } catch (ApiException otherWords) {
+        // The order of a list no longer rests on scores.
+        if (!listed) {
+          throw otherWords;
+        }
+      }
     }
     // Helpers give the hits of an export to _bulk, where a version would be a condition.
     boolean showsVersions = url.flag("version", body.flag("version", !isWalk));
@@ -159,7 +163,7 @@ record SearchParser(
         sorting,
         aggregations,
         policy,
-        parser.refusalIfNoMatch(),
+        listed ? null : parser.refusalIfNoMatch(),
         fields,
         scroll,
         pit,
@@ -173,7 +177,7 @@ record SearchParser(
    * clause that matches nothing changes the order in which the others' scores are rounded.
    */
   private Search scoredAsBefore(
-      Search search, String cursor, Parameters url, Options body, long nowMillis) {
+      Search search, String cursor, Parameters url, Options body, long nowMillis, boolean listed) {
     int known = ScoreCursor.fieldsKnownTo(cursor, search, declared);
     if (known == declared.added().size()) {
       return ScoreCursor.resume(search, cursor);
@@ -181,7 +185,7 @@ record SearchParser(
     var parser =
         new QueryParser(declared.asOf(known).allowingUnmapped(), nowMillis, regexps, likenesses)
             .among(searched);
-    Query first = limited(query(parser, url, body));
+    Query first = limited(query(parser, url, body, listed));
     if (first.equals(search.query())) {
       return ScoreCursor.resume(search, cursor);
     }
@@ -193,8 +197,9 @@ record SearchParser(
   }
 
   private static @Nullable Refinement refinement(
-      QueryParser parser, Options body, @Nullable Grouping grouping) {
-    Query filter = postFilter(parser, body);
+      QueryParser parser, Options body, @Nullable Grouping grouping, boolean listed) {
+    Query asked = postFilter(parser, body);
+    Query filter = listed ? null : asked;
     return filter == null && grouping == null && parser.rescoring() == null
         ? null
         : new Refinement(
@@ -299,6 +304,14 @@ record SearchParser(
             source.excludes(),
             new Highlights(mapping, parser).parse(body.object("highlight")))
         .withRevisions(body.flag(SEQ_NO, false));
+  }
+
+  /** A listed document need no longer match, so the query only gives scores and snippets. */
+  private static Query query(QueryParser parser, Parameters url, Options body, boolean listed) {
+    Query asked = query(parser, url, body);
+    return listed
+        ? new Query.Bool(List.of(), List.of(asked), List.of(new Query.MatchAll()), List.of(), 0)
+        : asked;
   }
 
   private static Query query(QueryParser parser, Parameters url, Options body) {

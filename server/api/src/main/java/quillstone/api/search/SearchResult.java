@@ -113,7 +113,8 @@ record SearchResult(
 
   private String nextScrollId(ScrollId scroll, String cursor) {
     byte[] position = page().isEmpty() ? scroll.position() : lastPosition(cursor);
-    return scroll.next(position, total(), isTotalExact(), request.search().limit());
+    return scroll.next(
+        position, ScrollRun.placeAfter(plan, found), total(), isTotalExact(), showsTotal());
   }
 
   private byte[] lastPosition(String cursor) {
@@ -149,7 +150,7 @@ record SearchResult(
     }
     CoverageFields.write(json, found.coverage());
     json.writeObjectFieldStart("hits");
-    if (request.showTotal()) {
+    if (showsTotal()) {
       HitWriter.writeTotal(json, total(), isTotalExact());
     }
     new HitWriter(
@@ -166,6 +167,17 @@ record SearchResult(
       json.writeEndObject();
     }
     Response.writeTook(json, tookMillis);
+  }
+
+  /** Documents that are added would take up the total of a scroll with no list. */
+  private boolean showsTotal() {
+    ScrollId scroll = request.scroll();
+    boolean unbound =
+        scroll != null
+            && scroll.isOpening()
+            && !found.coverage().partial()
+            && ScrollRun.placeAfter(plan, found) == null;
+    return request.showTotal() && !unbound;
   }
 
   private long total() {

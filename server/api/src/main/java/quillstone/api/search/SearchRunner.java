@@ -62,9 +62,19 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
         searches.gate().isRefusing() ? timeoutNanos / 10 * TENTHS_KEPT_IN_OVERLOAD : marginNanos;
     long cutoffNanos = request.arrivalNanos() + timeoutNanos - keptNanos;
     var answer = new CompletableFuture<Answer>();
-    var _ = start(search, policy, cutoffNanos, others).thenAccept(answer::complete);
+    var _ =
+        start(search, policy, cutoffNanos, others)
+            .whenComplete(
+                (done, failure) -> {
+                  if (failure == null) {
+                    answer.complete(done);
+                  } else if (failure.getCause() instanceof ApiException refusal) {
+                    answer.completeExceptionally(refusal);
+                  }
+                });
     // A refusal must not keep its query while the loop parses other requests.
-    if (answer.getNow(null) instanceof Answer.Overloaded(String detail)) {
+    if (answer.state() == Future.State.SUCCESS
+        && answer.resultNow() instanceof Answer.Overloaded(String detail)) {
       return CompletableFuture.completedFuture(
           Result.failed(ApiException.overloaded(detail))
               .dueBy(request.arrivalNanos() + timeoutNanos));

@@ -20,10 +20,10 @@ import quillstone.http.Response;
 import quillstone.http.Route;
 
 /**
- * Opens a point in time, and closes that or a scroll. The cluster keeps nothing for either, so it
- * lists none, closing one has nothing to free, and a reader may do it.
+ * Opens a point in time, and closes that or a scroll. The cluster keeps nothing for a point in
+ * time, so it lists none. Only a scroll's id names its list, so a reader may close it.
  */
-record WalkApi(Indices indices) {
+record WalkApi(Indices indices, ScrollLists lists) {
   private static final int MAX_CLOSED = 10_000;
 
   List<Route> routes() {
@@ -42,7 +42,7 @@ record WalkApi(Indices indices) {
         route(
                 "DELETE",
                 "/_search/scroll /_search/scroll/{scroll_id}",
-                Route.Handler.now(WalkApi::closeScrolls))
+                Route.Handler.now(this::closeScrolls))
             .taking("scroll_id"));
   }
 
@@ -109,7 +109,7 @@ record WalkApi(Indices indices) {
         });
   }
 
-  private static Response closeScrolls(Request request) {
+  private Response closeScrolls(Request request) {
     Options body = Options.parse("clear_scroll", request.body());
     List<String> inBody = body.texts("scroll_id");
     body.finish();
@@ -117,7 +117,14 @@ record WalkApi(Indices indices) {
     if (ids.isEmpty()) {
       throw ApiException.badRequest("[scroll_id] is required");
     }
-    long freed = ids.stream().filter(id -> !id.equals("_all")).map(ScrollId::parse).toList().size();
+    List<ScrollId> scrolls =
+        ids.stream().filter(id -> !id.equals("_all")).map(ScrollId::parse).toList();
+    for (ScrollId scroll : scrolls) {
+      if (scroll.place() instanceof ListPlace(ScrollLists.Handle list, _, _) && list != null) {
+        lists.drop(list);
+      }
+    }
+    int freed = scrolls.size();
     return Response.json(
         200,
         json -> {

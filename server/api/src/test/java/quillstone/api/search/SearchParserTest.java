@@ -24,7 +24,8 @@ class SearchParserTest {
 
   @Test
   void theTimeInAWalksIdDoesNotMoveAnEmbargo() {
-    var scroll = new ScrollId(TARGET, Map.of(), new byte[0], FAR_AHEAD, new byte[0], 0, true, 0, 0);
+    var scroll =
+        new ScrollId(TARGET, Map.of(), new byte[0], FAR_AHEAD, new byte[0], 0, true, 0, 0, null);
 
     assertThat(List.of(underEmbargo(pitAt(FAR_AHEAD, ""), null), underEmbargo("{}", scroll)))
         .containsOnly(underEmbargo("{}", null));

@@ -1,0 +1,46 @@
+# A scroll lists its matches
+
+A scroll was [a live walk](walks-without-snapshots.md). Added documents took up its first total, so a client that stopped there missed others: 3,683 of 5,118 came out with 41,000 added.
+An edit could also move a document past the cursor, or out of the query. The aim: every document that matched at the start and is still live, within the first total, and never a superseded text.
+
+## Options
+
+Only the last was built. The others were traced through the code.
+
+| option | why not |
+| --- | --- |
+| No state: leave out versions whose stamp is newer than the scroll | Loses every edited document. |
+| No state: leave out documents born since | An old document that is edited into the query still takes a place, one that is edited out is lost, and one that moves is skipped or repeated. It costs every row a stamp. |
+| No state: unchanged documents first, then all the changed ones | Repeats those that were edited after they were shown. An edit destroys what the index knew of the old version, so no stateless design can say what matched. |
+| The ids in the scroll id | 8 MB in each request, for a million. |
+| Pin the segments, as OpenSearch does | Holds up erasure, and dies with its node. |
+| One replica of each shard writes ids and sort values, as first proposed | It alone scales with the cluster. But merging shards needs the sort values on disk, which erasure must then filter, and one lost node ends the scroll. |
+| **The coordinator lists the ids in their final order, and three data nodes keep the list** | Chosen. With one order for all shards no sort value is stored, so erasure has nothing to do. Listing and pages are ordinary searches, with their proofs, hedges and filters. The store and the leaves do not change. |
+
+Listing takes many searches, and no snapshot spans them. So `MatchLister` walks in the order of ids, which no edit disturbs, and sorts in the heap. "The start" is the opening request: a document that matches throughout it is listed.
+A search that fits one page needs no list.
+
+## Measured
+
+Three nodes of 1 GB and the client shared four cores of a busy machine. Six shards, short documents, pages of 1,000, two runs each.
+
+| matches | order | first page | later pages |
+| --- | --- | --- | --- |
+| 5,047 | `_doc` | 0.12 and 0.38 s | 32 and 61 ms |
+| 2,000,000 | `_doc` | 5.6 s. Once it ran out of time, and had no list. | 29 ms, and 19 with no list |
+| 2,000,000 | Date, or score | Refused after 5.6 to 5.9 s | |
+
+The list of 2,000,000 takes 17 MB on each keeper.
+
+## What it cannot do
+
+One coordinator lists, within one request. We expected a million ids a second. It is about 360,000 by id, and fewer in other orders, where each round passes over its whole shard.
+So hundreds of millions need slices, each of which has its own list. Without a list a scroll falls back on the live walk, with no total for a client to stop at.
+In the order of ids that still gives every document that goes on matching. In any other an edit could lose one in silence, so the scroll is refused unless it asks for no total.
+Listing in the background would lift the bound, but is exact only over pinned segments.
+
+## What failed
+
+An id that was cut off just before its added place was still a valid id, of a live walk with a total. `ExportTest.aDamagedIdIsNeverAFailureOfTheServer` found that, and `listMark` refuses it.
+
+During an upgrade, a coordinator of the release before skips the place, and goes on as a live walk from the last hit.

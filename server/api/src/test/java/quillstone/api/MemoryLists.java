@@ -1,0 +1,46 @@
+package quillstone.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import quillstone.api.search.ScrollLists;
+
+/** The lists of scrolls, in a map. */
+final class MemoryLists implements ScrollLists {
+  private final AtomicInteger tokens = new AtomicInteger();
+  final Map<Long, List<Piece>> kept = new ConcurrentHashMap<>();
+
+  /** Whether no keeper answers. */
+  volatile boolean away;
+
+  @Override
+  public CompletableFuture<Handle> keep(List<Piece> pieces, long timeoutNanos) {
+    if (away) {
+      return CompletableFuture.failedFuture(ScrollLists.notKept());
+    }
+    var list = new Handle(tokens.incrementAndGet(), List.of());
+    kept.put(list.token(), pieces);
+    return completedFuture(list);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> read(Handle list, int from, int count, long timeoutNanos) {
+    List<Piece> pieces = kept.getOrDefault(list.token(), List.of());
+    List<String> ids =
+        from / PIECE_IDS < pieces.size()
+            ? pieces.get(from / PIECE_IDS).ids(from % PIECE_IDS, count)
+            : List.of();
+    return away || ids.isEmpty()
+        ? CompletableFuture.failedFuture(away ? ScrollLists.outOfReach() : ScrollLists.lost())
+        : completedFuture(ids);
+  }
+
+  @Override
+  public void drop(Handle list) {
+    kept.remove(list.token());
+  }
+}
