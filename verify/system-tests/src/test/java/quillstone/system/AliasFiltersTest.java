@@ -139,6 +139,9 @@ class AliasFiltersTest {
         .isEqualTo(400);
     assertThat(calls.send("POST /part-*/_delete_by_query?q=-held:true", "").status())
         .isEqualTo(400);
+    calls.ok(
+        "POST /_reindex?ignore_unmapped=true&lineage=separate",
+        "{'source': {'index': 'part-1', 'query': {'term': {'later': 1}}}, 'dest': {'index': 'part-2'}}");
     calls.ok("POST /part-*/_delete_by_query?q=held:false", "");
     assertThat(calls.ids("part-*", "{}")).containsExactly("other");
     calls.ok("POST /part-*/_delete_by_query?q=-held:true&ignore_unmapped=true", "");

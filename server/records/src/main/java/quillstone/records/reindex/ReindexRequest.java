@@ -63,7 +63,8 @@ record ReindexRequest(
     List<Matches> sources =
         Matches.in(
             IndexBinding.all(indices, names, now -> now.toSearch(selection, request.caller())),
-            parser -> query == null ? new Query.MatchAll() : parser.parse(query));
+            parser ->
+                query == null ? new Query.MatchAll() : options.chosenOver(parser).parse(query));
 
     ReindexRule.Mode mode = modeOf(dest);
     String name = dest.required("index");
