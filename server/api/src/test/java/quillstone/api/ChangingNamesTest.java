@@ -79,6 +79,19 @@ class ChangingNamesTest {
     assertThat(client.call(line, "{}").status()).isEqualTo(503);
   }
 
+  @Test
+  void anAbsentIndexFailsOnlyItsOwnItemsOfAnMget() throws IOException {
+    String docs = "{'docs':[{'_index':'new','_id':'1'},{'_index':'live','_id':'2'}]}";
+
+    var reply = client.call("POST /_mget", docs);
+    controllersAnswer = false;
+
+    assertThat(reply.at("/docs/0/error/type").asText()).isEqualTo("index_not_found_exception");
+    assertThat(reply.at("/docs").findValuesAsText("_index")).containsExactly("new", "archive");
+    assertThat(reply.at("/docs/1/found").asBoolean()).isTrue();
+    assertThat(client.call("POST /_mget", docs).status()).isEqualTo(503);
+  }
+
   /** Loaders take that 400 for success. Neither answer gets as far as a change. */
   @Test
   void onlyTheyCanSayThatANameIsTaken() throws IOException {

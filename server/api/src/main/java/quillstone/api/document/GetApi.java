@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -43,7 +44,13 @@ public final class GetApi {
 
   private final Indices indices;
 
-  private record Wanted(Index index, String id, @Nullable String routing, SourceChoice source) {
+  private sealed interface Item {}
+
+  /** One whose name leads to no single open index. */
+  private record Unreadable(String name, String id, ApiException error) implements Item {}
+
+  private record Wanted(Index index, String id, @Nullable String routing, SourceChoice source)
+      implements Item {
     /** A document of another routing is not the one that was asked for. */
     Outcome from(Outcome read) {
       return read instanceof Outcome.Found(Change change) && !change.version().answersTo(routing)
@@ -68,7 +75,7 @@ public final class GetApi {
                 "GET POST",
                 "/_mget /{index}/_mget",
                 Access.READ,
-                request -> indices.attempt(names -> getMany(request, names)))
+                request -> indices.attempt(names -> getMany(request, names, /* latest= */ false)))
             .taking(PARAMETERS));
   }
 
@@ -96,51 +103,53 @@ public final class GetApi {
             });
   }
 
-  private static CompletableFuture<Response> getMany(Request request, IndexNames names) {
-    List<Wanted> wanted = parseMany(request, names, Options.parse("mget", request.body()));
-    LongSupplier due = Timeouts.dueNanos(request, wanted.size());
+  /** Only the controllers' latest names can show that an index is absent. */
+  private CompletableFuture<Response> getMany(Request request, IndexNames names, boolean latest) {
+    List<Item> items = parseMany(request, names, Options.parse("mget", request.body()));
+    if (!latest
+        && items.stream()
+            .anyMatch(
+                item -> item instanceof Unreadable bad && IndexNames.mayBeOutdated(bad.error))) {
+      return indices.withLatest(now -> getMany(request, now, /* latest= */ true));
+    }
+    List<Wanted> wanted =
+        items.stream().filter(Wanted.class::isInstance).map(Wanted.class::cast).toList();
+    LongSupplier due = Timeouts.dueNanos(request, items.size());
     return read(request, wanted)
         .thenApply(
             outcomes ->
-                Response.json(200, json -> writeMany(json, wanted, outcomes))
+                Response.json(200, json -> writeMany(json, items, outcomes.iterator()))
                     .expecting(
-                        IntStream.range(0, wanted.size())
-                            .mapToLong(i -> bytesOf(wanted.get(i), outcomes.get(i)))
-                            .sum())
+                        DOCUMENT_FRAME_BYTES * (items.size() - wanted.size())
+                            + IntStream.range(0, wanted.size())
+                                .mapToLong(i -> bytesOf(wanted.get(i), outcomes.get(i)))
+                                .sum())
                     .dueBy(due.getAsLong()));
   }
 
-  private static List<Wanted> parseMany(Request request, IndexNames names, Options body) {
+  private static List<Item> parseMany(Request request, IndexNames names, Options body) {
     Parameters url = request.parameters();
     SourceChoice source = SourceChoice.ALL.overriddenBy(url);
     String routing = WriteOptions.routing(url, null);
-    var wanted = new ArrayList<Wanted>();
+    var items = new ArrayList<Item>();
     // Answers are matched to requests by their place, so the two lists keep the body's order.
     for (String key : body.otherKeys()) {
       if (key.equals("ids")) {
         body.texts(key)
-            .forEach(
-                id ->
-                    wanted.add(
-                        wanted(
-                            names.toRead(url.text("index"), request.caller()),
-                            id,
-                            routing,
-                            source)));
+            .forEach(id -> items.add(item(request, names, url.text("index"), id, routing, source)));
       } else if (key.equals("docs")) {
         body.nodes(key)
-            .forEach(
-                doc -> wanted.add(wanted(request, names, Options.of(key, doc), routing, source)));
+            .forEach(doc -> items.add(item(request, names, Options.of(key, doc), routing, source)));
       }
     }
     body.finish();
-    if (wanted.isEmpty() || wanted.size() > MAX_IDS) {
+    if (items.isEmpty() || items.size() > MAX_IDS) {
       throw ApiException.badRequest("[mget] takes from 1 to " + MAX_IDS + " [ids] or [docs]");
     }
-    return wanted;
+    return items;
   }
 
-  private static Wanted wanted(
+  private static Item item(
       Request request,
       IndexNames names,
       Options doc,
@@ -149,20 +158,47 @@ public final class GetApi {
     WriteOptions.requireAbsent(doc, List.of("version", "version_type"));
     String index =
         doc.node("_index") == null ? request.parameters().text("index") : doc.text("_index");
-    Wanted wanted =
-        wanted(
-            names.toRead(index, request.caller()),
+    Item item =
+        item(
+            request,
+            names,
+            index,
             doc.text("_id"),
             WriteOptions.routing(doc, routing),
             source.overriddenBy(doc));
     doc.finish();
-    return wanted;
+    return item;
+  }
+
+  private static Item item(
+      Request request,
+      IndexNames names,
+      @Nullable String name,
+      @Nullable String id,
+      @Nullable String routing,
+      SourceChoice source) {
+    Index index;
+    try {
+      index = names.toRead(name, request.caller());
+    } catch (ApiException error) {
+      // A request fails whole for its own path, or if it is forbidden or to be sent again.
+      if (name == null
+          || name.equals(request.parameters().text("index"))
+          || (error.status() != 400 && error.status() != 404)) {
+        throw error;
+      }
+      return new Unreadable(name, givenId(id), error);
+    }
+    return wanted(index, id, routing, source);
+  }
+
+  private static String givenId(@Nullable String id) {
+    return id == null || id.isEmpty() ? Names.requireId(id) : id;
   }
 
   private static Wanted wanted(
       Index index, @Nullable String id, @Nullable String routing, SourceChoice source) {
-    return new Wanted(
-        index, id == null || id.isEmpty() ? Names.requireId(id) : id, routing, source);
+    return new Wanted(index, givenId(id), routing, source);
   }
 
   private static CompletableFuture<List<Outcome>> read(Request request, List<Wanted> wanted) {
@@ -227,12 +263,19 @@ public final class GetApi {
             : 0);
   }
 
-  private static void writeMany(JsonGenerator json, List<Wanted> wanted, List<Outcome> outcomes)
+  private static void writeMany(JsonGenerator json, List<Item> items, Iterator<Outcome> outcomes)
       throws IOException {
     json.writeArrayFieldStart("docs");
-    for (int i = 0; i < wanted.size(); i++) {
+    for (Item item : items) {
       json.writeStartObject();
-      writeFields(json, wanted.get(i), outcomes.get(i));
+      switch (item) {
+        case Wanted wanted -> writeFields(json, wanted, outcomes.next());
+        case Unreadable(String name, String id, ApiException error) -> {
+          json.writeStringField("_index", name);
+          json.writeStringField("_id", id);
+          error.writeFields(json);
+        }
+      }
       json.writeEndObject();
     }
     json.writeEndArray();
