@@ -14,8 +14,8 @@ final class Runner {
   /** Several times what the longest job takes on two cores. */
   private static final Duration JOB_LIMIT = Duration.ofMinutes(30);
 
-  /** What 32 cores get through in ten minutes, with a sixth of them idle. */
-  private static final int BUDGET_CPU_SECONDS = 16_000;
+  /** What 32 cores get through in 13 minutes, less two for the build and the real deadlines. */
+  private static final int BUDGET_CPU_SECONDS = 19_500;
 
   private Runner() {}
 

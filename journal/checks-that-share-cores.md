@@ -40,6 +40,22 @@ Each job is told how many processors it has, so it sizes its threads as before. 
 
 **We had not expected sessions to matter.** Linux can share the cores among sessions before it shares them among threads. Each node has a session, while all the tests and their commands had one between them, and crawled whenever the machine was full. Each job now has its own.
 
+## What the jobs use now
+
+These were measured in batches, on 16 cores that other work shared. So the CPU seconds hold roughly, and the times by the clock do not.
+
+| jobs | core-seconds held before | CPU seconds now |
+| --- | --- | --- |
+| System tests | 25,900 and more | About 11,000 |
+| The other modules' tests | About 6,000 | 4,800 |
+| The checker's three long runs, unchanged | 5,800 | 2,500 |
+| The linters | 460 | About 400 |
+
+That is about 19,000 with the checker's short runs, for which we expect 12 to 13 minutes. Ten would need 14,500. The dearest that are left compute, and start few nodes:
+`RealDataTest`, `GeneratedDataTest`, `RacingOperatorsTest`, `SwapSequencesTest`, `SeedsTest`, `SmallHeapTest` and `LargeAnswersTest` take over 400 each. What a node spends on each of the sequences' new indices has not been profiled.
+
+`SmallHeapTest` once passed its two minutes for a step, at a ninth of the weight of other programs on its cores. No system test failed for its speed there.
+
 ## What changed for the tests
 
 No seed, workload, limit or expected answer changed.
@@ -49,4 +65,5 @@ No seed, workload, limit or expected answer changed.
 | System tests without the mark `warm` | Cold nodes, and 10 s for a search that names no timeout | They no longer meet the warm-up, or show in passing that a search keeps the default deadline. |
 | More system tests, and `api` | The mark `quick` | They would miss a fault of the optimizing compiler. `RealDataTest`, `GeneratedDataTest`, `SameHitsTest`, `StockClientsTest`, the checker and the tests of `search` and `engine` still run its code. |
 | `FaultsTest` | Only the stopped node's 250 ms run on warm nodes and alone. | Nothing: its other searches name their timeouts. |
+| The checker | After a disk is emptied, it runs `override wiped`, as receipts now wait for that. | Nothing |
 | `ReleasedDataTest` | Each image has a method, so that they run side by side. | Nothing |
