@@ -52,7 +52,7 @@ These were measured in batches, on 16 cores that other work shared. So the CPU s
 | The linters | 460 | About 400 |
 
 That is about 19,000 with the checker's short runs, for which we expect 12 to 13 minutes. Ten would need 14,500. The dearest that are left compute, and start few nodes:
-`RealDataTest`, `GeneratedDataTest`, `RacingOperatorsTest`, `SwapSequencesTest`, `SeedsTest`, `SmallHeapTest` and `LargeAnswersTest` take over 400 each. What a node spends on each of the sequences' new indices has not been profiled.
+`RealDataTest`, `GeneratedDataTest`, `SwapSequencesTest`, `SeedsTest`, `SmallHeapTest` and `LargeAnswersTest` take over 400 each. What a node spends on each of the sequences' new indices has not been profiled.
 
 `SmallHeapTest` once passed its two minutes for a step, at a ninth of the weight of other programs on its cores. No system test failed for its speed there.
 
