@@ -30,11 +30,19 @@ Three nodes of 1 GB and the client shared four cores of a busy machine. Six shar
 | 2,000,000 | `_doc` | 5.6 s. Once it ran out of time, and had no list. | 29 ms, and 19 with no list |
 | 2,000,000 | Date, or score | Refused after 5.6 to 5.9 s | |
 
+With 400,000 matches, in the second and warm run, as a live walk and then with a list:
+
+| order | first page, s | later pages, ms |
+| --- | --- | --- |
+| `_doc` | 0.02, 0.68 | 16, 16 |
+| Date | 0.02, 1.07 | 19, 19 |
+| Score | 0.08, 1.22 | 17, 14 |
+
 The list of 2,000,000 takes 17 MB on each keeper.
 
 ## What it cannot do
 
-One coordinator lists, within one request. We expected a million ids a second. It is about 360,000 by id, and fewer in other orders, where each round passes over its whole shard.
+One coordinator lists, within one request. We expected a million ids a second. It is 360,000 to 590,000 by id, and fewer in other orders, where each round passes over its whole shard.
 So hundreds of millions need slices, each of which has its own list. Without a list a scroll falls back on the live walk, with no total for a client to stop at.
 In the order of ids that still gives every document that goes on matching. In any other an edit could lose one in silence, so the scroll is refused unless it asks for no total.
 Listing in the background would lift the bound, but is exact only over pinned segments.
