@@ -32,7 +32,7 @@ The stage first had no identity, so that it would leave no mark in the lineage. 
 
 ## Costs and limits
 
-- An index with no relative and no name by which one could come, or a list with nothing new, needs no stage. Otherwise each new takedown is written twice, first to one shard. That has not been timed.
+- An index with no relative and no name by which one could come, or a list with nothing new, needs no stage. Otherwise each new takedown is written twice, first to one shard. Three commands with `--part`, each of which wrote the same 30,000 new takedowns, took 21 s on three nodes, in one run on four busy cores.
 - Such an index gets its takedowns directly, since one shard would slow a long list. If one is stranded, and another restore or `succeeds` then joins that lineage, it takes effect there when its replica returns, like any takedown that got a 500.
 - A clash that the command's first check missed is found only after all takedowns are staged.
 - The index's own join is made at its binding, and stays if the restore is given up. A new restore's `--copy-of` then covers the joined lineage.
