@@ -7,6 +7,8 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Writes and replication
 
+- [Only one write says `created`](exact-existence.md)
+- [Routing is stored and checked](document-routing.md)
 - [Catch up from a history on disk, not by comparing](history-on-disk.md)
 - [Copy a replica as segments that its peers cut for it](cutting-segments-for-copies.md)
 - [Writes without a leader](leaderless-writes.md)
@@ -33,6 +35,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Controllers and membership
 
+- [The catalog outlives the controllers](kept-catalog.md)
 - [Ratis over our own network, and what its source showed](ratis.md)
 - [Health as metrics, sizes on request, and changes without a restart](seeing-trouble.md)
 - [A restarted controller votes as if it remembered](controllers-old-disks.md)
@@ -139,6 +142,8 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Takedowns, backups and security
 
+- [A restore stages its new takedowns, and joins them once](staged-takedowns.md)
+- [Receipts wait for a folder that a node has replaced](replaced-folders.md)
 - [A receipt is the body of its takedown, and a repeat settles the first](receipts.md)
 - [Finishing a takedown that has reached only part of its lineage](half-done-takedowns.md)
 - [Receipts are signed when they are read](signed-receipts.md)
@@ -155,6 +160,10 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## The API
 
+- [A scroll lists its matches](scroll-lists.md)
+- [Missing fields in jobs and aliases](missing-fields-in-jobs-and-aliases.md)
+- [The third reading of analyzers](the-third-reading.md)
+- [Where sentences end](sentence-ends.md)
 - [Answering as OpenSearch does](opensearch-compatibility.md)
 - [Search defaults, and fields that the mapping lacks](search-defaults-and-unmapped-fields.md)
 - [Finding text as people type it](folded-text.md)
@@ -176,6 +185,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Testing
 
+- [Checks that share cores, on nodes that start cold](checks-that-share-cores.md)
 - [A clock for the HTTP server's tests](http-test-clock.md)
 - [Finding protocol bugs with a simulation](simulation.md)
 - [An independent check of the promises](independent-checker.md)

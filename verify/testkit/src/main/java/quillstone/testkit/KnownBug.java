@@ -36,7 +36,7 @@ public @interface KnownBug {
       } catch (AssertionError expected) {
         Assumptions.abort("known bug " + bug + ": " + expected.getMessage());
       }
-      Assertions.fail(bug + " no longer shows. Remove its @KnownBug, and its line in the README.");
+      Assertions.fail(bug + " no longer shows. Remove its @KnownBug, and its line in the manual.");
     }
   }
 }

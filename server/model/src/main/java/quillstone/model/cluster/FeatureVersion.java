@@ -28,7 +28,7 @@ public final class FeatureVersion {
   /** From here on data nodes store the catalog, and an accepted loss adopts their latest. */
   public static final int KEPT_CATALOG = 8;
 
-  /** From here on a restoring collection joins its lineage once, after its takedowns. */
+  /** From here on a restore stages its new takedowns, and joins them to its lineage once. */
   public static final int LATE_JOIN = 8;
 
   /** From here on a reindex is on record before it checks anything. */
@@ -37,7 +37,7 @@ public final class FeatureVersion {
   /** From here on a document's routing is stored and checked. */
   public static final int ROUTING = 8;
 
-  /** From here on a write that creates or deletes a document takes a ballot. */
+  /** From here on a write that creates or deletes a document makes the others of its id wait. */
   public static final int EXACT_EXISTENCE = 8;
 
   /** From here on a scroll lists its matches when it opens. */
