@@ -26,9 +26,11 @@ Only the last was built.
 | Refuse new takedowns unless `--copy-of` covers every relative | It asks the operator to give up documents where none is at risk. |
 | **A stage** | One path for all of those. The index is in its lineage throughout, so clients' takedowns work as ever. |
 
-## A wrong guess
+## Wrong guesses
 
 The stage first had no identity, so that it would leave no mark in the lineage. But `JoinGate` tells by the identity that a join came and went during a put. `aPutWhoseAnswerOutlastsTheJoinIsNotAcknowledged` failed, and the stage now leaves a mark of 26 bytes.
+
+Dropping the stage seemed enough for a later list. Seed 168 of `RestoreSequencesTest` had the earlier command go on writing, into the new stage, so the later one was refused for an id that its list lacked. A bundle now names its list.
 
 ## Costs and limits
 

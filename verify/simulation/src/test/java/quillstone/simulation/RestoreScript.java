@@ -69,7 +69,7 @@ final class RestoreScript {
    */
   CompletableFuture<Boolean> restore(long listMillis, List<String> ids, String copyOf) {
     return bind(listMillis, false, copyOf)
-        .thenCompose(_ -> write(ids))
+        .thenCompose(_ -> write(listMillis, ids))
         .thenCompose(
             outcomes ->
                 outcomes.stream().allMatch(Outcome.Written.class::isInstance)
@@ -87,12 +87,13 @@ final class RestoreScript {
             TERMS);
   }
 
-  CompletableFuture<List<Outcome>> write(List<String> ids) {
+  CompletableFuture<List<Outcome>> write(long listMillis, List<String> ids) {
     return binding()
         .staged()
         .write(
             requireNonNull(service(Y).catalog().named("copy")),
             ids.stream().map(id -> Filing.takedown(id, ++serial)).toList(),
+            listMillis,
             WriteTerms.within(20 * SECONDS));
   }
 

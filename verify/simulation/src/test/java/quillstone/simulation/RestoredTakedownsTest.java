@@ -115,7 +115,7 @@ class RestoredTakedownsTest {
     Fabric.Rule noCopies = script.fabric.drop(Script.any(Request.Fetch.class));
     Fabric.Rule noStores =
         script.fabric.drop(Script.any(Request.Store.class).and(Script.to(holder).negate()));
-    var _ = restore.write(LIST);
+    var _ = restore.write(1, LIST);
     script.world.runFor(2 * SECONDS);
     script.crash(Y);
     script.crash(holder);
@@ -150,7 +150,7 @@ class RestoredTakedownsTest {
     script.world.await(restore.restore(1, List.of("another"), ""));
     restore.put("real", ID);
 
-    expectRefusal(restore.write(LIST), "quillstone takedown");
+    expectRefusal(restore.write(1, LIST), "quillstone takedown");
     expectRefusal(restore.restore(2, List.of("another", ID), ""), "--copy-of real");
     assertThat(script.world.await(restore.restore(3, List.of("another", "third"), ""))).isTrue();
     assertThat(restore.actionIn("real", ID)).isEqualTo(Action.PUT);
@@ -167,12 +167,22 @@ class RestoredTakedownsTest {
     CompletableFuture<?> first = restore.bind(1, true, "");
     script.world.runFor(SECONDS);
     script.world.await(restore.bind(2, false, ""));
-    script.world.await(restore.write(List.of(ID, "another")));
+    script.world.await(restore.write(2, List.of(ID, "another")));
     late.lift();
     script.await(first::isDone);
 
     expectRefusal(restore.bind(1, true, ""), "that list, or a later one");
     assertThat(restore.actionIn("real", "another")).isEqualTo(Action.PUT);
+  }
+
+  @Test
+  void anEarlierListAddsNothingToTheStageOfALaterOne() {
+    restore.put("real", ID);
+    script.world.await(restore.bind(1, false, ""));
+    script.world.await(restore.bind(2, false, ""));
+
+    expectRefusal(restore.write(1, LIST), "a later list");
+    assertThat(script.world.await(restore.restore(2, List.of("another"), ""))).isTrue();
   }
 
   @Test
@@ -212,7 +222,7 @@ class RestoredTakedownsTest {
 
   private void stage() {
     script.world.await(restore.bind(1, false, ""));
-    assertThat(script.world.await(restore.write(LIST)))
+    assertThat(script.world.await(restore.write(1, LIST)))
         .hasOnlyElementsOfType(Outcome.Written.class);
   }
 

@@ -99,15 +99,19 @@ final class EarlierTakedowns implements AutoCloseable {
   }
 
   /** The list's go first. Repeating one of them from the backup then changes nothing. */
-  void restore(RestoreRequests requests, int parallel) throws IOException, InterruptedException {
+  void restore(RestoreRequests requests, String listParameter, int parallel)
+      throws IOException, InterruptedException {
     boolean verified = list != null && list.verified();
     if (list != null && !verified) {
       System.out.println(
           "The list's receipts will show as unsigned, since neither the backup nor --public-key names a key that signed it.");
     }
-    forEachListed(parallel, some -> requests.restoreTakedowns(some, verified));
+    forEachListed(
+        parallel,
+        some ->
+            requests.restoreTakedowns(some, listParameter + (verified ? "&verified=true" : "")));
     report(listed, "list");
-    forEachUnlisted(parallel, some -> requests.restoreTakedowns(some, false));
+    forEachUnlisted(parallel, some -> requests.restoreTakedowns(some, listParameter));
     report(unlisted, "backup");
   }
 

@@ -203,7 +203,7 @@ public final class RestoreCommand implements Callable<Integer> {
       requests.addFields(grown);
     }
     // Once these are acknowledged the cluster refuses their documents, and never stores the text.
-    earlier.restore(requests, writers);
+    earlier.restore(requests, begun.listParameter(), writers);
     RestoreRequests.Progress progress = requests.beginRestore(true);
     Set<Integer> finished = progress.finished();
     if (!finished.isEmpty()) {
@@ -260,7 +260,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void requireReady(RestoreRequests requests) throws IOException, InterruptedException {
     // A cluster that was not created for a restore refuses any bundle, and says why.
-    requests.restoreTakedowns(List.of(), false);
+    requests.restoreTakedowns(List.of(), "");
     if (!resume && part == null && requests.hasDocuments()) {
       throw new IOException(
           "this cluster already has documents, which the backup's would be mixed with. To keep them and add the rest, as after a restore that was cut short, give --resume");

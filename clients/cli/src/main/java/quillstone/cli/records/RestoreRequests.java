@@ -38,9 +38,13 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
    * @param finished the backup's shards that are restored already
    * @param nextBundles of the shards that were begun bundle by bundle, as by an earlier release
    * @param ofWholeCluster whether the cluster was created for it
+   * @param listParameter names the list in its bundles. Empty if an earlier release answered
    */
   record Progress(
-      Set<Integer> finished, Map<Integer, Integer> nextBundles, boolean ofWholeCluster) {}
+      Set<Integer> finished,
+      Map<Integer, Integer> nextBundles,
+      boolean ofWholeCluster,
+      String listParameter) {}
 
   /** Its requests go to the very index that the session began with. */
   static RestoreRequests to(Session session, RestoreSource source)
@@ -71,6 +75,7 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
   Progress beginRestore(boolean takedownsInPlace) throws IOException, InterruptedException {
     Manifest backup = source.backup();
     ReceiptList list = source.list();
+    String listParameter = "&list_as_of=" + (list == null ? 0 : list.asOf().toEpochMilli());
     String target =
         session.path()
             + "/_restore?"
@@ -79,8 +84,7 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
             + backup.fingerprint()
             + "&parts="
             + backup.shards()
-            + "&list_as_of="
-            + (list == null ? 0 : list.asOf().toEpochMilli())
+            + listParameter
             + "&takedowns_in_place="
             + takedownsInPlace
             + "&restored_from="
@@ -93,7 +97,11 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
         .required("next_bundles")
         .properties()
         .forEach(next -> nextBundles.put(Integer.valueOf(next.getKey()), next.getValue().asInt()));
-    return new Progress(finished, nextBundles, answer.required("of_whole_cluster").asBoolean());
+    return new Progress(
+        finished,
+        nextBundles,
+        answer.required("of_whole_cluster").asBoolean(),
+        answer.has("list_as_of") ? listParameter : "");
   }
 
   /**
@@ -128,9 +136,9 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
     session.insist(Request.write("PUT", session.path() + "/_mapping", MappingJson.format(grown)));
   }
 
-  void restoreTakedowns(List<Write> takedowns, boolean verified)
+  void restoreTakedowns(List<Write> takedowns, String parameters)
       throws IOException, InterruptedException {
-    var _ = restore(verified ? "&verified=true" : "", new Bundle(takedowns, true), false);
+    var _ = restore(parameters, new Bundle(takedowns, true), false);
   }
 
   /** Makes some of a bundle's writes, and says how many were refused as taken down. */

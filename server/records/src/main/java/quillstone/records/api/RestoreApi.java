@@ -80,7 +80,8 @@ public final class RestoreApi {
         Route.of("GET", "/{index}/_restore", Access.ADMIN, on(this::listUnbound))
             .taking(Paging.PARAMETERS),
         Route.of("POST", "/{index}/_restore", Access.ADMIN, on(this::restore))
-            .taking("timeout backup part bundle more other_mapping verified as_takedowns")
+            .taking(
+                "timeout backup part bundle more other_mapping verified as_takedowns list_as_of")
             .taking(SameIndex.PARAMETERS)
             .in(Lane.BULKS)
             .withBodyUpTo(BUNDLE_BYTES),
@@ -240,6 +241,7 @@ public final class RestoreApi {
                       json.writeBooleanField(
                           "of_whole_cluster",
                           index.entry().id() == controllers.state().founding().firstShard());
+                      json.writeNumberField("list_as_of", restore.listMillis());
                       int[] finished = restore.finished().stream().toArray();
                       json.writeFieldName("finished");
                       json.writeArray(finished, 0, finished.length);
@@ -296,7 +298,13 @@ public final class RestoreApi {
     if (url.text("backup") == null && bundle.count(Action.TAKEDOWN) == bundle.writes().size()) {
       return url.flag("as_takedowns", false)
           ? index.documents().write(bundle.writes(), terms)
-          : binding.staged().write(index.entry(), bundle.writes(), terms);
+          : binding
+              .staged()
+              .write(
+                  index.entry(),
+                  bundle.writes(),
+                  url.number("list_as_of", Long.MAX_VALUE, 0, Long.MAX_VALUE),
+                  terms);
     }
     var place =
         new BundleWriter.Place(

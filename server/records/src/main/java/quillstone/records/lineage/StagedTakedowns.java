@@ -48,16 +48,20 @@ public final class StagedTakedowns {
    * Writes takedowns of a backup or its list.
    *
    * @param target as the caller knows it. Its writes are refused once the lineage has changed
+   * @param listMillis of the list that the sender has bound the restore to
    */
   public CompletableFuture<List<Outcome>> write(
-      CollectionEntry target, List<Write> takedowns, WriteTerms terms) {
+      CollectionEntry target, List<Write> takedowns, long listMillis, WriteTerms terms) {
     return newToRelatives(target, takedowns)
         .thenCompose(
             fresh ->
                 fresh.isEmpty()
                     ? completedFuture(target)
                     : stageOf(
-                        target, fresh, new CollectionAdmin.Terms(READ_NANOS, terms.requester())))
+                        target,
+                        fresh,
+                        listMillis,
+                        new CollectionAdmin.Terms(READ_NANOS, terms.requester())))
         .thenCompose(place -> collections.documentsOf(place).write(takedowns, terms));
   }
 
@@ -120,7 +124,7 @@ public final class StagedTakedowns {
 
   /** It asks the controllers, since another coordinator may have had the last stage given up. */
   private CompletableFuture<CollectionEntry> stageOf(
-      CollectionEntry target, Set<String> fresh, CollectionAdmin.Terms terms) {
+      CollectionEntry target, Set<String> fresh, long listMillis, CollectionAdmin.Terms terms) {
     return orders
         .client()
         .read(READ_NANOS)
@@ -137,7 +141,16 @@ public final class StagedTakedowns {
                   ? completedFuture(state)
                   : orders.giveRepeatable(new CollectionCommand.StageTakedowns(target.id(), true));
             })
-        .thenCompose(state -> opened(openStageOf(target, state), terms));
+        .thenCompose(
+            state -> {
+              // The later list may lack these, and its check would not wait for them.
+              Restore restore = state.restorationOf(target.id()).restore();
+              if (restore != null && listMillis < restore.listMillis()) {
+                throw new IllegalArgumentException(
+                    "this restore has been given a later list: give --takedowns with that one");
+              }
+              return opened(openStageOf(target, state), terms);
+            });
   }
 
   /** A join checks no takedown of a collection that has not opened. */
