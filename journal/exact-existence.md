@@ -26,6 +26,7 @@ The oracle counts `created` less `deleted`, and holds that to what exists. The f
 | An overtaken write with a higher external number comes last after all. | Such writes are noted even if they change nothing. |
 | A delete took the credit for removing a put that had itself been overtaken. | We had spared a write whose overtaker read the occupant that it leaves. That was wrong. |
 | An overtaken put said `updated` of an id that never had a document. | Only a rival that made the same change takes the credit. Otherwise the answer is 500. |
+| A stalled put with a higher external number got 500, and yet replaced the document of another routing that had overtaken it. | A routed put never overtakes such a one, and gets 429 until a write of that one's routing settles it. |
 | Those 500s then came with one node down. | A write whose lease has run out claims again before it sends anything. |
 
 A first reading of hot ids was wrong too. We expected random pauses to sort out rivals. With 1,000 writes a second on one id, a tenth of them deletes, each change made the next, and the study did not end.
@@ -47,8 +48,16 @@ Simulated: three replicas and three coordinators for 3 s, with round trips of 0.
 
 An uncontested write has two round trips, as before. One whose clock was too low reads again, where its whole batch used to raise the clocks.
 
+Seconds of CPU of three real nodes without their compilers, by turns, on four cores of a busy machine. The spread hides any difference, and the builds differ in more than this.
+
+| | `622e13dd` | now | ratio of medians |
+| --- | --- | --- | --- |
+| A load of 60,000 new documents of 100 words | 18.2, 12.1, 17.8 | 11.4, 12.9, 20.8 | 0.72 |
+| 9,600 single writes, a tenth deletes | 9.5, 13.9, 10.1 | 9.3, 10.7, 9.2 | 0.92 |
+
 ## What is left
 
 - An overtaken write that some replica may have shown cannot be stored again. It says `updated` or `not_found`, or gets 500. The count is then right, but the order is not.
 - One that learns only that it was replaced, after two replicas lost their memory, claims no change. Then nobody may have said `created`.
+- A mutant that let readers pass survived 6,000 `CONDITIONS` seeds, and has no script. So no test now needs that rule, and the mutant was not kept.
 - A takedown waits for nothing, so two that overlap can both say `was_live`.

@@ -100,6 +100,15 @@ class OverlappingWritesTest {
   }
 
   @Test
+  void nobodyOvertakesOneThatWouldReplaceItByItsNumber() {
+    Write slow = s.put(5).withRouting("a");
+
+    assertThat(overtake(slow, s.put().withRouting("b")))
+        .containsExactly("was absent", "OVERLOADED");
+    assertThat(s.get().body()).isEqualTo(slow.body());
+  }
+
+  @Test
   void ofWritesThatBeginTogetherOneChangesWhatExists() {
     for (int round = 0; round < 50; round++) {
       assertThat(together(s.put(), s.put(), s.put(), s.put()))

@@ -107,6 +107,18 @@ public final class ExistenceClaims {
       return endedAt != 0 || leasedUntilNanos - nowNanos > 0;
     }
 
+    /**
+     * Whether its number would put it above a routed put that overtook it, and so above another's
+     * document. That put waits for a write of this one's own routing to settle the matter.
+     */
+    boolean wouldReplace(ExistenceClaim claim, Version head) {
+      return claim.leaves().routing() != null
+          && leaves != null
+          && leaves.live()
+          && !leaves.equals(claim.leaves())
+          && external > Math.max(claim.external(), head.external());
+    }
+
     boolean isPast(long seenByAll, long nowNanos) {
       return endedAt == 0 ? storedMeanwhile != null && !isLeased(nowNanos) : endedAt <= seenByAll;
     }
@@ -208,7 +220,7 @@ public final class ExistenceClaims {
           && other.mayFollow(version)
           && (!other.leaves.equals(present)
               || (changes && other.external > Math.max(claim.external(), version.external())))) {
-        leased |= other.isLeased(nowNanos);
+        leased |= other.isLeased(nowNanos) || other.wouldReplace(claim, version);
         stalled = true;
       }
     }
