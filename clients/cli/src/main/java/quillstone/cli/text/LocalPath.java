@@ -9,11 +9,11 @@ import picocli.CommandLine.TypeConversionException;
 /** Reads every folder and file that an option, an argument or a node's settings name. */
 public final class LocalPath {
   /**
-   * What other programs take for a place elsewhere: {@code s3://bucket}, the same with a slash less
-   * or a host for its scheme, and {@code s3:bucket/folder}. A name with a time of day is none.
+   * What other programs take for a place elsewhere: {@code s3://bucket}, and a scheme or a host
+   * with a colon before any slash, as in {@code s3:bucket}. A name with a time of day is none.
    */
   private static final Pattern REMOTE =
-      Pattern.compile("://|^[^/]+:/|^[A-Za-z][A-Za-z0-9]*:[^/]*/|^[^/@]+@[^/:]+:");
+      Pattern.compile("://|^[^/]+:(?![0-9])|^[A-Za-z][A-Za-z0-9]*:[^/]*/|^[^/@]+@[^/:]+:");
 
   private LocalPath() {}
 
