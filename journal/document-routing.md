@@ -19,5 +19,7 @@ A request with no routing means the id alone, so that operators, jobs and takedo
 A document with none answers to any routing, and takes the first that a write gives it. Earlier releases stored none, and their programs go on sending one.
 We weighed marking new documents as having none on purpose. A backup or a reindex would have had to carry the mark for every document, so it was not built: a routed put can replace a document that was put with none.
 
-Racing puts are ordered by [the claims on the occupant](exact-existence.md). A copy for a swap is not checked, since its source may have deleted the id and given it to another routing. A reindex is.
+Racing puts are ordered by [the claims on the occupant](exact-existence.md). A reindex or a swap replaces what its source supplied or has seen, whatever the routing, since the source may have deleted the id and given it to another. Any other document of another routing stops both.
+At first a swap checked nothing, and replaced what another tenant had put into the copy. A second reindex checked too much, and could never follow an id to its new routing.
+A deletion record has no routing, so a swap still carries a delete over to such a document. To refuse those would stop programs with unique ids.
 A bundle with a routing has a format of its own, so that an earlier release refuses it. Until every node is upgraded, routings are ignored as before.

@@ -100,13 +100,17 @@ record CatchUpRule(
       case NOTHING -> null;
       case REWRITE -> carries() ? Comparison.replacing(edge.source(), original, held) : null;
       case COPY -> carry(original, held);
-      case DECISION ->
-          throw lack(
-              (both.wouldLendNumber()
-                      ? "[%s] has a lower external version in [%s] than in [%s]: write it through the alias, with one as high"
-                      : "[%s] has been written in both [%s] and [%s], and either may be the later: write it alike in both")
-                  .formatted(id, source.name(), target.name()));
+      case DECISION -> throw lack(doubtOf(both).formatted(id, source.name(), target.name()));
     };
+  }
+
+  private static String doubtOf(Comparison both) {
+    if (both.wouldDisplace()) {
+      return "[%s] has another routing in [%s] than in [%s]: put the latter's document under a new id, and delete this one there";
+    }
+    return both.wouldLendNumber()
+        ? "[%s] has a lower external version in [%s] than in [%s]: write it through the alias, with one as high"
+        : "[%s] has been written in both [%s] and [%s], and either may be the later: write it alike in both";
   }
 
   /** One that carries nothing, and looks only at what clients began once the source was retired. */

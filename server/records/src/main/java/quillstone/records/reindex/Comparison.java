@@ -92,7 +92,17 @@ record Comparison(Copy edge, Change original, Change held) {
     if (need == Need.NOTHING && lacksNumberOfDelete()) {
       return Need.REWRITE;
     }
-    return need == Need.COPY && wouldLendNumber() ? Need.DECISION : need;
+    return need == Need.COPY && (wouldLendNumber() || wouldDisplace()) ? Need.DECISION : need;
+  }
+
+  /** Whether a client has given the id to another routing in the target, unknown to the source. */
+  boolean wouldDisplace() {
+    String routing = held.version().routing();
+    return original.action() == Action.PUT
+        && routing != null
+        && !routing.equals(original.version().routing())
+        && isOwn()
+        && isUnseen();
   }
 
   /** No write can lower the target's number, so a copy would get one that it was never given. */

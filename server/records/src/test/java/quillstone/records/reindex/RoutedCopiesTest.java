@@ -1,0 +1,81 @@
+package quillstone.records.reindex;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
+import quillstone.model.document.Version;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.Copy;
+
+/** A copy replaces a document of another routing only if its source has done so. */
+class RoutedCopiesTest {
+  private final ModelCluster cluster = new ModelCluster();
+  private final int a = cluster.create("a", "live");
+  private final int b = cluster.create("b");
+
+  @Test
+  void aSwapSparesWhatAnotherRoutingPutIntoTheCopy() {
+    cluster.reindex(a, b);
+    put(b, "theirs");
+    put(a, "ours");
+
+    assertThatThrownBy(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW))
+        .hasMessageContaining("another routing");
+    assertThat(cluster.texts(b)).containsEntry("x", "theirs");
+
+    cluster.write(b, "x", null);
+    swap(a, b);
+    assertThat(cluster.texts(b)).containsEntry("x", "ours");
+  }
+
+  @Test
+  void noSwapFollowsAReindexThatPassedOverAnotherRouting() {
+    put(a, "ours");
+    var begun = cluster.begin(List.of(a), b, Copy.Run.EVERYTHING);
+    put(b, "theirs");
+    cluster.finish(begun, ReindexRule.Mode.INTERNAL, /* pastConflicts= */ true);
+
+    assertThatThrownBy(() -> swap(a, b)).hasMessageContaining("reindex");
+  }
+
+  @Test
+  void aSecondReindexFollowsAnIdToItsNewRouting() {
+    put(a, "first");
+    cluster.reindex(a, b);
+    route(b, "first");
+    put(a, "second");
+
+    cluster.reindex(a, b);
+    assertThat(cluster.texts(b)).containsEntry("x", "second");
+  }
+
+  @Test
+  void soDoesASwapBack() {
+    put(a, "first");
+    cluster.reindex(a, b);
+    swap(a, b);
+    put(b, "second");
+
+    swap(b, a);
+    assertThat(cluster.texts(a)).containsEntry("x", "second");
+  }
+
+  /** The routing is the text too. */
+  private void put(int index, String routing) {
+    cluster.write(index, "x", routing);
+    route(index, routing);
+  }
+
+  private void route(int index, String routing) {
+    Version bare = cluster.read(index, "x").version();
+    cluster.plant(
+        index, "x", routing, new Version(false, 0, 0, bare.stamp(), bare.origin(), 0, routing));
+  }
+
+  private void swap(int from, int to) {
+    cluster.change(new Alias.Remove(from, "live"), new Alias.Add(to, "live", "", null));
+  }
+}
