@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.api.input.Options;
@@ -69,6 +70,13 @@ class MissingFieldsTest {
       })
   void soIsAnyOtherClause(String clause) {
     assertRefused(clause);
+  }
+
+  @Test
+  void aStarIsMissingWhereItIsNoPattern() {
+    readForJob("{'bool':{'must_not':{'multi_match':{'query':'sealed','fields':['*']}}}}");
+    assertThatThrownBy(() -> readForJob("{'bool':{'must_not':{'match':{'*':'sealed'}}}}"))
+        .hasMessageContaining("[*]");
   }
 
   private static void assertRefused(String query) {

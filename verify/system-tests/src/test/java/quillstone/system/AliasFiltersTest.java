@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.wire.WireReader;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
+import quillstone.testkit.KnownBug;
 
 /** What an alias hides stays hidden, whatever fields are added and whatever is searched for. */
 class AliasFiltersTest {
@@ -174,6 +175,32 @@ class AliasFiltersTest {
     }
     assertThat(calls.send("GET /public/_backup", "").status()).isEqualTo(400);
     assertThat(calls.ok("GET /news/_doc/hidden", "").path("_version").asText()).isEqualTo(version);
+  }
+
+  @Test
+  void norDoesAJobsConflict() {
+    calls.ok("PUT /rival", "{}");
+    calls.ok("PUT /rival/_doc/hidden", "{}");
+
+    var reply =
+        calls.send(
+            "POST /_reindex?lineage=separate",
+            "{'source': {'index': 'rival'}, 'dest': {'index': 'public', 'op_type': 'create'}}");
+
+    assertThat(reply.status()).isEqualTo(409);
+    assertThat(reply.text()).contains("[hidden]").doesNotContain("current version");
+  }
+
+  @Test
+  @KnownBug("a-field-that-is-mapped-late-excludes-no-earlier-document")
+  void aFieldThatIsMappedLateExcludesEarlierDocumentsToo() {
+    calls.ok("PUT /stored", "{'mappings': {'dynamic': false}}");
+    calls.ok("PUT /stored/_doc/1", "{'held': true}");
+    calls.ok("PUT /stored/_mapping", "{'properties': {'held': {'type': 'boolean'}}}");
+
+    calls.send("POST /stored/_delete_by_query?q=-held:true", "");
+
+    assertThat(calls.ids("stored", "{}")).containsExactly("1");
   }
 
   @ParameterizedTest

@@ -23,9 +23,16 @@ public sealed interface WriteResult {
 
   /** As it is told through this name. A conflict may be with a version that its filter hides. */
   default WriteResult toldThrough(Index index, String id) {
-    return status() == 409 && !index.filter().isEmpty()
-        ? new Failed(conflictBehindFilter(id))
-        : this;
+    return mayTellOfHidden(status(), index) ? new Failed(conflictBehindFilter(id)) : this;
+  }
+
+  /** The same for the error of a job's write. */
+  static ApiException toldThrough(Index index, String id, ApiException error) {
+    return mayTellOfHidden(error.status(), index) ? conflictBehindFilter(id) : error;
+  }
+
+  private static boolean mayTellOfHidden(int status, Index index) {
+    return status == 409 && !index.filter().isEmpty();
   }
 
   static ApiException conflictBehindFilter(String id) {

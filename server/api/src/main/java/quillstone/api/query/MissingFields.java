@@ -27,9 +27,7 @@ final class MissingFields {
   private final List<String> open = new ArrayList<>(0);
 
   void note(String name) {
-    if (!name.equals("*")) {
-      open.add(name);
-    }
+    open.add(name);
   }
 
   /** Takes the query of the clause that has just been read, and gives it back. */

@@ -133,7 +133,7 @@ public final class QueryParser {
     missing()
         .requireHarmless(
             _ -> true,
-            "an alias's filter names [%s], which the index lacks, and so might show what it is to hide: correct the name, or map that field");
+            "an alias's filter names [%s], which the index lacks, and so might show what it is to hide: correct the name, or map that field. If documents have it already, run _update_by_query before the alias is used");
     return limited;
   }
 

@@ -124,7 +124,8 @@ final class MatchChanger {
         obstacles.put(id, outcome);
         looks.merge(id, 1, Integer::sum);
       } else {
-        job.fail(index.name(), id, WriteResult.errorOf(outcome));
+        job.fail(
+            index.name(), id, WriteResult.toldThrough(index, id, WriteResult.errorOf(outcome)));
       }
     }
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.document.WriteResult;
 import quillstone.api.index.Index;
 import quillstone.http.ApiException;
 import quillstone.model.document.Change;
@@ -123,7 +124,8 @@ record DocumentCopier(
           written.add(original);
         }
       } catch (ApiException refusal) {
-        listener.failed(original.key().id(), refusal);
+        String id = original.key().id();
+        listener.failed(id, WriteResult.toldThrough(to, id, refusal));
       }
     }
     List<Outcome> outcomes =
