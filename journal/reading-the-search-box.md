@@ -50,3 +50,5 @@ A seeded test types real passages in every form, with a decoy in which the same 
 | A fuzzy word that the field cuts or stems | Near the whole, or near each piece. A stem is exact. | A fuzzy stem, by which `running~` finds "gun". |
 | A wildcard with a tilde, or a phrase with an operator and a slop | A 400 | Ignoring one of them |
 | `5~6` | Text, since it is a range | |
+
+An `OR` or `NOT` with no operand was left out, so `Portland, OR` found every Portland. It is now a word. A 400 would refuse pasted titles such as "GUILTY OR NOT". A dangling `AND` changes no hit, and is still left out.

@@ -31,6 +31,19 @@ The first index of a new cluster is always new, even from a backup's `mapping.js
 
 To keep "section" out of a phrase's way, the index could stack it on the code's last letter, or always put it in. No filter can do the first in context, and the second makes `section` find every citation. So the index keeps the text's words, and queries have the choice.
 
+## Phrases with many choices
+
+Both changes gave a query choices where it had none. Run against 622e13dd on real passages, a phrase with two citations and a slop or a prefix now got a 400, as did one with seven citations, or with six okinas and a slop.
+
+| option | why not, or why |
+| --- | --- |
+| Index a gap after every code's name | One reading, but `"U.S.C." /1 1983` and a phrase that starts within the name lose hits. |
+| Search the shortest reading with more slop | Wrong hits, and no help for okinas. |
+| A chain of connectors | Exact without slop, but it cannot bound the sum of its gaps, and has 256 words at most. |
+| A finder that follows all readings at once (chosen) | Exact, as `PhraseFinderTest` checks against every reading. It is a new order on the wire, `SLOPPY`. |
+
+Only fields of the third reading get it, which needs no gate of its own: they exist only once every node is upgraded. It is used only where the readings are too many, and then scores as intervals do. Its speed was not measured.
+
 ## Cost
 
 One thread's processor time against 622e13dd, with both builds in one JVM by turns, as the median of 31 turns on a part of the real sample. Each cell has two runs, on a busy machine.

@@ -8,6 +8,6 @@ Found by a tester, a model, on 622e13dd.
 
 **Fix.** The index keeps every word. A query reads a code's name with and without the word after it.
 
-**Cost.** Five phrases in place of one, for a citation of a code. A phrase with over about six such citations gets a 400. An index made from the older file needs a reindex.
+**Cost.** Five phrases in place of one, for a citation of a code. At first a phrase with seven such citations got a 400, or with two and a slop: see [the third reading](../the-third-reading.md#phrases-with-many-choices). An index made from the older file needs a reindex.
 
 **Test.** `SpellingsTest.theLegalMappingKeepsTheWordSection` and the two after it, `OwnPassageTest`.

@@ -387,6 +387,16 @@ class SearchBoxTest {
     assertThat(found("title:" + typed)).containsExactly("t");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"warden OR", "OR warden", "warden NOT", "warden OR NOT", "(warden NOT ()) AND"})
+  void anOperatorWithNoOperandIsAWord(String typed) throws IOException {
+    put("t", "{'title':'warden or not'}");
+
+    assertThat(found(typed)).containsExactly("t");
+    assertThat(found("title:(" + typed + ")")).containsExactly("t");
+  }
+
   @Test
   void aFuzzyWordIsFoundWhereItIsStemmed() throws IOException {
     put("t", "{'body':'running'}");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,6 +156,34 @@ class ConnectorsTest {
       strings = {"driver /3 the city", "neglig! /s drivers /s the", "(not OR red) /1 city"})
   void soIsOneBesideAWordThatIsNotIndexed(String typed) {
     assertThat(search("stemmed", typed, true).text()).contains("[body] does not index");
+  }
+
+  @Test
+  void aPhraseMayHaveAnyNumberOfCitationsAndOkinas() throws IOException {
+    Path legal = Path.of(System.getProperty("quillstone.home"), "docs/legal-mapping.json");
+    assertThat(api.send("PUT", "/law?timeout=30s", Files.readString(legal)).status())
+        .isEqualTo(200);
+    String cited =
+        IntStream.range(0, 12)
+            .mapToObj("42 U.S.C. § 19%d in Hawaiʻi "::formatted)
+            .collect(Collectors.joining());
+    put("law", "mixed", cited.replace("§ 191", "sec. 191").replace("ʻ", "'") + "was so held");
+    put("law", "own", cited + "was so held");
+    put("law", "swapped", cited.replace("§ 192", "section 192") + "so was held");
+    put("law", "wider", cited + "was not so held");
+
+    assertThat(search("law", "\"" + cited + "was so\"", false).ids())
+        .containsExactly("mixed", "own");
+    assertThat(search("law", "\"" + cited + "was so hel!\"", true).ids())
+        .containsExactly("mixed", "own");
+    assertThat(search("law", "\"" + cited + "was so\"~1", false).ids())
+        .containsExactly("mixed", "own", "wider");
+    Http.Reply loose = search("law", "\"" + cited + "was so\"~2", false);
+    assertThat(loose.ids()).containsExactly("mixed", "own", "swapped", "wider");
+    assertThat(hits(loose)).allMatch(hit -> hit.path("highlight").toString().contains("<em>"));
+    String open = "{\"query\":{\"match_phrase_prefix\":{\"body\":\"%swas s\"}}}".formatted(cited);
+    assertThat(api.post("/law/_search?timeout=30s&sort=_id", open).ids())
+        .containsExactly("mixed", "own");
   }
 
   @Test

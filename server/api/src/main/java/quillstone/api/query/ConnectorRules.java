@@ -17,7 +17,6 @@ import quillstone.model.search.ProximityRule;
 import quillstone.model.search.ProximityRule.Chain;
 import quillstone.model.search.ProximityRule.Order;
 import quillstone.model.search.Query;
-import quillstone.model.search.QueryDraft;
 
 /**
  * Makes a rule of a {@link ConnectorChain} for one field. A side of which nothing is indexed is
@@ -52,10 +51,7 @@ record ConnectorRules(Context context, Fields searched, Field field) {
       throw ApiException.badRequest(
           "connectors may join at most " + MAX_MATCH_WORDS + " words, not counting alternatives");
     }
-    var chain = new Query.Proximity(field.name(), rule, /* spans= */ false, 0);
-    return ProximityRule.wordsOf(rule).stream().anyMatch(Query.Draft.class::isInstance)
-        ? new Query.Draft(new QueryDraft.OpenProximity(chain))
-        : chain;
+    return ProximityRules.query(field, rule);
   }
 
   private static int mostWords(ProximityRule rule) {

@@ -117,8 +117,7 @@ record MatchMode(
     if (field.type() != Mapping.Type.TEXT) {
       throw new InvalidValueException("a phrase with a prefix needs a text field");
     }
-    Query closed = texts.phrases(field, text, slop);
-    return closed == null ? null : mapLeaves(closed, this::opened);
+    return texts.textPhrase(field, text, slop, this::opened);
   }
 
   private Query opened(Query leaf) {

@@ -8,6 +8,7 @@ import quillstone.http.ApiException;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.schema.Readings;
 import quillstone.model.search.LuceneIntervals;
 import quillstone.model.search.ProximityRule;
 import quillstone.model.search.ProximityRule.AnyOf;
@@ -30,13 +31,36 @@ final class ProximityRules {
           new LuceneIntervals(word -> Intervals.term(Integer.toString(words.indexOf(word))))
               .of(rule);
     } catch (IllegalArgumentException | IndexSearcher.TooManyClauses _) {
+      if (Readings.hasThird(field) && isRow(rule)) {
+        return sloppy(field, rule, 0);
+      }
       throw new ApiException(
           400,
           "too_many_clauses",
           "a proximity query has too many ways to match: give fewer alternatives of several words, and fewer parts that may not overlap");
     }
+    return query(field, rule);
+  }
+
+  /** A row of words and choices as a phrase, for a field of the third reading. */
+  static Query sloppy(Field field, ProximityRule row, int slop) {
+    return query(field, new Near(List.of(row), Order.SLOPPY, slop));
+  }
+
+  private static boolean isRow(ProximityRule rule) {
+    return switch (rule) {
+          case Word _, AnyOf _, Widened _ -> true;
+          case Near(_, Order order, int gaps) ->
+              gaps == 0 && (order == Order.ORDERED || order == Order.SLOPPY);
+          default -> false;
+        }
+        && ProximityRule.partsOf(rule).stream().allMatch(ProximityRules::isRow);
+  }
+
+  /** Any rule but one of spans, with no check of its size. */
+  static Query query(Field field, ProximityRule rule) {
     var query = new Query.Proximity(field.name(), rule, /* spans= */ false, 0);
-    return words.stream().anyMatch(Query.Draft.class::isInstance)
+    return ProximityRule.wordsOf(rule).stream().anyMatch(Query.Draft.class::isInstance)
         ? new Query.Draft(new QueryDraft.OpenProximity(query))
         : query;
   }

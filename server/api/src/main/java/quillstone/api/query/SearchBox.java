@@ -201,20 +201,26 @@ final class SearchBox {
     return read.isEmpty() && !namesField ? unspelled(escaped(text.strip(), "")) : read;
   }
 
-  /** Reads up to the closing parenthesis or the end. An operator with no operand is left out. */
+  /**
+   * Reads up to the closing parenthesis or the end. An {@code OR} or {@code NOT} that lacks an
+   * operand is a word, as in {@code Portland, OR}.
+   */
   private String clauses(boolean nested, boolean inField) {
     var out = new StringBuilder();
     boolean or = false;
     boolean not = false;
+    var waiting = new StringBuilder();
     while (at < text.length()) {
       if (take(CLOSE)) {
         if (nested) {
           break;
         }
       } else if (take(OR)) {
-        or = true;
+        or = !out.isEmpty();
+        (or ? waiting : out).append(asWord(taken.group()));
       } else if (take(NOT) || (namesField && take(BANG)) || (connectors != null && take(BUT_NOT))) {
         not = !not;
+        waiting.append(asWord(taken.group()));
       } else if (connectors != null && take(ConnectorReader.CONNECTOR)) {
         throw ConnectorReader.unjoined(taken.group());
       } else if (!take(IDLE) && !take(BOOSTED)) {
@@ -233,12 +239,20 @@ final class SearchBox {
           strangeIsOptional |= or && !out.isEmpty();
           out.append(out.isEmpty() ? "" : or ? " OR " : " ").append(not ? "-" : "");
           out.append(unspelled(field)).append(operand).append(take(BOOSTED) ? taken.group() : "");
+        } else {
+          out.append(waiting);
         }
         or = false;
         not = false;
+        waiting.setLength(0);
       }
     }
-    return out.toString();
+    return out.append(waiting).toString();
+  }
+
+  /** Nothing for an operator that is a sign. */
+  private static String asWord(String operator) {
+    return SPELLED.matcher(operator).matches() ? " " + unspelled(operator) : "";
   }
 
   /**

@@ -35,9 +35,6 @@ final class TermGraph {
     }
   }
 
-  /** A phrase whose readings have no more terms in all leaves room for other fields and clauses. */
-  private static final int FEW_TERMS = 256;
-
   private final List<Token> tokens;
   private final List<Reading> readings = new ArrayList<>();
   private final List<String> terms = new ArrayList<>();
@@ -136,12 +133,13 @@ final class TermGraph {
   }
 
   /**
-   * Whether the tokens have several choices that multiply to many readings, and each choice can be
-   * read by itself. It cannot where stop words have broken a synonym or left their gap beside one.
+   * Whether the tokens have at least so many choices, which multiply to many readings, and each
+   * choice can be read by itself. It cannot where stop words have broken a synonym or left their
+   * gap beside one.
    */
-  static boolean isRowOfManyChoices(List<Token> tokens) {
+  static boolean isRowOfManyChoices(List<Token> tokens, int fewest, int fewTerms) {
     List<List<Token>> parts = parts(tokens);
-    if (parts.stream().filter(part -> part.size() > 1).count() < 2) {
+    if (parts.stream().filter(part -> part.size() > 1).count() < fewest) {
       return false;
     }
     var whole = new TermGraph(tokens, 0);
@@ -157,7 +155,7 @@ final class TermGraph {
       combinations *= choices.size();
       length += choices.stream().mapToInt(it -> it.terms().size()).average().orElseThrow();
     }
-    return combinations * length > FEW_TERMS;
+    return combinations * length > fewTerms;
   }
 
   /** Whether any reading of a part has several words. */

@@ -20,6 +20,7 @@ import quillstone.model.schema.Analyzers.Token;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.schema.Readings;
 import quillstone.model.schema.TermSpelling;
 import quillstone.model.schema.analysis.FoldingAnalyzer;
 import quillstone.model.search.ProximityRule;
@@ -34,6 +35,12 @@ final class TextQueries {
 
   /** These signs do not end a word that goes on after them. */
   private static final Pattern PATTERN_WORD = Pattern.compile("(?U)[\\w*?]++(?:[.:'’][\\w*?]++)*+");
+
+  /** A phrase whose readings have no more terms in all leaves room for other fields and clauses. */
+  private static final int FEW_TERMS = 256;
+
+  /** The same where each reading is searched once for each of its endings. */
+  private static final int FEW_OPEN_TERMS = 64;
 
   private int termsLeft = IndexSearcher.getMaxClauseCount();
 
@@ -61,43 +68,54 @@ final class TextQueries {
     if (field.type() != Mapping.Type.TEXT) {
       return ValueQueries.term(field, text, dates);
     }
-    List<Token> tokens = tokens(field, Analyzers.ofPhrases(field), text);
-    return slop == 0 && TermGraph.isRowOfManyChoices(tokens)
-        ? rowOfChoices(field, tokens)
-        : phrases(field, tokens, slop);
-  }
-
-  /** The same for a text field, as nothing but terms and phrases. */
-  @Nullable Query phrases(Field field, String text, int slop) {
-    return phrases(field, tokens(field, Analyzers.ofPhrases(field), text), slop);
-  }
-
-  private @Nullable Query phrases(Field field, List<Token> tokens, int slop) {
-    return tokens.isEmpty() ? null : bestOf(tokens, reading -> reading.phrase(field.name(), slop));
+    return textPhrase(field, text, slop, /* open= */ null);
   }
 
   /**
-   * A phrase for each reading would multiply all choices. Here those of single words only add up.
+   * The same for a text field.
+   *
+   * @param open gives what a term or phrase stands for whose last word may be unfinished. Null if
+   *     it may not
    */
-  private Query rowOfChoices(Field field, List<Token> tokens) {
-    var rules = new ArrayList<ProximityRule>();
-    int end = tokens.getFirst().position();
-    for (List<Token> part : TermGraph.parts(tokens)) {
-      rules.add(ProximityRules.after(part.getFirst().position() - end, choice(field, part)));
-      end = TermGraph.endOf(part);
+  @Nullable Query textPhrase(
+      Field field, String text, int slop, @Nullable UnaryOperator<Query> open) {
+    List<Token> tokens = tokens(field, Analyzers.ofPhrases(field), text);
+    UnaryOperator<Query> ending = open == null ? UnaryOperator.identity() : open;
+    if (Readings.hasThird(field)
+        ? TermGraph.isRowOfManyChoices(tokens, 1, open == null ? FEW_TERMS : FEW_OPEN_TERMS)
+        : slop == 0 && open == null && TermGraph.isRowOfManyChoices(tokens, 2, FEW_TERMS)) {
+      ProximityRule row = rowOfChoices(field, tokens, ending);
+      return slop == 0
+          ? ProximityRules.intervals(field, row)
+          : ProximityRules.sloppy(field, row, slop);
     }
-    return ProximityRules.intervals(
-        field, ProximityRules.near(rules, ProximityRule.Order.ORDERED, 0));
+    return tokens.isEmpty()
+        ? null
+        : bestOf(tokens, reading -> ending.apply(reading.phrase(field.name(), slop)));
   }
 
-  /** Intervals too multiply choices of several words, so those that differ in the last are one. */
-  private ProximityRule choice(Field field, List<Token> part) {
+  /** A phrase for each reading would multiply all choices. Here they only add up. */
+  private ProximityRule rowOfChoices(Field field, List<Token> tokens, UnaryOperator<Query> ending) {
+    var rules = new ArrayList<ProximityRule>();
+    int end = tokens.getFirst().position();
+    List<List<Token>> parts = TermGraph.parts(tokens);
+    for (List<Token> part : parts) {
+      boolean isLast = rules.size() == parts.size() - 1;
+      ProximityRule choice = choice(field, part, isLast ? ending : UnaryOperator.identity());
+      rules.add(ProximityRules.after(part.getFirst().position() - end, choice));
+      end = TermGraph.endOf(part);
+    }
+    return ProximityRules.near(rules, ProximityRule.Order.ORDERED, 0);
+  }
+
+  /** Intervals multiply choices of several words, so those that differ in the last are one. */
+  private ProximityRule choice(Field field, List<Token> part, UnaryOperator<Query> ending) {
     var byStart = new LinkedHashMap<TermGraph.Reading, List<Query>>();
     for (TermGraph.Reading each : readings(part)) {
       List<String> start = each.terms().subList(0, each.terms().size() - 1);
       byStart
           .computeIfAbsent(new TermGraph.Reading(start, each.positions()), _ -> new ArrayList<>())
-          .add(new Query.Term(field.name(), each.terms().getLast()));
+          .add(ending.apply(new Query.Term(field.name(), each.terms().getLast())));
     }
     var choices = new ArrayList<ProximityRule>();
     byStart.forEach(

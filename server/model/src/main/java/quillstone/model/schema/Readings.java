@@ -18,11 +18,13 @@ public final class Readings {
   private Readings() {}
 
   public static boolean hasThird(Mapping mapping) {
-    return mapping.declared().stream()
-        .anyMatch(
-            field ->
-                field.analysis() == Analysis.FOLDED
-                    || analyzersOf(field).anyMatch(it -> ThirdReading.isMarked(it.definition())));
+    return mapping.declared().stream().anyMatch(Readings::hasThird);
+  }
+
+  /** If so, no node of the cluster is older than that reading. */
+  public static boolean hasThird(Field field) {
+    return field.analysis() == Analysis.FOLDED
+        || analyzersOf(field).anyMatch(it -> ThirdReading.isMarked(it.definition()));
   }
 
   public static boolean hasEarlier(Mapping mapping) {

@@ -72,6 +72,7 @@ public final class LuceneIntervals {
               .reduce(
                   (some, next) -> checked(limited(Intervals.unorderedNoOverlaps(some, next), gaps)))
               .orElseThrow();
+      case SLOPPY -> throw new IllegalArgumentException("Lucene has no phrases with choices");
     };
   }
 

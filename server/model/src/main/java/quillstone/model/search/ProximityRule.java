@@ -62,7 +62,14 @@ public sealed interface ProximityRule {
     UNORDERED,
     /** Only intervals have it. */
     @Tag(3)
-    UNORDERED_NO_OVERLAP
+    UNORDERED_NO_OVERLAP,
+    /**
+     * As the words of a {@link Query.Phrase} whose slop is the gaps. Its parts, of which one will
+     * do, are words, rows and choices. Only fields of the third reading have it, since older nodes
+     * do not. Within another rule it has no gaps.
+     */
+    @Tag(4)
+    SLOPPY
   }
 
   /** Spans have only the first three. */

@@ -34,6 +34,10 @@ public abstract class RuleFinder {
     if (query.spans()) {
       return new SpanFinder(query, account);
     }
+    if (query.rule() instanceof ProximityRule.Near near
+        && near.order() == ProximityRule.Order.SLOPPY) {
+      return new PhraseFinder(query, account);
+    }
     return ProximityRule.hasChain(query.rule())
         ? new ChainFinder(query, account)
         : new IntervalFinder(query, account);
