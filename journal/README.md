@@ -143,6 +143,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 ## Takedowns, backups and security
 
 - [A restore stages its new takedowns, and joins them once](staged-takedowns.md)
+- [A reindex is on record before its checks](announced-reindexes.md)
 - [Receipts wait for a folder that a node has replaced](replaced-folders.md)
 - [A receipt is the body of its takedown, and a repeat settles the first](receipts.md)
 - [Finishing a takedown that has reached only part of its lineage](half-done-takedowns.md)

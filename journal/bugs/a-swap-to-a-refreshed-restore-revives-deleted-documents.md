@@ -12,6 +12,6 @@
 
 **Rejected.** Copying every deletion record: copies that exist already would still lack them. Looking in every target that has documents, which would refuse every merge.
 
-**Cost.** Such a swap reads the ids of both indices. It is refused needlessly if the target is meant to keep documents of an unrelated backup. A reindex of both into a new index passes. A copy that was made of a restored index before the upgrade is not known to be one.
+**Cost.** Such a swap reads the ids of both indices. It is refused needlessly if the target is meant to keep documents of an unrelated backup. A reindex of both into a new index passes. An index from before the record of copies may be a copy of a restored one, so since feature version 8 it counts as one (`OldCopiesTest`). That needlessly refuses some merges into such an index.
 
 **Tests.** `RefreshedRestoresTest`, and `StoredAgainTest.oneThatWasMergedInStaysThoughItsIndexIsDeleted`.

@@ -10,7 +10,6 @@ import { Loader } from "./loader.js";
 import { WHOLE, highlighting, marked, snippetsOf, unmarked, withMarks } from "./marks.js";
 import { findMatches } from "./matches.js";
 import { wordsQuery } from "./query.js";
-import { dropOutdated } from "./search.js";
 import { isTakenDown, takedownButton } from "./takedown.js";
 
 const LONGEST_FACT = 200;
@@ -60,7 +59,9 @@ async function fetchDocument() {
   if (!hit && coverage.partial) {
     throw clusterFailure(503, { reason: "its shard may be among those that did not answer" });
   }
-  return hit;
+  // A link may be older than a reindex and a swap.
+  const left = !hit && index && !Object.hasOwn(await fetchFrom(name, "_mapping"), index);
+  return { hit: left && hits.hits.length === 1 ? hits.hits[0] : hit, left, others: hits.hits };
 }
 
 function clear() {
@@ -71,10 +72,14 @@ function clear() {
   findMatches();
 }
 
-function draw(hit) {
+function draw({ hit, left, others }) {
   clear();
   say("document-index", `In ${hit?._index ?? (address.in || collection.name)}`);
-  dropOutdated(address, hit);
+  if (left && !hit) {
+    warn("document-warning", `${address.in} is no longer part of ${collection.name}, where ${others.length || "no"} other documents have this id.`);
+    byId("document").append(...others.map(({ _index }) => element("p", {}, element("a", { href: linkTo({ in: _index }) }, `The one in ${_index}`))));
+    return;
+  }
   if (!hit || isTakenDown(hit)) {
     warn("document-warning", "No document has this id. It was taken down or deleted, or the address is mistyped.");
     if (collection.caller.takedown) {

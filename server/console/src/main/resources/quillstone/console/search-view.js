@@ -1,6 +1,6 @@
 // The page of hits: its search box and controls, and where the focus goes.
 
-import { TO_HITS, address, go, linkTo } from "./address.js";
+import { TO_HITS, address, go } from "./address.js";
 import { collection } from "./collection.js";
 import { byId, element, say } from "./dom.js";
 import { makeFacets } from "./facets.js";
@@ -18,7 +18,7 @@ export const searchView = {
   box: byId("search-view"),
   title: () => address.q,
   show,
-  leave: abandonSearch,
+  leave,
   tick: completeSearch,
   afterTakedown: refresh,
   focus: () => (nearestHit() ?? byId("summary")).focus(),
@@ -36,19 +36,11 @@ function show(before) {
   byId("connectors").checked = address.connectors;
   drawFilters();
   const returned = Object.keys(TO_HITS).some((name) => before?.[name]);
-  // A receipt may have shown that one of them is taken down.
-  if (before?.receipt || before?.receipts) {
-    forgetHits();
-    searched.link = undefined;
-  }
-  if (returned && searched.link === linkTo({})) {
-    refresh();
-  } else {
-    searchAnew();
-  }
-  searched = { words: address.q, link: linkTo({}) };
+  const answered = searchAnew();
+  searched = { words: address.q };
   if (returned) {
-    (linkOfHit(before) ?? byId("summary")).focus();
+    byId("summary").focus();
+    answered.then(() => document.activeElement === byId("summary") && linkOfHit(before)?.focus());
   } else if (byId("pager").contains(document.activeElement)) {
     byId("summary").focus();
     scrollTo(0, 0);
@@ -56,6 +48,12 @@ function show(before) {
     // A phone's keyboard would cover the hits of a shared search.
     byId(address.q ? "summary" : "query").focus();
   }
+}
+
+/** Any of the hits may be taken down before the reader returns. */
+function leave() {
+  abandonSearch();
+  forgetHits();
 }
 
 function refresh() {
@@ -73,6 +71,7 @@ function prepare() {
   say("field-names", [...new Set(collection.fields.map(({ source }) => source))].join(", "));
 }
 
+addEventListener("pagehide", leave);
 byId("search-form").onsubmit = (event) => {
   event.preventDefault();
   go({ q: byId("query").value.trim(), connectors: byId("connectors").checked, page: 1 });

@@ -32,7 +32,7 @@ export function searchAnew() {
   byId("hits").inert = byId("pager").inert = true;
   awaitFacets();
   summarizeWait();
-  searchAgain();
+  return searchAgain();
 }
 
 export function abandonSearch() {
@@ -46,14 +46,6 @@ export function searchAgain(timeout = FIRST_TIMEOUT) {
 }
 
 export function dropTakenDown() {
-  drawHits(listed.hits);
-}
-
-/** Drops the hit at that place, unless it is still the `document` that has just been read there. */
-export function dropOutdated(place, document) {
-  const isOutdated = ({ _id, _index, _version }) =>
-    _id === place.doc && _index === (place.in || _index) && !(_index === document?._index && _version === document._version);
-  listed.hits = listed.hits.filter((hit) => !isOutdated(hit));
   drawHits(listed.hits);
 }
 

@@ -9,7 +9,7 @@ import { cause, mayPass } from "./failures.js";
 import { followErasure, receiptRows } from "./receipt.js";
 
 /** After these, the cluster has written nothing and never will. */
-const REFUSALS = [400, 401, 403, 409, 410, 413, 429, 503];
+const REFUSALS = [400, 401, 403, 404, 409, 410, 413, 429, 503];
 
 /** By `keyOf`: `index`, `home`, `id`, `title`, `link`, `reason`, `state` (new, pending, done, refused or unknown) and `seen`. */
 const takedowns = new Map();
@@ -107,10 +107,11 @@ async function send({ home, index, id, reason }) {
   return { _index: result._index, _id: id, ...result.receipt };
 }
 
-function outcome({ id, state, failure, reason, receipt }) {
+function outcome({ home, id, state, failure, reason, receipt }) {
   switch (state) {
     case "pending": return `Taking ${id} down…`;
-    case "refused": return `${id} was not taken down: ${cause(failure)}. `
+    case "refused": return failure.status === 404 ? `${id} was not taken down: ${home} is gone, so search again.`
+      : `${id} was not taken down: ${cause(failure)}. `
       + (mayPass(failure) ? "Try again in a moment." : "If you cannot mend that, ask whoever runs this archive.");
     case "unknown": return `It is not known whether ${id} was taken down: ${cause(failure)}. It is safe to try again.`;
     case "done": return receipt.reason === reason ? `${id} is taken down.`

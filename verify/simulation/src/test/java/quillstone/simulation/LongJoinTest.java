@@ -13,6 +13,7 @@ import quillstone.control.state.CollectionCommand;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
+import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
@@ -56,6 +57,32 @@ class LongJoinTest {
     var own = script.cluster.node(X).front().own().apply(entry("new"));
     assertThat(script.world.await(own.getWithoutSources(IDS, 9 * SECONDS)))
         .allMatch(read -> ((Outcome.Found) read).change().version().takenDown());
+  }
+
+  @Test
+  void anAliasMovesThoughItsJoinTakesLongerThanItsTimeout() {
+    Alias.Action served = new Alias.Add(entry("old").id(), "live", "", null);
+    script.world.await(service.changeAliases(List.of(served), false, TERMS));
+    List<Alias.Action> move =
+        List.of(
+            new Alias.Remove(entry("old").id(), "live"),
+            new Alias.Add(entry("new").id(), "live", "", null));
+    var brief = new CollectionAdmin.Terms(400 * MILLIS, Requester.INSIDE);
+
+    var moved = service.changeAliases(move, false, brief);
+    script.world.runFor(2 * brief.timeoutNanos());
+
+    assertThat(moved).isNotDone();
+    assertThat(script.world.await(moved)).isTrue();
+    assertThat(service.catalog().withAlias("live")).containsExactly(entry("new"));
+  }
+
+  @Test
+  void anExplicitJoinIsAnsweredAtItsTimeoutSinceItFinishesByItself() {
+    var brief = new CollectionAdmin.Terms(400 * MILLIS, Requester.INSIDE);
+
+    assertThat(script.world.await(service.join(ids(), brief))).isFalse();
+    script.await(() -> service.catalog().unsettled().isEmpty());
   }
 
   private List<Integer> ids() {

@@ -129,14 +129,43 @@ class ConsoleIndicesTest extends InBrowser {
   }
 
   @Test
-  void aHitThatProvedToBeTakenDownOrRedactedDoesNotShowAgain() throws IOException {
+  void noHitShowsOnReturnUntilTheSearchHasBeenAnsweredAgain() throws IOException {
     storeInBoth("crane");
     open("clerk", "?index=both&q=crane", 2);
     admin("POST /notes/_takedown/crane", "");
-    assertThat(hitsOnReturnFrom("notes")).containsExactly("crane of opinions");
-
-    admin("PUT /opinions/_doc/crane", "{'title': 'Redacted'}");
     assertThat(hitsOnReturnFrom("opinions")).isEmpty();
+    assertThat(texts("#hits h3")).containsExactly("crane of opinions");
+    await(() -> focused().getText().equals("crane of opinions"));
+
+    admin("PUT /opinions/_doc/crane", "{'title': 'Redacted crane'}");
+    assertThat(hitsOnReturnFrom("opinions")).isEmpty();
+  }
+
+  @Test
+  void aPageAndALinkOutliveTheSwapThatDeletesTheirIndex() throws IOException {
+    admin("PUT /law-1", "{'settings': {'number_of_shards': 1}, 'aliases': {'law': {}}}");
+    admin("PUT /law-2", "{'settings': {'number_of_shards': 1}}");
+    admin("PUT /law/_doc/grebe", "{'title': 'A grebe'}");
+    admin("PUT /law/_doc/heron", "{'title': 'A heron'}");
+    open("admin", "?index=law&q=grebe", 1);
+    admin("POST /_reindex", "{'source': {'index': 'law-1'}, 'dest': {'index': 'law-2'}}");
+    admin(
+        "POST /_aliases",
+        "{'actions': [{'remove_index': {'index': 'law-1'}}, {'add': {'index': 'law-2', 'alias': 'law'}}]}");
+
+    one("#hits button").click();
+    one("#reason").sendKeys("sealed", Keys.ENTER);
+    await(() -> text("#takedown-warning").contains("not taken down: law-1 is gone"));
+    one("#close").click();
+    await(() -> text("#hits").contains("law-2"));
+    one("#hits button").click();
+    one("#reason").sendKeys("sealed", Keys.ENTER);
+    await(() -> texts("#receipt dd").containsAll(List.of("grebe", "law-2")));
+
+    browser.get(proxy.url() + "/_console?index=law&doc=heron&in=law-1");
+    await(() -> text("#document-title").equals("A heron"));
+    assertThat(text("#document-index")).isEqualTo("In law-2");
+    admin("DELETE /law-2", "");
   }
 
   @Test

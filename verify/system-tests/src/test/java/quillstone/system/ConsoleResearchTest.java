@@ -215,6 +215,7 @@ class ConsoleResearchTest extends InBrowser {
     one("#hits a[href*='in=opinions']").click();
     await(() -> text("#document").contains("habeas"));
     follow("Back to the hits");
+    awaitFound(2);
     one("#hits a[href*='in=notes']").click();
     await(() -> text("#document").contains("On Roe1"));
   }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -209,6 +210,11 @@ class SameHitsTest {
     answer.findParents("_shard").forEach(hit -> ((ObjectNode) hit).remove("_shard"));
     var hits = new TreeMap<String, JsonNode>();
     for (JsonNode hit : answer.requiredAt("/hits/hits")) {
+      JsonNode sort = hit.path("sort");
+      // The cursor that may end a sort names the request and its indices.
+      if (sort.path(sort.size() - 1).asText().matches("[pt]1\\..*")) {
+        ((ArrayNode) sort).remove(sort.size() - 1);
+      }
       hits.put(hit.get("_index").asText() + "/" + hit.get("_id").asText(), hit);
     }
     return hits;

@@ -1,9 +1,12 @@
 package quillstone.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.Http;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
 
@@ -26,6 +30,7 @@ import quillstone.system.harness.RunningCluster;
 class SwapsTest {
   private static final List<String> OTHERS = List.of("n2", "n3");
   private static final int WRITERS = 16;
+  private static final String COMMANDS = "quillstone_control_commands_seconds_count";
   private static final String REDACTED = JsonCalls.json("{'text':'redacted'}");
 
   @TempDir static Path folder;
@@ -261,6 +266,51 @@ class SwapsTest {
 
     assertThat(two.send("PUT /news-2", definition).text()).contains("more than one write index");
     assertThat(two.http().get("/news-2").status()).isEqualTo(404);
+  }
+
+  @Test
+  void noSwapFollowsAReindexThatNeverBeganToCopy() {
+    create("unbegun");
+    load("unbegun", "a", 3);
+    two.ok("PUT /unbegun-2/_doc/own", "{}");
+    String part = "{'max_docs':2,'source':{'index':'unbegun'},'dest':{'index':'unbegun-2'}}";
+    assertThat(two.send("POST /_reindex", part).text()).contains("several lineages");
+
+    assertThat(one.send("POST /_aliases", moving("unbegun", "unbegun-1", "unbegun-2")).text())
+        .contains("the reindex into [unbegun-2] has not ended well");
+    assertThat(one.ids("unbegun", "")).hasSize(3);
+
+    reindex("unbegun");
+    swap("unbegun");
+    assertThat(one.ids("unbegun", "")).hasSize(4);
+  }
+
+  @Test
+  void noSwapFollowsAReindexWhoseClientLeftDuringItsCheckOfTakedowns() throws IOException {
+    create("left");
+    load("left", "a", 3);
+    String takedowns =
+        IntStream.range(0, 30_000)
+            .mapToObj(i -> "{'takedown':{'_id':'t%d'}}\n".formatted(i))
+            .collect(Collectors.joining());
+    assertThat(two.ok("POST /left/_bulk", takedowns).get("errors").asBoolean()).isFalse();
+    String body = JsonCalls.json("{'source':{'index':'left'},'dest':{'index':'left-2'}}");
+    URI node = URI.create(one.http().url());
+    double commands = one.http().metric(COMMANDS);
+    try (var client = new Socket(node.getHost(), node.getPort())) {
+      String head =
+          "POST /_reindex HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n";
+      client
+          .getOutputStream()
+          .write((head.formatted(node.getAuthority(), body.length()) + body).getBytes(UTF_8));
+      await()
+          .pollInterval(Duration.ofMillis(5))
+          .until(() -> one.http().metric(COMMANDS) > commands);
+    }
+
+    Http.Reply swapped = three.send("POST /_aliases", moving("left", "left-1", "left-2"));
+
+    assertThat(one.ids("left", "")).as(swapped.text()).hasSize(3);
   }
 
   private static void lagAllButOne() {

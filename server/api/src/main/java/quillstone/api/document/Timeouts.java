@@ -58,7 +58,7 @@ public final class Timeouts {
   }
 
   /** Whom a request is for that sends its client nothing before its answer. */
-  public static Requester requesterOfOne(Request request) {
+  private static Requester requesterOfOne(Request request) {
     return request.sender().givingUpAfterSilenceOf(longestSilence(request));
   }
 
@@ -67,7 +67,8 @@ public final class Timeouts {
     return request.sender().silentNanos() >= longestSilence(request).toNanos();
   }
 
-  private static Duration longestSilence(Request request) {
+  /** After which the client of such a request may have gone. */
+  public static Duration longestSilence(Request request) {
     return Duration.ofNanos(
         Math.clamp(
             request.parameters().timeout(byDefault(request, 1)).toNanos(),

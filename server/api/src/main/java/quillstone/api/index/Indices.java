@@ -121,6 +121,12 @@ public final class Indices {
             OFF_LOOP);
   }
 
+  /** The same, where they have half of the request's time. */
+  public <T> CompletableFuture<T> withLatest(
+      Request request, Function<IndexNames, CompletableFuture<T>> action) {
+    return withLatest(IndexChanges.termsOf(request).timeoutNanos() / 2, action);
+  }
+
   /**
    * For a request that changes indices. Even its refusal must rest on the controllers' own names,
    * so it gives them half of its time, which outlasts an election. Like a write, it is refused if
@@ -131,7 +137,7 @@ public final class Indices {
       Request request, Function<IndexNames, CompletableFuture<T>> action) {
     boolean late = Timeouts.isLate(request);
     return withLatest(
-        IndexChanges.termsOf(request).timeoutNanos() / 2,
+        request,
         latest -> {
           if (late || !request.sender().stillWaits(0).join()) {
             throw Timeouts.abandoned();

@@ -58,9 +58,17 @@ record NewIndex(CollectionSpec spec, List<AliasJson> aliases) {
     return admin
         .create(spec, purpose.with(aliases.stream().map(alias -> alias.addTo(0)).toList()), terms)
         .thenCompose(
-            opened ->
-                addAliases(admin, access.catalog().named(spec.name()), terms)
-                    .thenApply(aliased -> new Created(opened, aliased)));
+            opened -> {
+              CollectionEntry created = access.catalog().named(spec.name());
+              return !opened && created != null && !aliases.isEmpty() && hasAliases(created)
+                  ? completedFuture(new Created(false, false))
+                  : addAliases(admin, created, terms)
+                      .thenApply(aliased -> new Created(opened, aliased));
+            });
+  }
+
+  private boolean hasAliases(CollectionEntry created) {
+    return aliases.stream().map(AliasJson::name).allMatch(created.aliases()::containsKey);
   }
 
   /** Has every coordinator go by those that it was created with, and adds or refuses any others. */
@@ -75,10 +83,7 @@ record NewIndex(CollectionSpec spec, List<AliasJson> aliases) {
             failure -> {
               Throwable cause = requireNonNull(failure.getCause());
               boolean unavailable = cause instanceof ApiException api && api.status() == 503;
-              if (unavailable
-                  && aliases.stream()
-                      .map(AliasJson::name)
-                      .allMatch(created.aliases()::containsKey)) {
+              if (unavailable && hasAliases(created)) {
                 return false;
               }
               throw unavailable || cause instanceof IllegalArgumentException

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
+import quillstone.control.state.CollectionCommand.AnnounceCopy;
 import quillstone.control.state.CollectionCommand.BeginCopy;
 import quillstone.control.state.CollectionCommand.BeginJoin;
 import quillstone.control.state.CollectionCommand.Create;
@@ -25,6 +26,7 @@ import quillstone.control.state.CollectionCommand.StageTakedowns;
 import quillstone.control.state.CollectionCommand.Template;
 import quillstone.control.state.CollectionCommand.Track;
 import quillstone.control.state.CollectionCommand.UncheckedRename;
+import quillstone.control.state.CollectionCommand.WithdrawCopy;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
@@ -65,6 +67,7 @@ final class CatalogCheck {
     return switch (command) {
       case UncheckedRename _, Track _ when recordsCopies -> OVERTAKEN;
       case BeginJoin _, EndJoin _, HoldIds _, ReleaseIds _, StageTakedowns _ -> null;
+      case AnnounceCopy _, WithdrawCopy _ -> null;
       case BeginCopy begin -> objectionTo(begin);
       case AdvanceCopy advance -> new CopyRules(before).objectionTo(advance);
       case JoinAsSeen join -> isAsSeen(join.ids(), join.seen()) ? null : OVERTAKEN;

@@ -17,6 +17,7 @@ import quillstone.control.shards.ShardLedger;
 import quillstone.control.shards.ShardLifecycle;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
+import quillstone.control.state.CollectionCommand.AnnounceCopy;
 import quillstone.control.state.CollectionCommand.BeginCopy;
 import quillstone.control.state.CollectionCommand.BeginJoin;
 import quillstone.control.state.CollectionCommand.Create;
@@ -34,6 +35,7 @@ import quillstone.control.state.CollectionCommand.StageTakedowns;
 import quillstone.control.state.CollectionCommand.Template;
 import quillstone.control.state.CollectionCommand.Track;
 import quillstone.control.state.CollectionCommand.UncheckedRename;
+import quillstone.control.state.CollectionCommand.WithdrawCopy;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
@@ -115,6 +117,14 @@ final class CatalogTransition {
           case Create create -> create(create);
           case Rename rename -> rename(check.undisturbed(rename));
           case UncheckedRename rename -> rename(rename);
+          case AnnounceCopy announce -> {
+            copies.announced().add(announce);
+            yield shardsOf(announce.target());
+          }
+          case WithdrawCopy(int target, long token) -> {
+            copies.announced().withdraw(token);
+            yield shardsOf(target);
+          }
           case BeginCopy begin -> begin(begin);
           case AdvanceCopy advance -> advance(advance);
           case BeginJoin begin -> begin(begin);
@@ -288,9 +298,11 @@ final class CatalogTransition {
     if (new CopyRules(before).advance(advance, nextView(), copies)) {
       return renew(List.of(entry(advance.source()), entry(advance.target())));
     }
-    return entries.containsKey(advance.target())
-        ? entry(advance.target()).shards()
-        : ShardSet.EMPTY;
+    return shardsOf(advance.target());
+  }
+
+  private ShardSet shardsOf(int id) {
+    return entries.containsKey(id) ? entry(id).shards() : ShardSet.EMPTY;
   }
 
   private long nextView() {

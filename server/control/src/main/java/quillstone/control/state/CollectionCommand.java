@@ -152,7 +152,19 @@ public sealed interface CollectionCommand {
   }
 
   /**
-   * Puts a reindex on record, and joins its target to its sources' lineage.
+   * Puts a reindex on record ahead of its checks. No name then goes from a source to the target
+   * until a {@link BeginCopy} has taken its place. It joins nothing, and moves no view.
+   */
+  @Tag(40)
+  record AnnounceCopy(List<Integer> sources, int target, Copy.Run run)
+      implements CollectionCommand {}
+
+  /** Takes back an {@link AnnounceCopy}. It is safe if it is applied late or twice. */
+  @Tag(41)
+  record WithdrawCopy(int target, long token) implements CollectionCommand {}
+
+  /**
+   * Gives a reindex its edges, and joins its target to its sources' lineage.
    *
    * @param trims whether it leaves out parts of documents
    * @param content the most that the target was seen to have, apart from takedowns

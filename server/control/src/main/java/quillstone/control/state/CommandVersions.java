@@ -56,6 +56,8 @@ public final class CommandVersions {
       case CollectionCommand.BeginJoin _, CollectionCommand.EndJoin _ -> FeatureVersion.SUCCESSION;
       case CollectionCommand.HoldIds _, CollectionCommand.ReleaseIds _ -> FeatureVersion.HOLDS;
       case CollectionCommand.StageTakedowns _ -> FeatureVersion.LATE_JOIN;
+      case CollectionCommand.AnnounceCopy _, CollectionCommand.WithdrawCopy _ ->
+          FeatureVersion.EARLY_COPIES;
       case CollectionCommand.RemapAll _ -> FeatureVersion.JOINT_REMAPS;
     };
   }

@@ -27,6 +27,7 @@ final class CopyRecordDraft {
   private final TreeMap<String, List<Integer>> left;
   private final TreeMap<String, List<Integer>> guests;
   private final StaleCopies staleCopies;
+  private final AnnouncedCopies announced;
 
   CopyRecordDraft(CopyRecord before) {
     this.before = before;
@@ -36,6 +37,11 @@ final class CopyRecordDraft {
     left = new TreeMap<>(before.left());
     guests = new TreeMap<>(before.guests());
     staleCopies = new StaleCopies(before);
+    announced = new AnnouncedCopies(before);
+  }
+
+  AnnouncedCopies announced() {
+    return announced;
   }
 
   StaleCopies staleCopies() {
@@ -127,6 +133,10 @@ final class CopyRecordDraft {
             .forEach(name -> holding.computeIfAbsent(name, _ -> new HashSet<>()).add(family));
       }
     }
+    // A deleted source stays a home of its names, as it does beside a copy that has begun.
+    announced
+        .matching(each -> entries.containsKey(each.target()))
+        .forEach(each -> living.add(familyOf(each.source())));
     boolean anyOld = living.stream().anyMatch(family -> family < before.firstRecorded());
     left.replaceAll(
         (name, ids) ->
@@ -159,7 +169,9 @@ final class CopyRecordDraft {
         List.copyOf(handovers),
         staleCopies.trailing(kept::contains, listed),
         staleCopies.stale(name -> holding.containsKey(name) || left.containsKey(name), listed),
-        before.firstRecorded());
+        before.firstRecorded(),
+        announced.matching(
+            each -> kept.contains(each.source()) && entries.containsKey(each.target())));
   }
 
   private Relative relative(int id) {

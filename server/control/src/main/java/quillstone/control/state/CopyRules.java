@@ -154,6 +154,7 @@ final class CopyRules {
     boolean withBackup = begin.sources().stream().anyMatch(this::holdsBackup);
     draft.relate(target, was -> was.filledIn(view, withBackup));
     draft.unite(begin.ids());
+    draft.announced().begin(begin);
   }
 
   /** The view in which a trade last gave the source all of the target's writes, or 0. */
@@ -235,8 +236,14 @@ final class CopyRules {
   private boolean watch(Copy edge, boolean carrying, long view, CopyRecordDraft draft) {
     boolean shared = edge.stage() == Stage.FOLLOWING || (edge.isWatched() && !carrying);
     var homes = new NameHomes(catalog);
+    // An earlier release may have begun the copy, and not looked for this.
+    boolean mayHaveLeftovers =
+        edge.preloaded()
+            && edge.target() < copies.firstRecorded()
+            && mayHoldUnrecordedBackup(edge.target())
+            && mayBeCopy(edge.source());
     Scope scope =
-        homes.outdatedIn(edge.target(), edge.source()).findAny().isEmpty()
+        homes.outdatedIn(edge.target(), edge.source()).findAny().isEmpty() && !mayHaveLeftovers
             ? edge.scope()
             : Scope.MIXED;
     if (shared && isUndisturbed(edge) && scope == edge.scope()) {
@@ -317,10 +324,19 @@ final class CopyRules {
    */
   private boolean mayHaveForgottenDeletes(BeginCopy begin, int source) {
     return !begin.targetEmpty()
-        && holdsBackup(begin.target())
-        && (copies.relative(source).filled() > 0
-            || source < copies.firstRecorded()
-            || isRestored(source));
+        && (holdsBackup(begin.target()) || mayHoldUnrecordedBackup(begin.target()))
+        && mayBeCopy(source);
+  }
+
+  private boolean mayBeCopy(int id) {
+    return copies.relative(id).filled() > 0 || id < copies.firstRecorded() || isRestored(id);
+  }
+
+  /** Whether it is older than the record, or a copy in a family that is. */
+  private boolean mayHoldUnrecordedBackup(int id) {
+    return ledger.featureVersion() >= FeatureVersion.EARLY_COPIES
+        && copies.relative(id).family() < copies.firstRecorded()
+        && mayBeCopy(id);
   }
 
   private boolean holdsBackup(int id) {

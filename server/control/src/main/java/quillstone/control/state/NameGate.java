@@ -134,8 +134,11 @@ public final class NameGate {
 
   /** Why no catch-up could let the names pass, or null if one could. */
   public @Nullable String obstacle() {
-    return Stream.concat(
-            passes.stream().map(this::obstacleTo), actions.stream().map(this::obstacleTo))
+    return Stream.of(
+            passes.stream().map(this::obstacleTo),
+            actions.stream().map(this::obstacleTo),
+            announcedOnTheWay().stream().map(each -> unfinishedIn(each.target())))
+        .flatMap(each -> each)
         .filter(Objects::nonNull)
         .findFirst()
         .map(NameGate::waivable)
@@ -192,6 +195,7 @@ public final class NameGate {
         draft.edit(edge, Copy.Draft::unwatch);
       }
     }
+    draft.announced().forget(announcedOnTheWay());
     for (Succession next : successions) {
       ShardSet shards = catalog.isListed(next.from) ? entry(next.from).shards() : ShardSet.EMPTY;
       draft.staleCopies().succeed(next.name, next.from, entry(next.to));
@@ -364,9 +368,19 @@ public final class NameGate {
           .formatted(to, nameOf(pass.from));
     }
     return copies.into(pass.to).stream().anyMatch(each -> holdsUp(each, edge))
-        ? "the reindex into [%s] has not ended well: wait for it, or run it again, into a new index if it met newer documents"
-            .formatted(to)
+        ? unfinishedIn(pass.to)
         : null;
+  }
+
+  private List<CopyRecord.Announced> announcedOnTheWay() {
+    return successions.stream()
+        .flatMap(next -> AnnouncedCopies.between(copies, next.from, next.to).stream())
+        .toList();
+  }
+
+  private String unfinishedIn(int target) {
+    return "the reindex into [%s] has not ended well: wait for it, or run it again, into a new index if it met newer documents"
+        .formatted(nameOf(target));
   }
 
   /** The later of two swaps from one index would only put its copy beside the other. */

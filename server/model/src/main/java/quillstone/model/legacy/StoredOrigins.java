@@ -72,7 +72,8 @@ public final class StoredOrigins {
         List.of(),
         Collections.unmodifiableMap(trailing),
         Map.of(),
-        catalog.nextShard());
+        catalog.nextShard(),
+        List.of());
   }
 
   /** Its source, if it still waits for its swap, and otherwise itself. */

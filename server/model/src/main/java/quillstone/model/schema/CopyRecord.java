@@ -22,6 +22,7 @@ import quillstone.model.wire.Added;
  *     on from there. No later home can tell which of their documents are out of date
  * @param firstRecorded the collections with a lower id are older than this record, or than a loss
  *     of entries that it may have had
+ * @param announced the reindexes that were asked for, and have not begun to copy
  */
 public record CopyRecord(
     List<Copy> edges,
@@ -31,7 +32,15 @@ public record CopyRecord(
     List<Handover> handovers,
     @Added(1) Map<Integer, ShardSet> trailing,
     @Added(2) Map<String, ShardSet> stale,
-    @Added(3) int firstRecorded) {
+    @Added(3) int firstRecorded,
+    @Added(4) List<Announced> announced) {
+  /** One source of a reindex that is still at its checks, or got no further. */
+  public record Announced(int source, int target, Copy.Run run) {
+    public boolean links(int from, int to) {
+      return source == from && target == to;
+    }
+  }
+
   /**
    * A name's writes have gone to a collection in this view, which takes none until the other, a
    * relative or not, answers in no earlier one.
@@ -79,7 +88,8 @@ public record CopyRecord(
   }
 
   public CopyRecord recordedFrom(int first) {
-    return new CopyRecord(edges, relatives, left, guests, handovers, trailing, stale, first);
+    return new CopyRecord(
+        edges, relatives, left, guests, handovers, trailing, stale, first, announced);
   }
 
   public @Nullable Copy edge(int source, int target) {

@@ -44,7 +44,6 @@ import quillstone.model.store.CollectionAdmin;
 import quillstone.model.wire.MalformedException;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleWriter;
-import quillstone.records.jobs.JobStart;
 import quillstone.records.legacy.UnboundWrites;
 import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Listings;
@@ -96,8 +95,8 @@ public final class RestoreApi {
             "/_cluster/restoring",
             Access.ADMIN,
             request ->
-                JobStart.confirmed(
-                    indices, request, _ -> end(controllers.state().founding().firstShard()))));
+                indices.withConfirmed(
+                    request, _ -> end(controllers.state().founding().firstShard()))));
   }
 
   private Route.Handler on(BiFunction<Request, Index, CompletableFuture<Response>> handler) {
@@ -108,8 +107,7 @@ public final class RestoreApi {
   private Route.Handler onConfirmed(
       BiFunction<Request, Index, CompletableFuture<Response>> handler) {
     return request ->
-        JobStart.confirmed(
-            indices, request, names -> handler.apply(request, indexOf(request, names)));
+        indices.withConfirmed(request, names -> handler.apply(request, indexOf(request, names)));
   }
 
   private Index indexOf(Request request, IndexNames names) {

@@ -166,9 +166,13 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
                     catalog(),
                     spec.name(),
                     purpose,
-                    seen -> call.orders.create(spec, purpose, seen, means.clock.millis())))
+                    seen -> {
+                      call.progressed();
+                      return call.orders.create(spec, purpose, seen, means.clock.millis());
+                    }))
         .thenCompose(
-            created -> call.await(List.of(created.id()), entry -> entry.phase() == Phase.OPENING));
+            created ->
+                call.await(List.of(created.id()), entry -> entry.phase() == Phase.OPENING, false));
   }
 
   @Override
@@ -264,7 +268,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     return new Call(terms).fence(id);
   }
 
-  /** Gives whether their lineages are settled in time. */
+  /** Gives whether their lineages get settled, and never stand still for the whole timeout. */
   public CompletableFuture<Boolean> awaitSettled(List<Integer> ids, Terms terms) {
     return new Call(terms).awaitSettled(ids);
   }
@@ -288,6 +292,13 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     return means.controllers.state().featureVersion() >= FeatureVersion.PROVENANCE;
   }
 
+  /** Gives the command unless the cluster is too old to keep a record of it. */
+  public CompletableFuture<?> giveIfAt(int featureVersion, CollectionCommand command) {
+    return means.controllers.state().featureVersion() < featureVersion
+        ? completedFuture(command)
+        : give(command, Requester.INSIDE);
+  }
+
   private CompletableFuture<Boolean> anyTakedown(CollectionEntry collection, Key after) {
     return means
         .listings
@@ -299,19 +310,31 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
                     : anyTakedown(collection, page.next()));
   }
 
-  /** One caller's change, whose steps share its time. */
+  /**
+   * One caller's change. The steps before it take as long as they make progress, since no other try
+   * would be quicker. Those after it share the timeout, since they finish by themselves.
+   */
   private final class Call {
     private final CollectionOrders orders;
-    private final long deadlineNanos;
+    private final long timeoutNanos;
+    private volatile long deadlineNanos;
     private volatile boolean joined;
 
     Call(Terms terms) {
       orders = new CollectionOrders(means.controllers, terms.requester());
-      deadlineNanos = loop.nanos() + terms.timeoutNanos();
+      timeoutNanos = terms.timeoutNanos();
+      deadlineNanos = loop.nanos() + timeoutNanos;
+    }
+
+    /** Gives the steps that follow the whole timeout. */
+    void progressed() {
+      deadlineNanos = loop.nanos() + timeoutNanos;
     }
 
     CompletableFuture<Boolean> join(List<Integer> ids) {
-      return orders.give(new CollectionCommand.Join(ids)).thenCompose(_ -> awaitSettled(ids));
+      return orders
+          .give(new CollectionCommand.Join(ids))
+          .thenCompose(_ -> await(ids, this::isUnsettled, false));
     }
 
     /** Goes on to the sets of lineages that are to be joined, if nothing else bars the change. */
@@ -346,7 +369,9 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
 
     CompletableFuture<?> checkAndJoin(CollectionCatalog catalog, List<Set<Integer>> unions) {
       List<Integer> all = unions.stream().flatMap(union -> idsOf(catalog, union).stream()).toList();
-      return checkAndJoin(catalog, unions, 0).thenCompose(_ -> awaitSettled(all));
+      return checkAndJoin(catalog, unions, 0)
+          .thenCompose(_ -> awaitSettled(all))
+          .thenAccept(Call::requireSettled);
     }
 
     /** Adds the lineages as one union, which takes in those that it overlaps. */
@@ -395,9 +420,8 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
               steps
                   .thenCompose(_ -> level(catalog.membersOf(entry.lineage())))
                   .thenCompose(
-                      _ ->
-                          finishTakedowns(
-                              entry.id(), WriteTerms.within(deadlineNanos - loop.nanos())));
+                      _ -> finishTakedowns(entry.id(), WriteTerms.within(timeoutNanos).patiently()))
+                  .thenRun(this::progressed);
         }
       }
       return steps;
@@ -439,7 +463,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     }
 
     CompletableFuture<Boolean> publish(List<Integer> ids) {
-      CompletableFuture<Boolean> done = await(ids, entry -> !entry.isOpen());
+      CompletableFuture<Boolean> done = await(ids, entry -> !entry.isOpen(), false);
       for (int id : ids) {
         done = done.thenCompose(soFar -> soFar ? fence(id) : completedFuture(false));
       }
@@ -447,7 +471,11 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     }
 
     CompletableFuture<Boolean> awaitSettled(List<Integer> ids) {
-      return await(ids, entry -> catalog().unsettled().contains(entry.lineage()));
+      return await(ids, this::isUnsettled, true);
+    }
+
+    private boolean isUnsettled(CollectionEntry entry) {
+      return catalog().unsettled().contains(entry.lineage());
     }
 
     /** A 400 or a 503 would say that nothing has changed, and a join cannot be undone. */
@@ -464,24 +492,26 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     }
 
     CompletableFuture<Void> requireSettled(List<Integer> ids) {
-      return awaitSettled(ids)
-          .thenAccept(
-              settled -> {
-                if (!settled) {
-                  throw new ApiException(
-                      503,
-                      "unavailable_shards_exception",
-                      "an index is still taking in the takedowns of its lineage: send the request again once its shards answer");
-                }
-              });
+      return awaitSettled(ids).thenAccept(Call::requireSettled).thenRun(this::progressed);
+    }
+
+    private static void requireSettled(boolean settled) {
+      if (!settled) {
+        throw new ApiException(
+            503,
+            "unavailable_shards_exception",
+            "an index is still taking in the takedowns of its lineage: send the request again once its shards answer");
+      }
     }
 
     /** Waits until each of the collections is gone, or no longer pending. */
-    CompletableFuture<Boolean> await(List<Integer> ids, Predicate<CollectionEntry> pending) {
+    CompletableFuture<Boolean> await(
+        List<Integer> ids, Predicate<CollectionEntry> pending, boolean patient) {
       return steward.settle(
           ids,
           catalog -> ids.stream().map(catalog::ownerOf).filter(Objects::nonNull).noneMatch(pending),
-          deadlineNanos - loop.nanos());
+          patient ? timeoutNanos : deadlineNanos - loop.nanos(),
+          patient);
     }
 
     private CompletableFuture<Boolean> fence(int id) {

@@ -46,6 +46,7 @@ final class LineageSettlement {
   private final List<CollectionEntry> members;
   private final List<CollectionEntry> heirs;
   private final Deque<Runnable> steps = new ArrayDeque<>();
+  private Runnable onProgress = () -> {};
   private boolean anyTakedown;
 
   LineageSettlement(Loop loop, LineageSteward.Means means, CollectionCatalog catalog, int lineage) {
@@ -57,7 +58,9 @@ final class LineageSettlement {
     this.heirs = catalog.heirsOf(lineage);
   }
 
-  void start() {
+  /** The listener hears of each step that has succeeded. */
+  void start(Runnable listener) {
+    onProgress = listener;
     for (CollectionEntry member : members) {
       steps.add(
           () ->
@@ -207,6 +210,7 @@ final class LineageSettlement {
           step.get(),
           result -> {
             if (succeeded.test(result)) {
+              onProgress.run();
               then.accept(result);
             } else {
               again.run();

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import quillstone.control.CollectionOrders;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -43,8 +44,34 @@ final class LineageSteward {
   }
 
   /** A caller that waits for the lineages of some collections. */
-  private record Waiter(
-      List<Integer> ids, Predicate<CollectionCatalog> done, CompletableFuture<Boolean> result) {}
+  private final class Waiter {
+    final CompletableFuture<Boolean> result = new CompletableFuture<>();
+    final List<Integer> ids;
+    final Predicate<CollectionCatalog> done;
+    final long timeoutNanos;
+    final boolean patient;
+    Loop.Timer timer = () -> {};
+
+    Waiter(
+        List<Integer> ids, Predicate<CollectionCatalog> done, long timeoutNanos, boolean patient) {
+      this.ids = ids;
+      this.done = done;
+      this.timeoutNanos = timeoutNanos;
+      this.patient = patient;
+    }
+
+    void restartTimer() {
+      timer.cancel();
+      timer = loop.schedule(Math.max(0, timeoutNanos), () -> result.complete(false));
+    }
+
+    Stream<Integer> lineages() {
+      return ids.stream()
+          .map(means.catalog()::ownerOf)
+          .filter(Objects::nonNull)
+          .map(CollectionEntry::lineage);
+    }
+  }
 
   private final Loop loop;
   private final NodeId self;
@@ -74,15 +101,16 @@ final class LineageSteward {
   /**
    * Works on these collections' lineages, and gives whether the condition was met in time. Any
    * thread may call it.
+   *
+   * @param patient whether the time begins anew with each step of their settlement
    */
   CompletableFuture<Boolean> settle(
-      List<Integer> ids, Predicate<CollectionCatalog> done, long timeoutNanos) {
-    var waiter = new Waiter(ids, done, new CompletableFuture<>());
+      List<Integer> ids, Predicate<CollectionCatalog> done, long timeoutNanos, boolean patient) {
+    var waiter = new Waiter(ids, done, timeoutNanos, patient);
     loop.execute(
         () -> {
-          Loop.Timer timer =
-              loop.schedule(Math.max(0, timeoutNanos), () -> waiter.result.complete(false));
-          loop.when(waiter.result, _ -> timer.cancel(), _ -> {});
+          waiter.restartTimer();
+          loop.when(waiter.result, _ -> waiter.timer.cancel(), _ -> {});
           waiters.add(waiter);
           review();
         });
@@ -100,10 +128,7 @@ final class LineageSteward {
       if (waiter.done.test(catalog)) {
         waiter.result.complete(true);
       }
-      waiter.ids.stream()
-          .map(catalog::ownerOf)
-          .filter(Objects::nonNull)
-          .forEach(entry -> due.add(entry.lineage()));
+      waiter.lineages().forEach(due::add);
     }
     waiters.removeIf(waiter -> waiter.result.isDone());
     due.retainAll(catalog.unsettled());
@@ -120,9 +145,15 @@ final class LineageSteward {
       } else if (!running.containsKey(lineage)) {
         var settlement = new LineageSettlement(loop, means, catalog, lineage);
         running.put(lineage, settlement);
-        settlement.start();
+        settlement.start(() -> progressed(lineage));
       }
     }
+  }
+
+  private void progressed(int lineage) {
+    waiters.stream()
+        .filter(waiter -> waiter.patient && waiter.lineages().anyMatch(each -> each == lineage))
+        .forEach(Waiter::restartTimer);
   }
 
   private void takeTurn(int lineage) {

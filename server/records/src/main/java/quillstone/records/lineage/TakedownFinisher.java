@@ -1,5 +1,6 @@
 package quillstone.records.lineage;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -90,7 +91,7 @@ final class TakedownFinisher {
     finished.keepOnly(shards);
     watching = !shards.isEmpty();
     if (watching) {
-      var sweep = new TakedownSweep(loop, means, finished, shards, () -> {});
+      var sweep = new TakedownSweep(loop, means, finished, shards, _ -> {});
       sweep.start(_ -> pause(sweep.restNanos()));
     }
   }
@@ -100,6 +101,7 @@ final class TakedownFinisher {
     final CompletableFuture<Void> result = new CompletableFuture<>();
     private final String name;
     private final WriteTerms terms;
+    private final Map<Integer, Integer> mostPages = new HashMap<>();
     private Loop.Timer timeout = () -> {};
 
     Demand(String name, WriteTerms terms) {
@@ -116,9 +118,14 @@ final class TakedownFinisher {
       if (result.isDone()) {
         return;
       }
+      var pages = new HashMap<Integer, Integer>();
       var sweep =
           new TakedownSweep(
-              loop, means, finished, shards, terms.patient() ? this::restartTimeout : () -> {});
+              loop,
+              means,
+              finished,
+              shards,
+              shard -> reached(shard, pages.merge(shard, 1, Integer::sum)));
       loop.when(result, _ -> {}, _ -> sweep.cancel());
       sweep.start(
           failed -> {
@@ -129,6 +136,14 @@ final class TakedownFinisher {
               loop.schedule(RETRY_NANOS, () -> sweep(failed));
             }
           });
+    }
+
+    /** A page that an earlier sweep has passed too is no progress. */
+    private void reached(int shard, int pages) {
+      if (terms.patient() && pages > mostPages.getOrDefault(shard, 0)) {
+        mostPages.put(shard, pages);
+        restartTimeout();
+      }
     }
 
     private void restartTimeout() {

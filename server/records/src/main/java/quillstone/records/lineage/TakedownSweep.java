@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import quillstone.api.document.Receipt;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
@@ -34,7 +35,7 @@ final class TakedownSweep {
   private final Loop loop;
   private final LineageSteward.Means means;
   private final FinishedTakedowns finished;
-  private final Runnable onProgress;
+  private final IntConsumer onProgress;
   private Consumer<ShardSet> onEnd = _ -> {};
   private ShardSet left;
   private ShardSet failed = ShardSet.EMPTY;
@@ -46,7 +47,7 @@ final class TakedownSweep {
       LineageSteward.Means means,
       FinishedTakedowns finished,
       ShardSet shards,
-      Runnable onProgress) {
+      IntConsumer onProgress) {
     this.loop = loop;
     this.means = means;
     this.finished = finished;
@@ -140,7 +141,7 @@ final class TakedownSweep {
 
   private void proceed(int shard, Page page, FinishedTakedowns.Review review) {
     if (!failed.contains(shard)) {
-      onProgress.run();
+      onProgress.accept(shard);
     }
     Key next = page.next();
     if (next == null) {

@@ -3,13 +3,17 @@ package quillstone.records.reindex;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import quillstone.api.document.Timeouts;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
+import quillstone.control.state.CollectionCommand.AnnounceCopy;
 import quillstone.control.state.CollectionCommand.BeginCopy;
+import quillstone.control.state.CollectionCommand.WithdrawCopy;
 import quillstone.http.ApiException;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Requester;
@@ -34,18 +38,33 @@ record Reindex(
     ReindexRequest asked,
     BeginCopy begun,
     AtomicBoolean leftAnyOut) {
-  private static final CollectionAdmin.Terms TERMS =
+  static final CollectionAdmin.Terms TERMS =
       new CollectionAdmin.Terms(Retries.PATIENCE_NANOS, Requester.INSIDE);
 
   /** A doubt only slows a whole copy's swap, but bars a partial one's. */
   private static final int TRIES_TO_LEVEL_FOR_A_PART = 5;
 
+  /** From here on no swap follows this reindex unless it ends well, whoever leaves or dies. */
+  static void announce(
+      CollectionService collections, List<Integer> sources, int target, Copy.Run run) {
+    var _ =
+        collections
+            .giveIfAt(FeatureVersion.EARLY_COPIES, new AnnounceCopy(sources, target, run))
+            .join();
+  }
+
   /** Throws if the controllers refuse it. */
   static Reindex begin(
-      CollectionService collections, Listings listings, ReindexRequest asked, Requester requester) {
-    var run = new Copy.Run(ThreadLocalRandom.current().nextLong(), asked.selection());
+      CollectionService collections,
+      Listings listings,
+      ReindexRequest asked,
+      long token,
+      Requester requester) {
+    var run = new Copy.Run(token, asked.selection());
     List<Integer> sources = asked.sources().stream().map(Reindex::idOf).toList();
     int target = asked.target().entry().id();
+    announce(collections, sources, target, run);
+    Timeouts.requireWaiting(requester);
     return Overtaken.retrying(
         () -> {
           collections.requireUpgraded("a reindex can begin");
@@ -62,13 +81,42 @@ record Reindex(
                       asked.bindings().stream().map(each -> each.current().entry().id()).toList()),
                   asked.forced());
           Set<Integer> joined = asked.separate() ? Set.of() : begin.seen().keySet();
-          var _ =
-              collections
-                  .joins()
-                  .make(catalog, joined, () -> collections.give(begin, requester))
-                  .join();
+          checkAndGive(collections, catalog, joined, begin, requester);
           return new Reindex(collections, listings, asked, begin, new AtomicBoolean());
         });
+  }
+
+  /** A join that would take a document down leaves no record: a swap meets the same refusal. */
+  private static void checkAndGive(
+      CollectionService collections,
+      CollectionCatalog catalog,
+      Set<Integer> joined,
+      BeginCopy begin,
+      Requester requester) {
+    var checked = new AtomicBoolean();
+    try {
+      var _ =
+          collections
+              .joins()
+              .make(
+                  catalog,
+                  joined,
+                  () -> {
+                    checked.set(true);
+                    return collections.give(begin, requester);
+                  })
+              .join();
+    } catch (CompletionException e) {
+      if (!checked.get() && e.getCause() instanceof IllegalArgumentException) {
+        var withdraw = new WithdrawCopy(begin.target(), begin.run().token());
+        var _ =
+            collections
+                .giveIfAt(FeatureVersion.EARLY_COPIES, withdraw)
+                .handle((_, _) -> true)
+                .join();
+      }
+      throw e;
+    }
   }
 
   private static BeginCopy.Content contentOf(IndexBinding target, Listings listings) {

@@ -69,7 +69,11 @@ final class ModelCluster {
   }
 
   void upgrade() {
-    nodes(FeatureVersion.LATEST).forEach(node -> order(new Command.Register(node)));
+    upgrade(FeatureVersion.LATEST);
+  }
+
+  void upgrade(int featureVersion) {
+    nodes(featureVersion).forEach(node -> order(new Command.Register(node)));
   }
 
   CollectionCatalog catalog() {
