@@ -1,13 +1,26 @@
 # A field that is mapped late excludes no earlier document
 
-**Open.**
+**Fixed for jobs. Open for aliases.**
 
-**How it shows.** An index with `"dynamic": false` stores documents with `"held": true`. The field is mapped afterwards. A job or an alias that excludes `held:true` is now accepted, and removes or shows those documents. A sub-field that is added later does the same.
+**How it showed.** An index with `"dynamic": false` stores documents with `"held": true`. The field is mapped afterwards. A job that excluded `held:true` was now accepted, and removed or copied those documents. An alias with that filter still shows them. A new sub-field does the same, and so does a new field with `copy_to` an old one.
 
-**Cause.** A document is indexed by the mapping that it was written under. Nothing records whether earlier documents have an added field, or have been indexed again since.
+**Cause.** A document is indexed by the mapping that it was written under. Its version has the count of those fields, but no search can read that.
 
-**Way round.** Run `_update_by_query` after adding the field, and before the job or the alias.
+**Fix for jobs.** A missing value can widen a query only under an odd number of `must_not`s. `LateExclusions` takes those fields from the parsed query, with the alias's filter. If a match is older than one of them, the job reads its source, and passes over it if that field would now get more values, or one that does not fit. It does not work out whether the value would exclude it, so `"held": false` is passed over too.
+A removal goes on with the other matches, and a reindex stops, so that its copy is not ready. Both end with a 400.
+`_update_by_query` is exempt. It changes no source, it is the remedy, and `must_not exists` is the usual way to find the documents that need it.
 
-**A fix** would make each document's count of fields searchable, so that an exclusion could leave out those that are older than its field. That changes the segments' format.
+**Cost.** One comparison for each match. A removal reads the source of a match only if that is older than an excluded field.
 
-**Test.** `AliasFiltersTest.aFieldThatIsMappedLateExcludesEarlierDocumentsToo`.
+**Way round for an alias.** Run `_update_by_query` after adding the field, and before the alias is used.
+
+| option for aliases | against it |
+| --- | --- |
+| Make each document's count of fields searchable | It changes the segments' format. It would also hide older documents that have no such value, unless the index recorded which had unindexed ones. |
+| Refuse a filter that excludes by any added field | Every field of a dynamic index is added, so most such aliases would stop. |
+| Refuse only if the field may have been stored unindexed, until an `_update_by_query` has ended | The catalog would have to record both. Stored mappings have neither, and it stops aliases whose earlier documents never had the field. |
+| Scan the sources when the alias is made | It reads the whole index in one request, and misses an alias that is older than its field. |
+| Check each hit's source, as a job does | Counts, aggregations and the choice of the top hits would still see the documents. |
+| Have the nodes index earlier documents again by themselves | The whole cure, but replicas must agree on when, and the alias must wait until then. |
+
+**Tests.** `AliasFiltersTest.aFieldThatIsMappedLateExcludesEarlierDocumentsToo` and the two after it. `anAliasHidesEarlierDocumentsByAFieldThatIsMappedLate` is a `@KnownBug`.

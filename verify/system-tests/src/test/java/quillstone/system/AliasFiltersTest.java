@@ -191,16 +191,94 @@ class AliasFiltersTest {
     assertThat(reply.text()).contains("[hidden]").doesNotContain("current version");
   }
 
+  /** Only "held" has a value for a field that came after it. */
+  private static void mapLate(String index) {
+    calls.ok(
+        "PUT /" + index,
+        """
+        {'mappings': {'dynamic': false,
+          'properties': {'title': {'type': 'text'}, 'all': {'type': 'text'}}}}""");
+    calls.ok("PUT /" + index + "/_doc/held", "{'held': true, 'title': 'Seal', 'note': 'secret'}");
+    calls.ok("PUT /" + index + "/_doc/plain", "{'held': null, 'all': 'motion'}");
+    calls.ok(
+        "PUT /" + index + "/_mapping",
+        """
+        {'properties': {'held': {'type': 'boolean'}, 'note': {'type': 'text', 'copy_to': 'all'},
+          'title': {'type': 'text', 'fields': {'raw': {'type': 'keyword'}}}}}""");
+    calls.ok("PUT /" + index + "/_doc/recent", "{'held': false, 'title': 'Open', 'note': 'open'}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "late-a, delete, -held:true",
+    "late-b, takedown, -held:true",
+    "late-c, delete, -title.raw:Seal",
+    "late-d, delete, -all:secret",
+    "late-e, takedown, -note:secrat~1"
+  })
+  void aFieldThatIsMappedLateExcludesEarlierDocumentsToo(String index, String verb, String query) {
+    mapLate(index);
+    String job = "POST /%s/_%s_by_query?scroll_size=1&conflicts=proceed".formatted(index, verb);
+    String body = "{'query': {'query_string': {'query': '" + query + "'}}}";
+
+    var reply = calls.send(job, body);
+
+    assertThat(calls.ids(index, "{}")).containsExactly("held");
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.text()).contains("[held]", "_update_by_query");
+    calls.ok("POST /" + index + "/_update_by_query", body);
+    assertThat(calls.ok(job, body).path("total").asInt()).isZero();
+  }
+
+  @Test
+  void aLateFieldStopsACopyAndAJobThroughAnAliasButNoJobThatItOnlyNarrows() {
+    mapLate("late-source");
+    String free = "{'bool': {'must_not': {'term': {'held': true}}}}";
+    calls.ok("PUT /late-source/_alias/late-free", "{'filter': " + free + "}");
+    calls.ok("PUT /late-copy", "{}");
+
+    var copy =
+        calls.send(
+            "POST /_reindex",
+            "{'source': {'index': 'late-source', 'query': %s}, 'dest': {'index': 'late-copy'}}"
+                .formatted(free));
+    var removal = calls.send("POST /late-free/_delete_by_query?q=title:seal", "");
+
+    assertThat(calls.ids("late-copy", "{}")).doesNotContain("held");
+    assertThat(List.of(copy.text(), removal.text()))
+        .allMatch(text -> text.contains("_update_by_query"));
+    String narrowed = "{'query': {'query_string': {'query': 'held:true OR title:seal'}}}";
+    assertThat(calls.ok("POST /late-source/_delete_by_query", narrowed).path("deleted").asInt())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void aTaskTellsOfAnEarlierValueThatDoesNotFitItsLateField() {
+    calls.ok("PUT /misfit", "{'mappings': {'dynamic': false}}");
+    calls.ok("PUT /misfit/_doc/1", "{'held': 'by order'}");
+    calls.ok("PUT /misfit/_mapping", "{'properties': {'held': {'type': 'boolean'}}}");
+
+    String task =
+        calls
+            .ok("POST /misfit/_delete_by_query?q=-held:true&wait_for_completion=false", "")
+            .path("task")
+            .asText();
+
+    assertThat(calls.ok("GET /_tasks/" + task + "?wait_for_completion=true", "").toString())
+        .contains("_update_by_query")
+        .doesNotContain("by order");
+    assertThat(calls.ids("misfit", "{}")).containsExactly("1");
+  }
+
   @Test
   @KnownBug("a-field-that-is-mapped-late-excludes-no-earlier-document")
-  void aFieldThatIsMappedLateExcludesEarlierDocumentsToo() {
-    calls.ok("PUT /stored", "{'mappings': {'dynamic': false}}");
-    calls.ok("PUT /stored/_doc/1", "{'held': true}");
-    calls.ok("PUT /stored/_mapping", "{'properties': {'held': {'type': 'boolean'}}}");
+  void anAliasHidesEarlierDocumentsByAFieldThatIsMappedLate() {
+    mapLate("stored");
+    calls.ok(
+        "PUT /stored/_alias/stored-free",
+        "{'filter': {'bool': {'must_not': {'term': {'held': true}}}}}");
 
-    calls.send("POST /stored/_delete_by_query?q=-held:true", "");
-
-    assertThat(calls.ids("stored", "{}")).containsExactly("1");
+    assertThat(calls.send("GET /stored-free/_search", "").text()).doesNotContain("Seal");
   }
 
   @ParameterizedTest

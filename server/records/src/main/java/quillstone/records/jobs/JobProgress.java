@@ -212,8 +212,17 @@ public final class JobProgress {
     }
   }
 
+  /** The job fails for this document, but first does what it can for the others. */
+  synchronized void passOver(String index, String id, ApiException cause) {
+    addFailure(cause).put("index", index).put("id", id);
+  }
+
   synchronized ObjectNode stop(ApiException cause) {
     halt();
+    return addFailure(cause);
+  }
+
+  private ObjectNode addFailure(ApiException cause) {
     // A 429 or a 503 would say that nothing was written.
     boolean passing = cause.status() == 429 || cause.status() == 503;
     status = Math.max(status, passing && admitted > 0 ? 500 : cause.status());

@@ -208,7 +208,9 @@ public final class LocalJobs {
   private static ObjectNode withoutQuotes(ObjectNode result) {
     ObjectNode kept = result.deepCopy();
     for (JsonNode failure : kept.path("failures")) {
-      if (failure.has("id") && failure.path("status").asInt() == 400) {
+      if (failure.has("id")
+          && failure.path("status").asInt() == 400
+          && !failure.at("/cause/type").asText().equals(LateExclusions.REFUSAL)) {
         ObjectNode cause = failure.withObjectProperty("cause");
         Matcher field = MAPPED_FIELD.matcher(cause.path("reason").asText());
         cause.put(

@@ -1,5 +1,7 @@
 package quillstone.records.jobs;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,7 +76,42 @@ final class MatchChanger {
   private void act(Index readAt, Map<String, Change> read, Map<String, Outcome> obstacles) {
     Set<String> matching = new HashSet<>(matches.among(List.copyOf(read.keySet())));
     Index index = matches.after(readAt);
-    send(index, writesFor(index, read, matching), obstacles);
+    // Indexing a document again changes no source, and is what clears a suspect.
+    Map<String, Change> cleared =
+        action == Action.PUT ? read : cleared(index, read, matching, obstacles);
+    send(index, writesFor(index, cleared, matching), obstacles);
+  }
+
+  /** Leaves out the matches that a field which was added after them might have excluded. */
+  private Map<String, Change> cleared(
+      Index index, Map<String, Change> read, Set<String> matching, Map<String, Outcome> obstacles) {
+    LateExclusions late = matches.lateExclusions();
+    List<String> suspects =
+        read.keySet().stream()
+            .filter(id -> matching.contains(id) && late.suspects(requireNonNull(read.get(id))))
+            .toList();
+    if (suspects.isEmpty()) {
+      return read;
+    }
+    var cleared = new LinkedHashMap<>(read);
+    suspects.forEach(cleared::remove);
+    MatchReader.counted(index, job)
+        .read(
+            suspects,
+            retries,
+            obstacles,
+            whole ->
+                whole.forEach(
+                    (id, match) -> {
+                      ApiException refusal = late.refusalOf(match);
+                      if (refusal == null) {
+                        // If this is another version, the write's condition refuses it.
+                        cleared.put(id, requireNonNull(read.get(id)));
+                      } else {
+                        job.passOver(index.name(), id, refusal);
+                      }
+                    }));
+    return cleared;
   }
 
   private List<Write> writesFor(Index index, Map<String, Change> read, Set<String> matching) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import quillstone.api.index.Index;
+import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Outcome;
@@ -84,6 +85,7 @@ public final class MatchReader implements DocumentSource {
             ids,
             matches.after(index).documents().getWithoutSources(ids, retries.leftNanos()),
             obstacles);
+    LateExclusions late = matches.lateExclusions();
     var matching = new LinkedHashMap<String, Change>();
     read.forEach(
         (id, before) -> {
@@ -91,11 +93,16 @@ public final class MatchReader implements DocumentSource {
           if (now == null) {
             return;
           }
-          if (now.version().writeId() == before.version().writeId()
-              || looks.merge(id, 1, Integer::sum) >= MAX_LOOKS) {
+          if (now.version().writeId() != before.version().writeId()
+              && looks.merge(id, 1, Integer::sum) < MAX_LOOKS) {
+            obstacles.put(id, REWRITTEN);
+            return;
+          }
+          ApiException refusal = late.refusalOf(before);
+          if (refusal == null) {
             matching.put(id, before);
           } else {
-            obstacles.put(id, REWRITTEN);
+            job.fail(index.name(), id, refusal);
           }
         });
     return matching;

@@ -31,7 +31,11 @@ public final class Matches {
   /** About what a match takes while it is worked on, with an id of the usual length. */
   private static final int MATCH_BYTES = 512;
 
-  private record Reading(Mapping mapping, Query query) {}
+  private record Reading(Mapping mapping, Query query, LateExclusions late) {
+    Reading(Mapping mapping, Query query) {
+      this(mapping, query, new LateExclusions(mapping, query));
+    }
+  }
 
   private final IndexBinding binding;
   private final Function<Index, Query> parse;
@@ -178,7 +182,10 @@ public final class Matches {
       Answer answer =
           index
               .searches()
-              .search(search.apply(queryFor(index)), false, System.nanoTime() + retries.leftNanos())
+              .search(
+                  search.apply(readingFor(index).query),
+                  false,
+                  System.nanoTime() + retries.leftNanos())
               .join();
       var _ = binding.current();
       switch (answer) {
@@ -221,7 +228,12 @@ public final class Matches {
         : read;
   }
 
-  private Query queryFor(Index index) {
+  /** For the matches that a search has just found. */
+  LateExclusions lateExclusions() {
+    return readingFor(binding.current()).late;
+  }
+
+  private Reading readingFor(Index index) {
     Reading reading = last;
     if (!reading.mapping.equals(index.spec().mapping())) {
       try {
@@ -232,6 +244,6 @@ public final class Matches {
       }
       last = reading;
     }
-    return reading.query;
+    return reading;
   }
 }

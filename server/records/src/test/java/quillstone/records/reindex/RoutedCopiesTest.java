@@ -2,6 +2,7 @@ package quillstone.records.reindex;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -9,6 +10,7 @@ import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.model.document.Version;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.Copy;
+import quillstone.testkit.KnownBug;
 
 /** A copy replaces a document of another routing only if its source has done so. */
 class RoutedCopiesTest {
@@ -29,6 +31,19 @@ class RoutedCopiesTest {
     cluster.write(b, "x", null);
     swap(a, b);
     assertThat(cluster.texts(b)).containsEntry("x", "ours");
+  }
+
+  @Test
+  @KnownBug("a-swap-deletes-a-document-of-another-routing")
+  void evenIfTheSourceHasDeletedItsOwnSince() {
+    cluster.reindex(a, b);
+    put(b, "theirs");
+    put(a, "ours");
+    cluster.write(a, "x", null);
+
+    var _ = catchThrowable(() -> swap(a, b));
+
+    assertThat(cluster.texts(b)).containsEntry("x", "theirs");
   }
 
   @Test
