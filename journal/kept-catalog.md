@@ -33,8 +33,11 @@ Only the controllers stored which indices exist. After `accept-loss` from an old
 
 A wrong guess: that only a change of the catalog or the placement is worth storing. A lost `trust` changes neither, so its absent node was no longer left out. The latest epoch is stored too.
 
+Another: that the record of former holders can begin anew from the members. A tester had a node join after the copy was made, and then lose its disk. After the loss, receipts said `erased` while that disk had the text. So the state also names the nodes with a replaced folder, and the former holders that have left the list. A node whose folder only lost entries had named counts as having replaced it if it starts without a log. Storing every folder's number would be exact, but would send each node's first start to all the others.
+
 ## What it does not cover
 
+- A node that joined after the copy, and first reports from a new folder after the loss without the `data` role, leaves no record of its old folder.
 - A node that is given up, by `--without` or as a controller that the override went on without, may have had the only word of a change. `ForgottenCopies`, `--even-if-empty` and the unknown folder remain for that, and for losses that earlier releases accepted.
 - A node with an old disk passes for a witness. So the leader gives every node 2 s to speak, unless all have.
 - A field that a put has added is stored a moment after its answer. `LostFieldsReporter` gives it back from the stores.

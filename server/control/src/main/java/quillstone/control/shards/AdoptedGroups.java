@@ -22,13 +22,15 @@ public final class AdoptedGroups {
    * @param lostRevision the latest view that the data nodes knew
    * @param unopened the shards that have never taken a client's write
    * @param dataNodes any of them may have had any shard
+   * @param replaced those of them that have replaced a data folder which is not yet wiped
    */
   public static ShardLedger seat(
       ShardLedger ledger,
       List<Placement> placements,
       long lostRevision,
       ShardSet unopened,
-      List<NodeId> dataNodes) {
+      List<NodeId> dataNodes,
+      List<NodeId> replaced) {
     long view = Math.max(ledger.groups().revision() + 1, ViewFloors.beyond(lostRevision));
     var groups = new ArrayList<Group>();
     for (Placement placement : placements) {
@@ -45,10 +47,14 @@ public final class AdoptedGroups {
     groups.removeIf(group -> group.shards().isEmpty());
     ShardLedger seated = ledger.with(new Groups(view, groups));
     for (NodeId node : dataNodes) {
-      seated = seated.with(node, seated.logOf(node));
+      seated = seated.with(node, seated.logOf(node).adopted());
     }
-    return seated.with(
-        seated.formerHolders().assumingTheWorst(seated.logs().keySet(), seated.groups()));
+    FormerHolders former =
+        seated.formerHolders().assumingTheWorst(seated.logs().keySet(), seated.groups());
+    for (NodeId node : replaced) {
+      former = former.afterReplacing(node, seated.groups());
+    }
+    return seated.with(former);
   }
 
   /** A seat that was new may have served since, and an empty disk must not pass for it. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.wire.Added;
@@ -74,9 +75,9 @@ public record FormerHolders(
     return byNode().getOrDefault(node, ShardSet.EMPTY);
   }
 
-  /** As much as one node needs to know. */
-  public FormerHolders about(NodeId node) {
-    return without(each -> each.node.equals(node) ? ShardSet.EMPTY : each.shards);
+  /** With the departures of these nodes alone. */
+  public FormerHolders about(Predicate<NodeId> nodes) {
+    return without(each -> nodes.test(each.node) ? ShardSet.EMPTY : each.shards);
   }
 
   /** The record after some shards' holders have changed. Those who return are holders again. */

@@ -43,6 +43,9 @@ public record ShardLedger(
     /** The number of each folder that was made before folders had numbers. */
     public static final long UNNUMBERED_FOLDER = 1;
 
+    /** Stands for a folder that only lost entries had named. No folder has this number. */
+    private static final long FORGOTTEN_FOLDER = Long.MAX_VALUE;
+
     static final NodeLog UNSEEN = new NodeLog(0, LogPosition.START, null, false, 0);
 
     NodeLog at(long newBoot, LogPosition newReport) {
@@ -61,8 +64,16 @@ public record ShardLedger(
       return new NodeLog(boot, reported, purged, declared, newFolder);
     }
 
+    /** The record of a node that is known to have had the data role, perhaps in lost entries. */
+    NodeLog adopted() {
+      return boot == 0 && folder == 0 ? in(FORGOTTEN_FOLDER) : this;
+    }
+
     /** Whether it has had the data role in another folder than this. */
-    boolean hasRunOutside(long other) {
+    boolean hasRunOutside(long other, boolean hasNoLog) {
+      if (folder == FORGOTTEN_FOLDER) {
+        return hasNoLog;
+      }
       return boot != 0 && other != (folder == 0 ? UNNUMBERED_FOLDER : folder);
     }
 

@@ -101,7 +101,7 @@ final class Transition {
         ShardSet.ALL.minus(intact),
         seated,
         g -> g.inView(nextView).withSeat(node, s -> s.booted(nextView, false)));
-    noteFolder(node, boot.folder());
+    noteFolder(node, boot.folder(), boot.logEnd().equals(LogPosition.START));
     ledger = ledger.with(node, ledger.logOf(node).at(nextView, log.reported()));
     if (diskIsOld) {
       leaveOutAgain(boot);
@@ -174,12 +174,12 @@ final class Transition {
   }
 
   /** The folder that a node has left may be intact, on a machine that is only switched off. */
-  private void noteFolder(NodeId node, long folder) {
+  private void noteFolder(NodeId node, long folder, boolean hasNoLog) {
     NodeLog log = ledger.logOf(node);
     if (folder == 0 || folder == log.folder()) {
       return;
     }
-    if (log.hasRunOutside(folder)) {
+    if (log.hasRunOutside(folder, hasNoLog)) {
       note(ledger.formerHolders().afterReplacing(node, ledger.groups()));
     }
     ledger = ledger.with(node, log.in(folder));
@@ -368,7 +368,7 @@ final class Transition {
   }
 
   private ShardOutcome purged(Purged purged) {
-    noteFolder(purged.node(), purged.folder());
+    noteFolder(purged.node(), purged.folder(), /* hasNoLog= */ false);
     if (!purged.shards().isEmpty()) {
       ledger = ledger.with(purged.node(), ledger.logOf(purged.node()).withPurged(purged.shards()));
     }

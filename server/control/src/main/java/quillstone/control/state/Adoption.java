@@ -46,9 +46,12 @@ final class Adoption {
 
   private static ShardLedger shards(KeptState kept, Ledger old) {
     List<NodeId> dataNodes =
-        Stream.concat(
+        Stream.of(
                 kept.members().stream().filter(member -> member.has(Role.DATA)).map(Member::id),
-                kept.placements().stream().flatMap(placement -> placement.involved().stream()))
+                kept.placements().stream().flatMap(placement -> placement.involved().stream()),
+                kept.replaced().stream(),
+                kept.unlisted().stream())
+            .flatMap(nodes -> nodes)
             .distinct()
             .toList();
     ShardSet unopened =
@@ -56,6 +59,11 @@ final class Adoption {
             kept.catalog().entries(),
             entry -> entry.phase() == Phase.OPENING ? entry.shards() : ShardSet.EMPTY);
     return AdoptedGroups.seat(
-        old.shards(), kept.placements(), kept.stamp().revision(), unopened, dataNodes);
+        old.shards(),
+        kept.placements(),
+        kept.stamp().revision(),
+        unopened,
+        dataNodes,
+        kept.replaced());
   }
 }

@@ -124,7 +124,7 @@ public final class ClusterState {
         : laterRestores.getOrDefault(collection, Restoration.NONE);
   }
 
-  /** A node that is no coordinator knows only its own part. */
+  /** A node that is no coordinator may not know the departures of other members. */
   public FormerHolders formerHolders() {
     return formerHolders;
   }

@@ -20,7 +20,7 @@ import quillstone.model.wire.Added;
  * @param catalog null if it has not changed
  * @param restore null if there is none, or it has not changed
  * @param laterRestores null if they have not changed
- * @param formerHolders null if they have not changed. Only the node's own part, unless complete
+ * @param formerHolders null if they have not changed. Unless complete, no other member's departures
  * @param complete whether it has every changed group, as a coordinator needs
  * @param allMembers whether {@code members} replaces the list, rather than amends it
  * @param settings all of them, changed or not

@@ -112,7 +112,9 @@ public final class History {
         ledger.restoring(),
         restoreChangedAt > seen ? ledger.restore() : null,
         restoreChangedAt > seen ? ledger.laterRestores() : null,
-        formerHoldersChangedAt > seen ? (complete ? former : former.about(node.id())) : null,
+        formerHoldersChangedAt > seen || rosterCutAt > seen
+            ? (complete ? former : partOf(former, node))
+            : null,
         complete,
         rosterCutAt > seen,
         membersSince(seen),
@@ -121,6 +123,11 @@ public final class History {
         ledger.settings(),
         keyAdoptedAt > seen ? ledger.signingKey() : null,
         draining);
+  }
+
+  /** A node's own part, and what a {@link KeptState} needs of those that have left the roster. */
+  private FormerHolders partOf(FormerHolders former, Member node) {
+    return former.about(other -> other.equals(node.id()) || !ledger.roster().containsKey(other));
   }
 
   private static List<NodeId> drainingIn(Ledger ledger) {

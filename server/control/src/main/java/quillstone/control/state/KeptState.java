@@ -3,12 +3,14 @@ package quillstone.control.state;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import quillstone.control.log.Position;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Placement;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.wire.Added;
 
 /**
  * What each data node stores of the cluster state, so that it outlives the controllers' log. Seats
@@ -17,6 +19,8 @@ import quillstone.model.schema.CollectionCatalog;
  * @param restores by collection, the founding one included
  * @param latestEpoch so that an override which moves nothing is news too, and its adoption leaves
  *     the holders out again
+ * @param replaced the nodes of which a replaced data folder may have text
+ * @param unlisted the nodes that are no longer members, and whose disks may have text
  */
 public record KeptState(
     long cluster,
@@ -27,7 +31,9 @@ public record KeptState(
     List<NodeId> draining,
     List<Placement> placements,
     long latestEpoch,
-    Map<String, String> settings) {
+    Map<String, String> settings,
+    @Added(1) List<NodeId> replaced,
+    @Added(2) List<NodeId> unlisted) {
   /**
    * Orders the states of one cluster. Two losses from one copy of the controllers may reuse a
    * position, but views go on above those of the state that was adopted. So the revision comes
@@ -45,6 +51,8 @@ public record KeptState(
     var restores = new TreeMap<Integer, Restoration>();
     state.catalog().entries().forEach(it -> restores.put(it.id(), state.restorationOf(it.id())));
     restores.values().removeIf(Restoration.NONE::equals);
+    var unlisted = new TreeSet<>(state.formerHolders().byNode().keySet());
+    state.members().forEach(member -> unlisted.remove(member.id()));
     return new KeptState(
         state.cluster(),
         new Stamp(state.groups().revision(), state.position()),
@@ -54,7 +62,9 @@ public record KeptState(
         state.draining(),
         Placement.of(state.groups()),
         state.groups().list().stream().mapToLong(Group::epoch).max().orElse(0),
-        state.settings());
+        state.settings(),
+        List.copyOf(state.formerHolders().replacedByNode().keySet()),
+        List.copyOf(unlisted));
   }
 
   /**
@@ -78,6 +88,16 @@ public record KeptState(
 
   public KeptState at(Stamp other) {
     return new KeptState(
-        cluster, other, catalog, restores, members, draining, placements, latestEpoch, settings);
+        cluster,
+        other,
+        catalog,
+        restores,
+        members,
+        draining,
+        placements,
+        latestEpoch,
+        settings,
+        replaced,
+        unlisted);
   }
 }
