@@ -74,7 +74,7 @@ class HealthTest {
   }
 
   @Test
-  void aRestartedDataNodeTakesSearchesByTheTimeThatHealthIsGreen() {
+  void aRestartedDataNodeTakesSearchesByTheTimeThatHealthIsGreen() throws IOException {
     cluster.kill("n1");
     awaitHealth("yellow", "are away: n1");
 

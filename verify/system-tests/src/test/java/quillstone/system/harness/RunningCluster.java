@@ -151,7 +151,8 @@ public final class RunningCluster implements AutoCloseable {
   }
 
   /** The node sees one core, so it warms up for 12 s, and its replicas start long before that. */
-  public void launchWithLongWarmUp(String node) {
+  public void launchWithLongWarmUp(String node) throws IOException {
+    set(node, "warm-up", "true"); // Also in a cluster that started cold.
     Program.run(
             "env",
             "QUILLSTONE_JAVA_OPTS=-XX:ActiveProcessorCount=1",
