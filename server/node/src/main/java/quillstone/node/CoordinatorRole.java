@@ -137,7 +137,8 @@ final class CoordinatorRole {
             searches::searchesOf,
             searches.gate(),
             listings,
-            InstantSource.system());
+            InstantSource.system(),
+            Indices.OFF_LOOP);
     var collections = new CollectionService(writes, network.self(), collectionMeans);
     var restores = new RestoreBinding(controllers, collections, new JoinCheck(collectionMeans));
     var probed = new ProbedCollection(collections);

@@ -67,6 +67,27 @@ class SeedsTest {
     }
   }
 
+  @ParameterizedTest(name = "{1} {0} seeds")
+  @CsvSource({
+    "WIDE, 1",
+    "ERASURE, 10",
+    "RESTORE, 10",
+    "COLLECTIONS, 5",
+    "OVERRIDE, 20",
+    "CONDITIONS, 10"
+  })
+  void theSeedsOfTheOtherScalesReplayToo(Scale scale, int seeds) {
+    for (long seed = 0; seed < seeds; seed++) {
+      assertThat(fingerprint(seed, scale)).as("seed %d", seed).isEqualTo(fingerprint(seed, scale));
+    }
+  }
+
+  private static long fingerprint(long seed, Scale scale) {
+    var simulation = new Simulation(seed, scale);
+    simulation.run();
+    return simulation.world().fingerprint();
+  }
+
   private static long traced(long seed, List<String> lines) {
     var simulation =
         new Simulation(seed, Scale.SMALL).tracedTo(line -> lines.add(Trace.shorten(line)));

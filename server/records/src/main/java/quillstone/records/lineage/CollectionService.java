@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -59,6 +60,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
    *
    * @param documents each collection's own, which reach no other
    * @param clock only dates new collections
+   * @param offLoop runs the checks of mappings and templates, which may take long
    */
   public record Means(
       ControlClient controllers,
@@ -66,7 +68,8 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       Function<ShardSet, Searches> searches,
       Gate gate,
       Listings listings,
-      InstantSource clock) {}
+      InstantSource clock,
+      Executor offLoop) {}
 
   private static final long FENCE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long LEVEL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -82,7 +85,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     this.loop = loop;
     this.means = means;
     var orders = new CollectionOrders(means.controllers, Requester.INSIDE);
-    mappingEdits = new MappingEdits(loop, orders);
+    mappingEdits = new MappingEdits(loop, means.offLoop, orders);
     joins = ImpliedJoins.start(loop, self, means);
     steward =
         LineageSteward.start(
@@ -142,7 +145,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   @Override
   public CompletableFuture<Boolean> keepTemplate(
       String name, String json, Consumer<CollectionCatalog> check, Terms terms) {
-    return new TemplateEdit(new Call(terms).orders, name, json, check).make();
+    return new TemplateEdit(new Call(terms).orders, means.offLoop, name, json, check).make();
   }
 
   @Override

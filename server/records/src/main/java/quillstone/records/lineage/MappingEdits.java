@@ -10,12 +10,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import quillstone.api.document.Timeouts;
-import quillstone.api.index.Indices;
 import quillstone.control.CollectionOrders;
 import quillstone.control.state.CollectionCommand;
 import quillstone.http.ApiException;
@@ -36,13 +36,15 @@ final class MappingEdits {
   private record Edit(Function<CollectionEntry, Mapping> change, CompletableFuture<Void> done) {}
 
   private final Loop loop;
+  private final Executor offLoop;
   private final CollectionOrders orders;
 
   /** A collection is here while a command for it is under way. */
   private final Map<Integer, List<Edit>> waiting = new HashMap<>();
 
-  MappingEdits(Loop loop, CollectionOrders orders) {
+  MappingEdits(Loop loop, Executor offLoop, CollectionOrders orders) {
     this.loop = loop;
+    this.offLoop = offLoop;
     this.orders = orders;
   }
 
@@ -75,7 +77,7 @@ final class MappingEdits {
                             change,
                             terms.requester(),
                             beganNanos + terms.timeoutNanos() - loop.nanos()),
-                Indices.OFF_LOOP)
+                offLoop)
             .thenCompose(_ -> orders.client().awaitKept(terms.timeoutNanos()))
             .handle(
                 (_, failure) ->
@@ -149,8 +151,7 @@ final class MappingEdits {
       Requester requester,
       CompletableFuture<Void> done,
       long untilNanos) {
-    return CompletableFuture.supplyAsync(
-            () -> orders.remapsOf(listed(ids), change), Indices.OFF_LOOP)
+    return CompletableFuture.supplyAsync(() -> orders.remapsOf(listed(ids), change), offLoop)
         .thenComposeAsync(
             remaps -> {
               // The revisions are fixed, so it undoes no edit that the requester makes later.
@@ -166,7 +167,7 @@ final class MappingEdits {
                               ? completedFuture(made)
                               : commitAll(ids, change, requester, done, untilNanos));
             },
-            Indices.OFF_LOOP);
+            offLoop);
   }
 
   /** One that is deleted meanwhile counts as changed just before. */
@@ -216,7 +217,7 @@ final class MappingEdits {
     }
     List<Edit> batch = List.copyOf(pending);
     loop.when(
-        completedFuture(batch).thenComposeAsync(_ -> commit(id, batch), Indices.OFF_LOOP),
+        completedFuture(batch).thenComposeAsync(_ -> commit(id, batch), offLoop),
         made -> {
           if (made) {
             batch.forEach(edit -> edit.done.complete(null));

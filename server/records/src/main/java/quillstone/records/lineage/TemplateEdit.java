@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import quillstone.api.index.Indices;
 import quillstone.control.CollectionOrders;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.CollectionCommand;
@@ -15,10 +15,14 @@ import quillstone.model.schema.CollectionCatalog;
 
 /** One change of an index template, which is checked again if another comes first. */
 record TemplateEdit(
-    CollectionOrders orders, String name, String json, Consumer<CollectionCatalog> check) {
+    CollectionOrders orders,
+    Executor offLoop,
+    String name,
+    String json,
+    Consumer<CollectionCatalog> check) {
   /** Each further try takes another change that has succeeded, and a requester who still waits. */
   CompletableFuture<Boolean> make() {
-    return supplyAsync(this::checked, Indices.OFF_LOOP)
+    return supplyAsync(this::checked, offLoop)
         .thenCompose(orders::give)
         .thenApply(_ -> true)
         .exceptionallyCompose(

@@ -194,7 +194,8 @@ public final class SimNode {
               searches::searchesOf,
               searches.gate(),
               Lister.start(writes, boot.network(), maps, evidence),
-              InstantSource.fixed(Instant.EPOCH));
+              InstantSource.fixed(Instant.EPOCH),
+              writes);
       var collections = new CollectionService(writes, member.id(), means);
       CollectionEntry founding = control.state().catalog().entries().getFirst();
       front =
