@@ -65,5 +65,6 @@ No seed, workload, limit or expected answer changed.
 | System tests without the mark `warm` | Cold nodes, and 10 s for a search that names no timeout | They no longer meet the warm-up, or show in passing that a search keeps the default deadline. |
 | More system tests, and `api` | The mark `quick` | They would miss a fault of the optimizing compiler. `RealDataTest`, `GeneratedDataTest`, `SameHitsTest`, `StockClientsTest`, the checker and the tests of `search` and `engine` still run its code. |
 | `FaultsTest` | Only the stopped node's 250 ms run on warm nodes and alone. | Nothing: its other searches name their timeouts. |
+| `HealthTest` | Its test of a node that is warming up at first got a cold node, and so showed nothing. `launchWithLongWarmUp` now turns the warm-up on. | Nothing |
 | The checker | After a disk is emptied, it runs `override wiped`, as receipts now wait for that. | Nothing |
 | `ReleasedDataTest` | Each image has a method, so that they run side by side. | Nothing |
