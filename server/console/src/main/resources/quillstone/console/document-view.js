@@ -87,6 +87,9 @@ function draw({ hit, left, others }) {
     }
     return;
   }
+  if (left) {
+    warn("document-warning", `${address.in} is no longer part of ${collection.name}. This document of ${hit._index} has the same id, but may be another.`);
+  }
   const snippets = snippetsOf(hit);
   const fields = new Map([...valuesOf(hit._source)].map(([path, values]) => [path, withMarks(values, snippets.get(path))]));
   const title = fields.get(collection.title)?.join(", ") ?? hit._id;

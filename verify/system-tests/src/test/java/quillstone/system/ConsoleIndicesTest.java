@@ -165,6 +165,7 @@ class ConsoleIndicesTest extends InBrowser {
     browser.get(proxy.url() + "/_console?index=law&doc=heron&in=law-1");
     await(() -> text("#document-title").equals("A heron"));
     assertThat(text("#document-index")).isEqualTo("In law-2");
+    assertThat(text("#document-warning")).contains("law-1 is no longer", "may be another");
     admin("DELETE /law-2", "");
   }
 
