@@ -21,5 +21,5 @@ We weighed marking new documents as having none on purpose. A backup or a reinde
 
 Racing puts are ordered by [the claims on the occupant](exact-existence.md). A reindex or a swap replaces what its source supplied or has seen, whatever the routing, since the source may have deleted the id and given it to another. Any other document of another routing stops both.
 At first a swap checked nothing, and replaced what another tenant had put into the copy. A second reindex checked too much, and could never follow an id to its new routing.
-A deletion record has no routing, so a swap still carries a delete over to such a document. To refuse those would stop programs with unique ids.
+A deletion record keeps the routing that its request named, for the swap alone, which at first carried a delete over to such a document. To refuse every carried delete would have stopped programs with unique ids.
 A bundle with a routing has a format of its own, so that an earlier release refuses it. Until every node is upgraded, routings are ignored as before.

@@ -1,13 +1,11 @@
-# A swap deletes a document of another routing
+# A swap deleted a document of another routing
 
-**Open.**
+**Found by** a tester, a model, before any release had routings.
 
-**How it shows.** After a reindex, one tenant puts an id straight into the copy. Another puts it into the source and deletes it there. The swap carries the delete over, and the first tenant's document is gone.
+**How it showed.** After a reindex, one tenant puts an id straight into the copy. Another puts it into the source and deletes it there. The swap carried the delete over, and the first tenant's document was gone.
 
-**Cause.** A deletion record has no [routing](../document-routing.md#the-rules), so the swap cannot tell this from a program with unique ids that wrote to both indices and then deleted. To refuse every such delete would stop those programs.
+**Cause.** A deletion record had no [routing](../document-routing.md#the-rules), so the swap could not tell this from a program with unique ids that wrote to both indices and then deleted.
 
-**Way round.** Write to the copy only after the swap, or keep ids unique.
+**Fix.** The record keeps the routing that the delete named, and `Comparison.wouldDisplace` compares it. All else reads `Change.routing`, which only a document has. It costs a routed delete those bytes.
 
-**A fix** would keep the deleted document's routing in the record, for `Comparison.wouldDisplace` to compare. Every reader of a version's routing would then have to tell a record from a document, since the id is free for any routing again.
-
-**Test.** `RoutedCopiesTest.evenIfTheSourceHasDeletedItsOwnSince`, a `@KnownBug`.
+**Tests.** `RoutedCopiesTest.evenIfTheSourceHasDeletedItsOwnSince`, and `DocumentRoutingTest.aDeletedIdIsFreeForAnyRouting`.

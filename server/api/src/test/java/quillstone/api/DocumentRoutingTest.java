@@ -47,6 +47,18 @@ class DocumentRoutingTest {
         .hasToString("{\"title\":\"first\"}");
   }
 
+  @ParameterizedTest
+  @CsvSource({"_doc/1?routing=b, b", "_doc/1, ''", "_update/1, ''"})
+  void aDeletedIdIsFreeForAnyRouting(String target, String routing) throws IOException {
+    client.call("DELETE /archive/_doc/1?routing=a");
+    assertThat(client.call("GET /archive/_doc/1").body()).doesNotContain("_routing");
+
+    Reply put = client.call("POST /archive/" + target, "{'doc':{},'doc_as_upsert':true}");
+
+    assertThat(put.status()).isEqualTo(201);
+    assertThat(client.call("GET /archive/_doc/1").at("/_routing").asText()).isEqualTo(routing);
+  }
+
   @Test
   void anItemHasItsOwnRoutingOrElseTheUrls() throws IOException {
     Reply bulk =

@@ -294,8 +294,8 @@ public final class GetApi {
       json.writeNumberField("_version", change.version().number());
       WriteResult.writeSeqNo(json, change.version().seqNo(), change.version().primaryTerm());
     }
-    if (change.version().routing() != null) {
-      json.writeStringField("_routing", change.version().routing());
+    if (change.routing() != null) {
+      json.writeStringField("_routing", change.routing());
     }
     json.writeBooleanField("found", live);
     if (live && wanted.source.wanted()) {

@@ -142,7 +142,7 @@ record Update(
 
   private Write put(Change read, byte[] source, @Nullable Condition demanded) {
     return new Write(Action.PUT, id, 0, source)
-        .withRouting(routing == null ? read.version().routing() : routing)
+        .withRouting(routing == null ? read.routing() : routing)
         .onCondition(demanded);
   }
 }

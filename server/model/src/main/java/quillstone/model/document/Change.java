@@ -2,6 +2,7 @@ package quillstone.model.document;
 
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of one id.
@@ -28,10 +29,14 @@ public record Change(Key key, Version version, byte[] body) {
         : this;
   }
 
+  /** That of its document. A deletion record's is no longer the id's. */
+  public @Nullable String routing() {
+    return action() == Action.PUT ? version.routing() : null;
+  }
+
   /** Whether the two have the same source and routing. */
   public boolean hasDocumentOf(Change other) {
-    return Arrays.equals(body, other.body)
-        && Objects.equals(version.routing(), other.version.routing());
+    return Arrays.equals(body, other.body) && Objects.equals(routing(), other.routing());
   }
 
   public Change shifted(int by) {

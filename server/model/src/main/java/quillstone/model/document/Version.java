@@ -20,7 +20,7 @@ import quillstone.model.wire.Added;
  * @param fields how many fields had been added to the mapping that the write was validated against.
  *     Every replica indexes it by that mapping. It is no part of the order, or of a version's
  *     identity
- * @param routing that of a put which named one. Nor is this part of either
+ * @param routing that of a put or delete which named one. Nor is this part of either
  */
 public record Version(
     boolean takenDown,

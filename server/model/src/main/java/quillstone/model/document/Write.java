@@ -47,7 +47,7 @@ public record Write(
   /** The write that puts the same document, or its absence, into another shard. */
   public static Write copying(Change original, long externalVersion) {
     return new Write(original.action(), original.key().id(), externalVersion, original.body())
-        .withRouting(original.version().routing());
+        .withRouting(original.routing());
   }
 
   /**
@@ -105,7 +105,7 @@ public record Write(
   /** The 409 that its routing, condition or external version earns it after that head, if any. */
   public Outcome.@Nullable Refused conflictWith(Head head) {
     String why =
-        isForAnother(head.version())
+        head.live() && isForAnother(head.version())
             ? "a document with another routing has this id, and an index has one for each id"
             : whyNotAfter(head.version(), head.live());
     return why == null

@@ -97,10 +97,12 @@ record Comparison(Copy edge, Change original, Change held) {
 
   /** Whether a client has given the id to another routing in the target, unknown to the source. */
   boolean wouldDisplace() {
-    String routing = held.version().routing();
-    return original.action() == Action.PUT
+    String routing = held.routing();
+    String named = original.version().routing();
+    // A delete that named none was of the id alone.
+    return (original.action() == Action.PUT || named != null)
         && routing != null
-        && !routing.equals(original.version().routing())
+        && !routing.equals(named)
         && isOwn()
         && isUnseen();
   }

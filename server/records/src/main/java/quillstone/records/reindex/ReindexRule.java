@@ -72,13 +72,13 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
     var both = new Comparison(edge, original, held);
     Comparison.Need need = both.toReindex(sources.stream().anyMatch(held.version()::isCopiedFrom));
     // The source may since have given the id to another routing.
-    Write checked = both.isSources() ? asked.withRouting(held.version().routing()) : asked;
+    Write checked = both.isSources() ? asked.withRouting(held.routing()) : asked;
     Outcome conflict = checked.conflictWith(held.head());
     if (conflict != null && !held.version().takenDown()) {
       // The target may only have been emptied, or have another's document, and no catch-up would
       // find that it lacks this.
       if ((need != Comparison.Need.NOTHING && both.isOwn() && held.action() == Action.DELETE)
-          || !held.version().answersTo(checked.routing())) {
+          || (held.routing() != null && !held.version().answersTo(checked.routing()))) {
         undecided.run();
       }
       throw WriteResult.errorOf(conflict);

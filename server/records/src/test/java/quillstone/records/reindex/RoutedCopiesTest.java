@@ -2,7 +2,6 @@ package quillstone.records.reindex;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,7 +9,6 @@ import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.model.document.Version;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.Copy;
-import quillstone.testkit.KnownBug;
 
 /** A copy replaces a document of another routing only if its source has done so. */
 class RoutedCopiesTest {
@@ -34,16 +32,32 @@ class RoutedCopiesTest {
   }
 
   @Test
-  @KnownBug("a-swap-deletes-a-document-of-another-routing")
   void evenIfTheSourceHasDeletedItsOwnSince() {
     cluster.reindex(a, b);
     put(b, "theirs");
     put(a, "ours");
-    cluster.write(a, "x", null);
+    delete(a, "ours");
 
-    var _ = catchThrowable(() -> swap(a, b));
-
+    assertThatThrownBy(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW))
+        .hasMessageContaining("another routing");
     assertThat(cluster.texts(b)).containsEntry("x", "theirs");
+  }
+
+  @Test
+  void aDeleteOfTheSameRoutingIsCarried() {
+    cluster.reindex(a, b);
+    put(b, "ours");
+    put(a, "ours");
+    delete(a, "ours");
+
+    swap(a, b);
+
+    assertThat(cluster.texts(b)).isEmpty();
+  }
+
+  private void delete(int index, String routing) {
+    cluster.write(index, "x", null);
+    route(index, routing, "");
   }
 
   @Test
@@ -85,9 +99,13 @@ class RoutedCopiesTest {
   }
 
   private void route(int index, String routing) {
+    route(index, routing, routing);
+  }
+
+  private void route(int index, String routing, String text) {
     Version bare = cluster.read(index, "x").version();
     cluster.plant(
-        index, "x", routing, new Version(false, 0, 0, bare.stamp(), bare.origin(), 0, routing));
+        index, "x", text, new Version(false, 0, 0, bare.stamp(), bare.origin(), 0, routing));
   }
 
   private void swap(int from, int to) {

@@ -329,7 +329,7 @@ final class Operation {
             write.restored() ? stamp.beforeAllViews() : stamp,
             /* origin= */ null,
             write.fields(),
-            isPut(last) ? write.routing() : null);
+            takedown ? null : write.routing());
     return new Change(key, version, write.body());
   }
 

@@ -35,7 +35,7 @@ final class Succession {
   }
 
   static boolean mayFollow(Write write, Head head) {
-    String routing = head.version().routing();
+    String routing = head.live() ? head.version().routing() : null;
     if (routing != null && write.routing() != null && !routing.equals(write.routing())) {
       return false;
     }
