@@ -45,6 +45,22 @@ class JobsTest {
   }
 
   @Test
+  void noEmptyIndexTakesThePlaceOfOneThatIsDeletedWithItsDocuments() {
+    one.ok("PUT /filled/_doc/1", "{}");
+    one.ok("PUT /unfilled", "");
+    String swap =
+        "{'actions':[{'remove_index':{'index':'filled'}},{'add':{'index':'unfilled','alias':'filled'}}]}";
+
+    assertThat(two.send("POST /_aliases", swap).text())
+        .contains("[unfilled] is empty", "catch_up=false");
+    assertThat(two.ids("filled", "")).containsExactly("1");
+
+    two.ok("POST /_aliases?catch_up=false", swap);
+    assertThat(two.ids("filled", "")).isEmpty();
+    two.ok("DELETE /unfilled", "");
+  }
+
+  @Test
   void anAliasMovesToACopyAndBackWithEveryAcknowledgedWrite() {
     fill("v1", 3, 300);
     one.ok("PUT /v1/_alias/live", "");

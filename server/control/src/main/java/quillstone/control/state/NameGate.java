@@ -112,6 +112,13 @@ public final class NameGate {
     return List.copyOf(unrecorded);
   }
 
+  /** The moves from a collection that is to be deleted, to one that is not known for its copy. */
+  public List<Succession> replacements() {
+    return successions.stream()
+        .filter(next -> change.deleted().contains(next.from) && !copies.areKin(next.from, next.to))
+        .toList();
+  }
+
   /** Whether another name passes the other way. */
   public boolean isTraded(Pass pass) {
     return passes.stream().anyMatch(other -> other.from == pass.to && other.to == pass.from);

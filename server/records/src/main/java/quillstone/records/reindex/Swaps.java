@@ -19,8 +19,11 @@ import quillstone.http.ApiException;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Copy;
 import quillstone.model.store.CollectionAdmin.Terms;
+import quillstone.records.jobs.IndexBinding;
+import quillstone.records.jobs.Matches;
 import quillstone.records.jobs.Retries;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.listing.Listings;
@@ -108,6 +111,7 @@ public record Swaps(CollectionService collections, Indices indices, Listings lis
         var catchUp =
             new CatchUp(collections, indices, listings, Retries.PATIENCE_NANOS, () -> true);
         gate.unrecorded().forEach(catchUp::requireUnrelated);
+        gate.replacements().forEach(this::requireFilled);
         for (Map<Copy, Step> round : needed) {
           int done = watched.size();
           round.forEach(this::watch);
@@ -122,6 +126,33 @@ public record Swaps(CollectionService collections, Indices indices, Listings lis
       } finally {
         watched.forEach(this::abandon);
       }
+    }
+
+    /** A reindex may have ended before it was on record, as when its coordinator died at once. */
+    private void requireFilled(NameGate.Succession move) {
+      CollectionEntry from = collections.catalog().ownerOf(move.from());
+      CollectionEntry to = collections.catalog().ownerOf(move.to());
+      if (from == null || to == null) {
+        throw new IllegalArgumentException(CollectionCommand.OVERTAKEN);
+      }
+      if ((!to.isOpen() || isEmpty(to)) && mayHaveDocuments(from)) {
+        throw ApiException.badRequest(
+            NameGate.waivable(
+                "[%s] is empty, and would take the place of [%s], which the request deletes: reindex into it first"
+                    .formatted(to.name(), from.name())));
+      }
+    }
+
+    private boolean mayHaveDocuments(CollectionEntry collection) {
+      try {
+        return !isEmpty(collection);
+      } catch (ApiException | CompletionException _) {
+        return true;
+      }
+    }
+
+    private boolean isEmpty(CollectionEntry collection) {
+      return Matches.allOf(IndexBinding.byIdentity(indices, collection)).first(1).isEmpty();
     }
 
     /** A name of the deleted source can later go only to a copy that is shown to lack nothing. */
