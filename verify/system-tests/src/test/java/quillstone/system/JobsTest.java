@@ -46,6 +46,7 @@ class JobsTest {
 
   @Test
   void noEmptyIndexTakesThePlaceOfOneThatIsDeletedWithItsDocuments() {
+    one.ok("PUT /filled", "");
     one.ok("PUT /filled/_doc/1", "{}");
     one.ok("PUT /unfilled", "");
     String swap =
