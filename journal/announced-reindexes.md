@@ -11,6 +11,8 @@
 
 No name passes from a source to an announced target, or on to that one's copies, until a reindex that selects as much has begun. Its edge then holds the swap back as before. A reindex whose join is refused withdraws itself, since the swap meets the same refusal. Deleting the target or `catch_up=false` ends it too.
 
+**A refused request has failed too.** A reindex with a misspelled query got its 400 before it was announced, and the swap then deleted the source. It is now announced as `UNREAD` if its indices can be told, and any reindex of that pair that begins takes its place.
+
 **The node's own work is no silence.** `JobStart` counts only the wait before the work, and pauses of the node. A join or a sweep that comes before a change now has its timeout anew at each step. What comes after a change still shares one timeout, since it finishes by itself.
 
-**Tests.** `AnnouncedCopiesTest`, `JobStartTest`, `LongJoinTest`, and two cases of `SwapsTest`.
+**Tests.** `AnnouncedCopiesTest`, `JobStartTest`, `LongJoinTest`, and three cases of `SwapsTest`.

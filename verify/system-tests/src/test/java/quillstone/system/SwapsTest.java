@@ -286,6 +286,21 @@ class SwapsTest {
   }
 
   @Test
+  void noSwapFollowsARefusedReindexUntilItIsPutRight() {
+    create("typo");
+    load("typo", "a", 3);
+    String request = "{'source':{'index':'typo','query':%s},'dest':{'index':'typo-2'}}";
+    assertThat(two.send("POST /_reindex", request.formatted("{'idz':{}}")).status()).isEqualTo(400);
+
+    assertThat(one.send("POST /_aliases", moving("typo", "typo-1", "typo-2")).text())
+        .contains("the reindex into [typo-2] has not ended well");
+
+    two.ok("POST /_reindex", request.formatted("{'bool':{'must_not':{'ids':{'values':['z']}}}}"));
+    swap("typo");
+    assertThat(one.ids("typo", "")).hasSize(3);
+  }
+
+  @Test
   void noSwapFollowsAReindexWhoseClientLeftDuringItsCheckOfTakedowns() throws IOException {
     create("left");
     load("left", "a", 3);

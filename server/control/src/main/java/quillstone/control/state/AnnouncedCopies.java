@@ -73,7 +73,9 @@ final class AnnouncedCopies {
         each ->
             each.target() == begin.target()
                 && begin.sources().contains(each.source())
-                && (selection == Run.EVERYTHING || selection == each.run().selection()));
+                && (selection == Run.EVERYTHING
+                    || selection == each.run().selection()
+                    || each.run().selection() == Run.UNREAD));
   }
 
   void withdraw(long token) {

@@ -87,6 +87,9 @@ public record Copy(
    */
   public record Run(long token, long selection) {
     public static final long EVERYTHING = 0;
+
+    /** Of a request that was not read. Any reindex that begins takes its place. */
+    public static final long UNREAD = 1;
   }
 
   /** One that lacks only what is written from this view on. */

@@ -55,29 +55,56 @@ public record ReindexApi(
         .exceptionally(ControlFailures::explain);
   }
 
-  /** What it selects is not known before the request can be read, so it counts as everything. */
   private void awaitOpening(Request request, @Nullable String target, long token) {
-    IndexNames names = indices.known();
-    CollectionEntry entry = target == null ? null : names.catalog().named(target);
-    if (entry == null || entry.isOpen() || !IndexNames.permits(request.caller(), entry.name())) {
-      return;
+    CollectionEntry entry = entryOf(request, target);
+    if (entry != null && !entry.isOpen()) {
+      announceUnread(request, entry, token);
+      var _ = collections.awaitSettled(List.of(entry.id()), Reindex.TERMS).join();
     }
+  }
+
+  /** A request that is refused has failed too, so no swap may follow it either. */
+  private ReindexRequest read(Request request, @Nullable String target, long token) {
+    try {
+      return ReindexRequest.read(request, indices, indices.known());
+    } catch (RuntimeException refusal) {
+      CollectionEntry entry = entryOf(request, target);
+      try {
+        if (entry != null) {
+          announceUnread(request, entry, token);
+        }
+      } catch (RuntimeException unrecorded) {
+        refusal.addSuppressed(unrecorded);
+      }
+      throw refusal;
+    }
+  }
+
+  private @Nullable CollectionEntry entryOf(Request request, @Nullable String target) {
+    return target != null && IndexNames.permits(request.caller(), target)
+        ? indices.known().catalog().named(target)
+        : null;
+  }
+
+  private void announceUnread(Request request, CollectionEntry target, long token) {
     List<String> named = Options.parse("reindex", request.body()).object("source").texts("index");
     List<Integer> sources =
-        names
+        indices
+            .known()
             .toSearch(new IndexSelection(String.join(",", named), false, false), request.caller())
             .stream()
             .map(index -> index.entry().id())
             .toList();
-    Reindex.announce(collections, sources, entry.id(), new Copy.Run(token, Copy.Run.EVERYTHING));
-    var _ = collections.awaitSettled(List.of(entry.id()), Reindex.TERMS).join();
+    if (!named.isEmpty() && !sources.contains(target.id())) {
+      Reindex.announce(collections, sources, target.id(), new Copy.Run(token, Copy.Run.UNREAD));
+    }
   }
 
   private CompletableFuture<Response> start(
       Request request, @Nullable String target, JobStart client) {
     long token = ThreadLocalRandom.current().nextLong() | 1;
     awaitOpening(request, target, token);
-    ReindexRequest asked = ReindexRequest.read(request, indices, indices.known());
+    ReindexRequest asked = read(request, target, token);
     Reindex reindex = Reindex.begin(collections, listings, asked, token, client);
     client.end();
     return jobs.start(
