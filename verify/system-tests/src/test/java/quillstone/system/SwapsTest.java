@@ -314,10 +314,9 @@ class SwapsTest {
     double commands = one.http().metric(COMMANDS);
     try (var client = new Socket(node.getHost(), node.getPort())) {
       String head =
-          "POST /_reindex HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n";
-      client
-          .getOutputStream()
-          .write((head.formatted(node.getAuthority(), body.length()) + body).getBytes(UTF_8));
+          "POST /_reindex HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
+              .formatted(node.getAuthority(), body.length());
+      client.getOutputStream().write((head + body).getBytes(UTF_8));
       await()
           .pollInterval(Duration.ofMillis(5))
           .until(() -> one.http().metric(COMMANDS) > commands);
