@@ -49,6 +49,10 @@ Listing in the background would lift the bound, but is exact only over pinned se
 
 ## What failed
 
+Listing first had to fit the default timeout, so the machine's speed decided whether a sorted scroll was refused. Now each round, and each piece that is sorted, moves the deadline while the client waits (`ListingTime`).
+Counting rounds alone still failed on a coordinator that ran a twentieth of the time.
+A large scroll that can do without a list still gives it up on time: Python's `helpers.scan` hangs up after 10 s, so waiting would fail an export that the live walk completes.
+
 An id that was cut off just before its added place was still a valid id, of a live walk with a total. `ExportTest.aDamagedIdIsNeverAFailureOfTheServer` found that, and `listMark` refuses it.
 
 During an upgrade, a coordinator of the release before skips the place, and goes on as a live walk from the last hit.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -147,6 +148,25 @@ class ExportTest {
 
     assertThat(client.call(OPEN, "{'sort':'pages'}").reason()).contains("too many matches to list");
     assertThat(ok(client.call(OPEN, "{'sort':'_doc'}")).at("/hits/total").isMissingNode()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'',5,200", "&timeout=9s,5,429", "'',10,429"})
+  void listingThatMakesProgressOutlastsOnlyTheDefaultTimeout(
+      String timeout, int secondsEach, int status) throws IOException {
+    // The first search counts, the second lists, and the third fetches the page.
+    served.collection.onSearch =
+        search -> {
+          if (search.countUpTo() == 0) {
+            served.clock.advance(Duration.ofSeconds(secondsEach));
+          }
+        };
+
+    Reply first =
+        client.call("POST /archive/_search?scroll=1m" + timeout, "{'size':7,'sort':'pages'}");
+
+    assertThat(first.status()).as(first.body()).isEqualTo(status);
+    assertThat(first.at("/hits/total/value").asInt()).isEqualTo(status == 200 ? 45 : 0);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
@@ -91,6 +92,9 @@ final class MemoryArchive implements Documents, Searches {
   /** A search for more is rejected, as if their text were too long. */
   volatile int mostHits = Integer.MAX_VALUE;
 
+  /** Sees each search before it is answered, and may let time pass. */
+  volatile Consumer<Search> onSearch = _ -> {};
+
   volatile long lastDeadlineNanos;
   volatile boolean lastFresh;
   volatile Search lastSearch;
@@ -161,6 +165,7 @@ final class MemoryArchive implements Documents, Searches {
     }
     lastFresh = fresh;
     lastDeadlineNanos = deadline;
+    onSearch.accept(search);
     if (forcedAnswer != null) {
       return forcedAnswer;
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ import quillstone.model.search.Value;
  * search's own order is made here.
  */
 final class MatchLister implements AutoCloseable {
-  /** About what four cores list in the default time, by id. See journal/scroll-lists.md. */
+  /** About what four cores list in five seconds, by id. See journal/scroll-lists.md. */
   static final int MAX_IDS = 2_000_000;
 
   static final Answer TOO_LARGE = new Answer.Rejected("the matches are too many to list");
@@ -44,7 +45,8 @@ final class MatchLister implements AutoCloseable {
 
   private final Searches index;
   private final Allowance room;
-  private final long deadlineNanos;
+  private final LongSupplier deadlineNanos;
+  private final Runnable onProgress;
   private final Search byId;
   private final int slices;
   private final SortedRuns runs;
@@ -55,10 +57,17 @@ final class MatchLister implements AutoCloseable {
 
   /** The search's sort must end with the id. It is expected to have so many matches. */
   MatchLister(
-      Searches index, int shards, Search search, long matches, Allowance room, long deadlineNanos) {
+      Searches index,
+      int shards,
+      Search search,
+      long matches,
+      Allowance room,
+      LongSupplier deadlineNanos,
+      Runnable onProgress) {
     this.index = index;
     this.room = room;
     this.deadlineNanos = deadlineNanos;
+    this.onProgress = onProgress;
     List<SortKey> sort = search.sort();
     boolean idComesFirst = sort.getFirst().field().equals(SortKey.ID);
     List<SortKey> walked =
@@ -100,7 +109,7 @@ final class MatchLister implements AutoCloseable {
 
   private CompletableFuture<Void> listOn(Search round) {
     return index
-        .search(round, false, deadlineNanos)
+        .search(round, false, deadlineNanos.getAsLong())
         .thenComposeAsync(
             answer -> {
               if (!(answer instanceof Answer.Found found) || found.coverage().partial()) {
@@ -109,6 +118,7 @@ final class MatchLister implements AutoCloseable {
               }
               List<Hit> hits = found.ranked().hits();
               keep(hits, round.after());
+              onProgress.run();
               return hits.size() < ROUND_HITS || failure != null
                   ? completedFuture(null)
                   : listOn(round.paged(hits.getLast().sortValues(), ROUND_HITS));

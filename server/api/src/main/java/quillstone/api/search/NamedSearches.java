@@ -97,10 +97,7 @@ record NamedSearches(
                         request.clock()::nanos);
                 boolean openEnded = !chosen.isEmpty() && selection.isOpenEnded(names);
                 return ScrollRun.addTo(
-                    openEnded ? confirmingNames(plan, request) : plan,
-                    lists,
-                    room,
-                    request.clock()::nanos);
+                    openEnded ? confirmingNames(plan, request) : plan, lists, room, request);
               };
           return held.during(
               () ->

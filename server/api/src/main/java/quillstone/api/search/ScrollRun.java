@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Indices;
+import quillstone.http.Request;
+import quillstone.http.Sender;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.search.Answer;
 import quillstone.model.search.EqualScores;
@@ -44,22 +46,25 @@ final class ScrollRun implements Searches {
   private final ScrollLists lists;
   private final Allowance room;
   private final LongSupplier nanos;
+  private final ListingTime time;
 
   private volatile @Nullable ListPlace next;
 
-  private ScrollRun(SearchPlan plan, ScrollLists lists, Allowance room, LongSupplier nanos) {
+  private ScrollRun(SearchPlan plan, ScrollLists lists, Allowance room, Request request) {
     this.plan = plan;
     this.lists = lists;
     this.room = room;
-    this.nanos = nanos;
+    this.nanos = request.clock()::nanos;
+    Sender sender = request.sender();
+    this.time = new ListingTime(nanos, () -> !sender.hasHungUp());
   }
 
   /** The plan for one run, which keeps to its scroll's list if it has or may get one. */
-  static SearchPlan addTo(SearchPlan plan, ScrollLists lists, Allowance room, LongSupplier nanos) {
+  static SearchPlan addTo(SearchPlan plan, ScrollLists lists, Allowance room, Request request) {
     ScrollId scroll = plan.request().scroll();
     return scroll == null || (!scroll.isOpening() && scroll.place() == null)
         ? plan
-        : new SearchPlan(plan.indices(), plan.request(), new ScrollRun(plan, lists, room, nanos));
+        : new SearchPlan(plan.indices(), plan.request(), new ScrollRun(plan, lists, room, request));
   }
 
   /** Where the page after this one begins, or null if the scroll has no list. */
@@ -68,6 +73,11 @@ final class ScrollRun implements Searches {
     return plan.searches() instanceof ScrollRun run && page.coverage().anyAnswered()
         ? run.next
         : requireNonNull(plan.request().scroll()).place();
+  }
+
+  /** How much later than its timeout this search may end, as far as is known by now. */
+  static long addedNanos(Searches searches) {
+    return searches instanceof ScrollRun run ? run.time.addedNanos() : 0;
   }
 
   @Override
@@ -105,23 +115,34 @@ final class ScrollRun implements Searches {
     return list(ScoreCursor.scoredAs(search, first.statistics()), counted, deadlineNanos);
   }
 
-  private CompletableFuture<Answer> list(Search search, Answer.Found counted, long deadlineNanos) {
+  private CompletableFuture<Answer> list(Search search, Answer.Found counted, long dueNanos) {
     long matches = counted.ranked().total();
+    // Stock scan helpers hang up after 10 s, and a walk with no list serves them.
+    boolean onTime =
+        plan.request().policy().namesTimeout() || (matches > LARGE_IDS && mayGoUnlisted());
+    Runnable onProgress = onTime ? () -> {} : time.begin();
+    long listedByNanos = earlier(dueNanos);
     var lister =
         new MatchLister(
-            plan.searches(), plan.shardCount(), search, matches, room, earlier(deadlineNanos));
+            plan.searches(),
+            plan.shardCount(),
+            search,
+            matches,
+            room,
+            () -> listedByNanos + time.addedNanos(),
+            onProgress);
     return lister
         .list()
         .thenCompose(
             failure -> {
               if (failure == null) {
-                return keep(lister.runs(), search, counted, deadlineNanos);
+                return keep(lister.runs(), search, counted, dueNanos, onProgress);
               }
               boolean lasting = failure.equals(MatchLister.TOO_LARGE);
               boolean late = failure instanceof Answer.Found;
               boolean large = lasting || matches > LARGE_IDS;
               if ((late && takesPartials()) || (large && mayGoUnlisted())) {
-                return plan.searches().search(search, false, deadlineNanos);
+                return plan.searches().search(search, false, dueNanos + time.addedNanos());
               }
               return completedFuture(lasting ? NEEDS_LIST : large && late ? NEEDS_TIME : failure);
             })
@@ -129,9 +150,10 @@ final class ScrollRun implements Searches {
   }
 
   private CompletableFuture<Answer> keep(
-      SortedRuns runs, Search search, Answer.Found counted, long deadlineNanos) {
+      SortedRuns runs, Search search, Answer.Found counted, long dueNanos, Runnable onProgress) {
     int size = runs.size();
-    List<ScrollLists.Piece> pieces = runs.merge();
+    List<ScrollLists.Piece> pieces = runs.merge(onProgress);
+    long deadlineNanos = dueNanos + time.addedNanos();
     return lists
         .keep(pieces, earlier(deadlineNanos) - nanos.getAsLong())
         .thenApply(Optional::of)

@@ -81,23 +81,38 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
     }
     // The coordinator's loop answers at the cutoff, unless it is itself behind. The deadline holds
     // even then, with an answer that covers nothing.
-    Future<?> backstop =
-        request
-            .loop()
-            .schedule(
-                () -> answer.complete(nothing(search)),
-                cutoffNanos + graceNanos - request.clock().nanos(),
-                TimeUnit.NANOSECONDS);
+    Future<?> backstop = backstop(request, search, cutoffNanos + graceNanos, answer);
     return answer.thenApplyAsync(
         done -> {
-          boolean behind = !backstop.cancel(false);
+          boolean behind = !backstop.cancel(false) && ScrollRun.addedNanos(searches) == 0;
           // Half of the margin is for sending. A result that a pause has made late already
           // still gets the usual time to be written, as a refusal would be late too.
-          long leftNanos = request.arrivalNanos() + timeoutNanos - request.clock().nanos();
+          long leftNanos =
+              request.arrivalNanos()
+                  + timeoutNanos
+                  + ScrollRun.addedNanos(searches)
+                  - request.clock().nanos();
           long dueNanos = request.clock().nanos() + Math.max(leftNanos - graceNanos, graceNanos);
           return resultOf(done, parsed, behind, present).dueBy(dueNanos);
         },
         request.loop());
+  }
+
+  /** Gives up on the loop, unless the answer comes by then, or by what its listing adds. */
+  private Future<?> backstop(
+      Request request, Search search, long dueNanos, CompletableFuture<Answer> answer) {
+    long addedNanos = ScrollRun.addedNanos(searches);
+    Runnable check =
+        () -> {
+          if (ScrollRun.addedNanos(searches) == addedNanos) {
+            answer.complete(nothing(search));
+          } else {
+            Future<?> later = backstop(request, search, dueNanos, answer);
+            var _ = answer.whenComplete((_, _) -> later.cancel(false));
+          }
+        };
+    long waitNanos = dueNanos + addedNanos - request.clock().nanos();
+    return request.loop().schedule(check, waitNanos, TimeUnit.NANOSECONDS);
   }
 
   private CompletableFuture<Answer> start(

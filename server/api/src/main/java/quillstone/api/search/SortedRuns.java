@@ -48,7 +48,7 @@ final class SortedRuns {
   }
 
   /** It holds nothing afterwards. */
-  synchronized List<ScrollLists.Piece> merge() {
+  synchronized List<ScrollLists.Piece> merge(Runnable onPiece) {
     var heads = new PriorityQueue<Head>((a, b) -> order.compareValues(a.values, b.values));
     runs.stream().map(Head::new).filter(Head::advance).forEach(heads::add);
     runs.clear();
@@ -63,6 +63,7 @@ final class SortedRuns {
       if (ids.size() == ScrollLists.PIECE_IDS || heads.isEmpty()) {
         pieces.add(ScrollLists.Piece.of(ids));
         ids.clear();
+        onPiece.run();
       }
     }
     return pieces;
