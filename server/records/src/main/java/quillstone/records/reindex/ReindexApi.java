@@ -68,10 +68,10 @@ public record ReindexApi(
     try {
       return ReindexRequest.read(request, indices, indices.known());
     } catch (RuntimeException refusal) {
-      CollectionEntry entry = entryOf(request, target);
       try {
-        if (entry != null) {
-          announceUnread(request, entry, token);
+        if (target != null) {
+          announceUnread(
+              request, indices.known().toWrite(target, request.caller(), false).entry(), token);
         }
       } catch (RuntimeException unrecorded) {
         refusal.addSuppressed(unrecorded);
@@ -91,11 +91,11 @@ public record ReindexApi(
     List<Integer> sources =
         indices
             .known()
-            .toSearch(new IndexSelection(String.join(",", named), false, false), request.caller())
+            .toSearch(new IndexSelection(String.join(",", named), true, true), request.caller())
             .stream()
             .map(index -> index.entry().id())
             .toList();
-    if (!named.isEmpty() && !sources.contains(target.id())) {
+    if (!named.isEmpty() && !sources.isEmpty() && !sources.contains(target.id())) {
       Reindex.announce(collections, sources, target.id(), new Copy.Run(token, Copy.Run.UNREAD));
     }
   }
