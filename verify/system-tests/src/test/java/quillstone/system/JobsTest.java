@@ -58,7 +58,11 @@ class JobsTest {
 
     two.ok("POST /_aliases?catch_up=false", swap);
     assertThat(two.ids("filled", "")).isEmpty();
-    two.ok("DELETE /unfilled", "");
+
+    two.ok("PUT /filled/_doc/1", "{}");
+    two.ok("PUT /rolled-over", "{'aliases':{'filled':{'is_write_index':true}}}");
+    two.ok("POST /_aliases", "{'actions':[{'remove_index':{'index':'unfilled'}}]}");
+    two.ok("DELETE /rolled-over", "");
   }
 
   @Test

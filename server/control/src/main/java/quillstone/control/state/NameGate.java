@@ -67,6 +67,7 @@ public final class NameGate {
   private final List<Pass> passes = new ArrayList<>();
   private final List<Departure> departures = new ArrayList<>();
   private final List<Succession> successions = new ArrayList<>();
+  private final List<Succession> replacements = new ArrayList<>();
   private final List<Succession> unrecorded = new ArrayList<>();
   private final Map<Integer, Set<Integer>> predecessors = new TreeMap<>();
   private final Map<String, Set<Integer>> added = new TreeMap<>();
@@ -112,11 +113,9 @@ public final class NameGate {
     return List.copyOf(unrecorded);
   }
 
-  /** The moves from a collection that is to be deleted, to one that is not known for its copy. */
+  /** The moves from a collection that is to be deleted, to a newcomer that is no known copy. */
   public List<Succession> replacements() {
-    return successions.stream()
-        .filter(next -> change.deleted().contains(next.from) && !copies.areKin(next.from, next.to))
-        .toList();
+    return List.copyOf(replacements);
   }
 
   /** Whether another name passes the other way. */
@@ -253,6 +252,9 @@ public final class NameGate {
                   && kin.stream().allMatch(home -> servedBefore(name, home, from));
           var next = new Succession(name, from, to, !earlier);
           successions.add(next);
+          if (change.deleted().contains(from) && !had.contains(to) && !copies.areKin(from, to)) {
+            replacements.add(next);
+          }
           if ((promoted || !had.contains(to))
               && copies.mayBeUnrecordedKin(from, to)
               && !copies.trails(from, to)) {
