@@ -24,6 +24,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.replication.message.Request;
 import quillstone.simulation.fault.MessageKind;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** What two writes of one id say of the document that each replaced, and what that costs. */
@@ -119,6 +120,23 @@ class OverlappingWritesTest {
           .containsExactlyInAnyOrder("was absent", "VERSION_CONFLICT");
       s.acknowledge(s.delete());
     }
+  }
+
+  @Test
+  @KnownBug("a-held-up-versioned-put-can-replace-another-routings-document")
+  void aHeldUpPutWithAVersionLeavesAnotherRoutingsDocument() {
+    Write quick = s.put().withRouting("b");
+
+    assertThat(overtake(s.put(2).withRouting("a"), quick)).containsExactly("unknown", "was absent");
+    assertThat(s.get().body()).isEqualTo(quick.body());
+  }
+
+  @Test
+  @KnownBug("overtaken-writes-get-500-or-no-credit-while-a-replica-is-away")
+  void aPutThatADeleteOvertakesIsAnsweredWithAReplicaPaused() {
+    s.fabric.hold(to(C));
+
+    assertThat(overtake(s.put(), s.delete())).doesNotContain("unknown");
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import quillstone.model.document.Head;
+import quillstone.model.document.Key;
 import quillstone.replication.message.Occupant;
 import quillstone.replication.message.Reply.Clearance;
 import quillstone.replication.message.Request;
@@ -37,10 +38,9 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
         Head head = heads.get(claim.place());
         if (!refused.get(claim.place())
             && changing != claim.leaves().equals(Occupant.of(claim.greatestWith(head)))) {
-          // A ballot has raised the clock already.
-          long highest = claim.stamp().clock() - (balloted.get(claim.place()) ? 0 : 1);
           Clearance clearance = existence.judge(claim, head);
-          boolean low = clearance == Clearance.CLEAR && clocks.of(head.key()) > highest;
+          boolean low =
+              clearance == Clearance.CLEAR && isLow(claim, head.key(), balloted.get(claim.place()));
           clearances.set(i, low ? Clearance.LOW_CLOCK : clearance);
         }
       }
@@ -51,8 +51,8 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
       int place = claims.get(i).place();
       writing.set(place);
       switch (clearances.get(i)) {
-        case CLEAR -> clocks.raise(request.keys().get(place), claims.get(i).stamp().clock());
-        case LOW_CLOCK -> {}
+        case CLEAR, LOW_CLOCK ->
+            clocks.noteCleared(request.keys().get(place), claims.get(i).stamp().clock());
         case LEASED, STALLED -> waiting.set(place);
       }
     }
@@ -69,5 +69,16 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
       }
     }
     return clearances;
+  }
+
+  /**
+   * A ballot raised the clock before its lookup. A write that was judged meanwhile knew nothing of
+   * it, and with the same clock may rank above it.
+   */
+  private boolean isLow(ExistenceClaim claim, Key key, boolean balloted) {
+    long clock = claim.stamp().clock();
+    return balloted
+        ? clocks.of(key) > clock || clocks.clearedOf(key) >= clock
+        : clocks.of(key) >= clock;
   }
 }

@@ -9,10 +9,15 @@ import quillstone.model.document.Key;
  */
 final class Clocks {
   private final long[] slots;
+
+  /** The highest of the writes that were cleared, or told only that their clock is low. */
+  private final long[] cleared;
+
   private long highest;
 
   Clocks(int slotCount) {
     slots = new long[slotCount];
+    cleared = new long[slotCount];
   }
 
   /** Raises the keys' clocks to at least the given one, and returns the highest from before. */
@@ -28,6 +33,16 @@ final class Clocks {
   void raise(Key key, long clock) {
     slots[slotOf(key)] = Math.max(of(key), clock);
     highest = Math.max(highest, clock);
+  }
+
+  /** Notes that a write of the id may go ahead with that clock. */
+  void noteCleared(Key key, long clock) {
+    raise(key, clock);
+    cleared[slotOf(key)] = Math.max(clearedOf(key), clock);
+  }
+
+  long clearedOf(Key key) {
+    return cleared[slotOf(key)];
   }
 
   long of(Key key) {

@@ -101,7 +101,7 @@ public final class Promises {
   private long moment;
 
   /** Keeps so many contests beyond their time. */
-  Promises(Loop loop, int idleContests) {
+  public Promises(Loop loop, int idleContests) {
     this.loop = loop;
     this.idleContests = idleContests;
   }
