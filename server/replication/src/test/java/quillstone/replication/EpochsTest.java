@@ -86,6 +86,7 @@ class EpochsTest {
     trio.mustWrite(IDS.stream().map(Trio::delete).toList());
     List<String> last =
         IDS.stream().map(id -> "round59 " + trio.get(id).version().external()).toList();
+    assertThat(last).isSubsetOf("round59 1", "round59 5");
     for (int round = 1; round < 60; round++) {
       String text = round % 3 == 0 ? "" : "round" + round;
       trio.mustWrite(
