@@ -68,3 +68,10 @@ No seed, workload, limit or expected answer changed.
 | `HealthTest` | Its test of a node that is warming up at first got a cold node, and so showed nothing. `launchWithLongWarmUp` now turns the warm-up on. | Nothing |
 | The checker | After a disk is emptied, it runs `override wiped`, as receipts now wait for that. | Nothing |
 | `ReleasedDataTest` | Each image has a method, so that they run side by side. | Nothing |
+
+## Whole runs
+
+| commit | the machine | seconds | CPU seconds | failed |
+| --- | --- | --- | --- | --- |
+| `be75c3c7` | Other work on some cores | 812 | 19,279 | `SameHitsTest`, which compared cursors that now name the request |
+| `77cd8042` | Its host took up to a quarter of the time | 1,173 | 24,583 | `SearchLimitsTest`, for [a fault of the product](bugs/a-repeated-word-of-a-phrase-is-built-again-for-each-place.md) |

@@ -40,7 +40,8 @@ record PhraseTerms(List<HashedTerm> terms, int[] offsets, int[] originals, int s
   Postings @Nullable [] postings(FieldIndex field) {
     var postings = new Postings[terms.size()];
     for (int i = 0; i < postings.length; i++) {
-      Postings found = field.postings(terms.get(i));
+      // A write buffer builds them at each call, in a step that no search can stop.
+      Postings found = originals[i] < i ? postings[originals[i]] : field.postings(terms.get(i));
       if (found == null) {
         return null;
       }
