@@ -1,9 +1,13 @@
-# A put says `updated` on the word of an unanswered rival (open)
+# A put says `updated` on the word of an unanswered rival (the oracle's bug, fixed)
 
-**Found by** `COLLECTIONS` seed 69000275, as `LINEARIZABLE_GET`, among 500 fresh seeds. It replays.
+**Found by** `COLLECTIONS` seed 69000275, as `LINEARIZABLE_GET`, among 500 fresh seeds.
 
-**What happens.** A put reads that its id is absent, and is then cut off for over a second, through many views. The replicas that at last store it report a rival that was sent (`rival=SENT`), and it is answered `updated`. The oracle knows of no live version that it could have replaced. Another put and two takedowns of the id were under way, none of them answered, and were sent to the same replicas 6 ms before the answer.
+**How it showed.** A put read that its id was absent, and was cut off for a second. It was then answered `updated`, and the oracle knew of no live version that it could have replaced.
 
-**Undecided.** If that other put counts as stored first, the answer is right, and `History` is wrong to admit only what has become searchable. If a rival that was only sent can come to nothing, the answer is wrong. Nothing in the trace shows a lost write.
+**Cause.** The answer was right. A second put had overtaken it, and two replicas had accepted that one with no rival, so it was about to be told `created`. A takedown, not yet answered, had come before both, so `PutScreen` kept both out of the stores. `History` learns of a version only from a store or an answer.
 
-**Not fixed,** and it has no scripted test yet.
+**Can a rival that was only sent come to nothing?** It can be lost with a disk or a coordinator, but it is never refused. Its client gets a 500 or no answer, and so it may have taken effect, just before the put that replaced it.
+
+**Fix.** The oracle lets a put say `updated` if an overlapping put of another request has been sent to a replica. In return it now fails any put that is refused after it was sent, even if no store ever had it. `ExistenceCount` still holds the two to one `created`.
+
+**Test.** `UnseenRivalTest` failed the old oracle in the same way, and shows the rival's `created`.

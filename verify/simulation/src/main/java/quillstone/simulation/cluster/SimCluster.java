@@ -20,6 +20,8 @@ import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.schema.Mapping;
+import quillstone.replication.message.Protocols;
+import quillstone.replication.message.Request;
 import quillstone.simulation.oracle.Oracle;
 import quillstone.testkit.search.BruteForce;
 import quillstone.testkit.search.MemorySearcher;
@@ -60,6 +62,7 @@ public final class SimCluster {
     this.oracle = new Oracle(shape.shards());
     this.register =
         new Register(world, shape.withRole(Role.CONTROLLER).size(), this::canVote, this::committed);
+    world.fabric().watch(this::sent);
     List<NodeId> dataNodes = shape.withRole(Role.DATA);
     for (Member member : shape.members()) {
       if (dataNodes.indexOf(member.id()) < shape.founders()) {
@@ -245,6 +248,15 @@ public final class SimCluster {
 
   BruteForce bruteForce() {
     return bruteForce;
+  }
+
+  private void sent(Fabric.Envelope envelope) {
+    if (envelope.message() instanceof Protocols.Call call
+        && call.request() instanceof Request.Store store) {
+      store.changes().stream()
+          .filter(it -> it.key().shard() < shape.shards())
+          .forEach(oracle::sent);
+    }
   }
 
   void prepare(MemoryStore store, MemorySearcher searcher) {

@@ -25,6 +25,9 @@ final class Attempt {
   /** Whether copies were left out while it was under way, so that it may outrank their numbers. */
   boolean ranWhileAwaitingCopies;
 
+  /** Whether it is a put whose change has been sent to a replica. */
+  boolean sent;
+
   /** Known once it is acknowledged or, for a put, once any replica holds it. */
   @Nullable Version version;
 

@@ -162,6 +162,12 @@ final class History {
         && authors.stream().allMatch(a -> a.mustStayBelow(change.version(), other, ofOther));
   }
 
+  void sent(Change change) {
+    for (Attempt attempt : attempts) {
+      attempt.sent |= change.action() == Action.PUT && attempt.mayHaveMade(change);
+    }
+  }
+
   void saw(Change change) {
     if (note(change)) {
       checkAuthors();
@@ -216,7 +222,8 @@ final class History {
       note(new Change(key, version, write.body()));
     }
     if (attempts.stream().noneMatch(earlier -> earlier.isMergedInto(attempt))
-        && bases.stream().noneMatch(seen -> seen.head().live() == written.wasLive())) {
+        && bases.stream().noneMatch(seen -> seen.head().live() == written.wasLive())
+        && !(written.wasLive() && hasUnseenRival(attempt))) {
       throw LINEARIZABLE_GET.broken(attempt + " is wrong about what it replaced: " + before);
     }
     raiseFloor(version, attempt.started);
@@ -231,6 +238,22 @@ final class History {
     if (isCounted() && !count.allows(true) && !count.allows(false)) {
       throw Promise.EXISTENCE_CHANGES_ONCE.broken(count + " after " + attempts);
     }
+  }
+
+  /**
+   * Whether a put that has been sent, though it be in no store, may count as made just before this
+   * one. It can no longer be refused, so whatever its client is told, it may have taken effect.
+   */
+  private boolean hasUnseenRival(Attempt attempt) {
+    return attempt.write.action() == Action.PUT
+        && attempts.stream()
+            .anyMatch(
+                rival ->
+                    rival != attempt
+                        && rival.sent
+                        && rival.started != attempt.started
+                        && rival.ended() > attempt.started
+                        && !rival.refused());
   }
 
   /** A write that is acknowledged as replaced already needs another that could follow it. */
@@ -270,6 +293,9 @@ final class History {
   }
 
   private void refused(Attempt attempt, Outcome.Reason reason) {
+    if (attempt.sent) {
+      throw REFUSED_WRITES_NEVER_TAKE_EFFECT.broken(attempt + " has been sent");
+    }
     switch (reason) {
       case TAKEN_DOWN -> vouchFor(attempt, Version::takenDown);
       case VERSION_CONFLICT -> conflicted(attempt);

@@ -104,6 +104,11 @@ public final class Oracle {
     history(change.key().id()).saw(change);
   }
 
+  /** A coordinator has sent a change, which a replica may accept and yet never put in its store. */
+  public void sent(Change change) {
+    history(change.key().id()).sent(change);
+  }
+
   /** The body of every put of the id that was ever sent. */
   public List<byte[]> textsOf(String id) {
     return history(id).texts();
