@@ -104,6 +104,44 @@ class OverrideRulesTest {
     assertThat(script.get().body()).isEqualTo(leftOut.body());
   }
 
+  @Test
+  void aStalledDeleteThatOutranksALaterVersionedPutDoesNotSayThatItFoundNothing() {
+    assertAnswersAddUp(script.delete(), script.put(1));
+  }
+
+  @Test
+  void norDoesSuchAPutSayThatItReplacedADocument() {
+    script.acknowledge(script.put(1));
+    assertAnswersAddUp(script.put(), new Write(Action.DELETE, Script.ID, 2, new byte[0]));
+  }
+
+  @Test
+  void aStalledVersionedPutThatALaterDeleteOutranksDoesNotSayThatItCreated() {
+    assertAnswersAddUp(script.put(5), script.delete());
+  }
+
+  /** One write overtakes another while a copy is left out. */
+  private void assertAnswersAddUp(Write stalled, Write quick) {
+    overrideWithout(new Write(Action.DELETE, "another", 0, new byte[0]));
+    int before = script.get().head().live() ? 1 : 0;
+    var delay = script.fabric.hold(any(Request.Store.class).and(Script.sentBy(X)));
+    var slow = script.begin(X, stalled);
+    script.await(() -> delay.count() > 0);
+    var first = (Outcome.Written) script.world.await(script.begin(Script.Y, quick));
+    delay.lift();
+
+    Outcome outcome = script.world.await(slow);
+    if (outcome instanceof Outcome.Written second) {
+      assertThat(script.get().head().live() ? 1 : 0).isEqualTo(before + step(first) + step(second));
+    } else {
+      assertThat(outcome).isInstanceOf(Outcome.Unknown.class);
+    }
+  }
+
+  private static int step(Outcome.Written written) {
+    return Boolean.compare(written.head().live(), written.wasLive());
+  }
+
   private void assertRefused(Write write, Outcome.Reason reason) {
     assertThat(script.send(write))
         .isInstanceOfSatisfying(

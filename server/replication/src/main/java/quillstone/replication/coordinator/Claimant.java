@@ -170,7 +170,7 @@ final class Claimant {
 
   /** Any other write counts as made just before one that overtakes it. */
   private boolean heedsRivals(Head read) {
-    return write.externalVersion() != 0 || !leaves.equals(Occupant.of(read));
+    return operation.outranksLater(read) || !leaves.equals(Occupant.of(read));
   }
 
   void noteSent() {

@@ -56,6 +56,10 @@ final class Operation {
   private int versionRounds;
   private int versionRoundsWhenAwaited;
   private long copiedInView;
+
+  /** Its epoch if writes with a version have an earlier one, as after an override, and else 0. */
+  private long leadingEpoch;
+
   private boolean hasPut;
   private boolean exposed;
   private boolean done;
@@ -179,8 +183,9 @@ final class Operation {
   }
 
   /** Has it claim existence from now on, unless it is a read, a takedown, a check or restored. */
-  void beginClaiming(Quorums quorums) {
+  void beginClaiming(Quorums quorums, Group group) {
     Write write = last.write;
+    leadingEpoch = write != null && epochIn(group) > group.versionedEpoch() ? epochIn(group) : 0;
     if (claimant == null
         && write != null
         && write.action() != Action.TAKEDOWN
@@ -188,6 +193,12 @@ final class Operation {
         && !write.isChecking()) {
       claimant = new Claimant(quorums, this, write);
     }
+  }
+
+  /** Whether, as what follows that head, it may rank above a write that begins later. */
+  boolean outranksLater(Head read) {
+    return requireNonNull(last.write).externalVersion() != 0
+        || leadingEpoch > read.version().epoch();
   }
 
   @Nullable Claimant claimant() {

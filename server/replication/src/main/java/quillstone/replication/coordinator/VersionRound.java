@@ -113,7 +113,7 @@ final class VersionRound {
     for (int i = 0; i < keys.size(); i++) {
       Operation operation = batch.items().get(i);
       Request.Claim ballot = claimPlaces[i] < 0 ? null : ballots.get(claimPlaces[i]);
-      operation.beginClaiming(quorums);
+      operation.beginClaiming(quorums, batch.group());
       Claimant claimant = operation.claimant();
       if (claimant != null && !operation.hasProposer()) {
         existenceClaims.add(claimant.nextClaim(i, batch.scope().view(), clock));

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import quillstone.control.shards.Group;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.replication.message.Occupant;
@@ -22,7 +23,8 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
    * @param granted for each of the request's ballots, whether it was promised. That of a write
    *     which has to wait is taken back, or the write that it waits for would not be confirmed
    */
-  List<Clearance> judge(Request.ReadVersions request, List<Head> heads, List<Boolean> granted) {
+  List<Clearance> judge(
+      Request.ReadVersions request, List<Head> heads, List<Boolean> granted, Group group) {
     List<ExistenceClaim> claims = request.existenceClaims();
     var balloted = new BitSet();
     var refused = new BitSet();
@@ -38,7 +40,7 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
         Head head = heads.get(claim.place());
         if (!refused.get(claim.place())
             && changing != claim.leaves().equals(Occupant.of(claim.greatestWith(head)))) {
-          Clearance clearance = existence.judge(claim, head);
+          Clearance clearance = existence.judge(claim, head, group);
           boolean low =
               clearance == Clearance.CLEAR && isLow(claim, head.key(), balloted.get(claim.place()));
           clearances.set(i, low ? Clearance.LOW_CLOCK : clearance);

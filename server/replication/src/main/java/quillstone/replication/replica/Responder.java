@@ -178,12 +178,14 @@ final class Responder {
                 claim -> claim.ballot().clock() > clocks.of(keys.get(claim.place())));
         long before = raiseClocks(readVersions, grants);
         predecessors.ask(readVersions.keys(), readVersions.claims(), call.scope());
+        // Shards of one view have the same epochs.
+        Group group = local.placement.groups().list().get(local.placement.indexOf(shards.next(0)));
         long askedAt = promises.moment();
         lookup = readVersions.existenceClaims().isEmpty() ? null : existence.beginLookup();
         Consumer<List<Head>> then =
             heads -> {
               List<Boolean> granted = grants.tell(heads);
-              List<Reply.Clearance> cleared = clearances.judge(readVersions, heads, granted);
+              List<Reply.Clearance> cleared = clearances.judge(readVersions, heads, granted, group);
               reply(
                   new Reply.VersionsRead(
                       heads,

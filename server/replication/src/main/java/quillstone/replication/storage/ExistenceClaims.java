@@ -18,6 +18,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
@@ -56,7 +57,7 @@ public final class ExistenceClaims {
   private static final class Entry {
     final Key key;
     final Stamp stamp;
-    final long external;
+    final Rank rank;
 
     /** Null for a reader, who stores again what it read, and for one that was only released. */
     final @Nullable Occupant leaves;
@@ -84,10 +85,10 @@ public final class ExistenceClaims {
     /** The moment at which it was stored or released, or 0. */
     long endedAt;
 
-    Entry(Key key, Stamp stamp, long external, @Nullable Occupant leaves) {
+    Entry(Key key, Stamp stamp, Rank rank, @Nullable Occupant leaves) {
       this.key = key;
       this.stamp = stamp;
-      this.external = external;
+      this.rank = rank;
       this.leaves = leaves;
     }
 
@@ -99,7 +100,8 @@ public final class ExistenceClaims {
       if (arrived != null) {
         return arrived.isAbove(version);
       }
-      return !released && (external > version.external() || stamp.compareTo(version.stamp()) > 0);
+      return !released
+          && (rank.mayComeAbove(Rank.of(version)) || stamp.compareTo(version.stamp()) > 0);
     }
 
     /** One that is stored and yet was not read can never be passed over. */
@@ -108,15 +110,15 @@ public final class ExistenceClaims {
     }
 
     /**
-     * Whether its number would put it above a routed put that overtook it, and so above another's
+     * Whether its rank would put it above a routed put that overtook it, and so above another's
      * document. That put waits for a write of this one's own routing to settle the matter.
      */
-    boolean wouldReplace(ExistenceClaim claim, Version head) {
+    boolean wouldReplace(ExistenceClaim claim, Rank claimed) {
       return claim.leaves().routing() != null
           && leaves != null
           && leaves.live()
           && !leaves.equals(claim.leaves())
-          && external > Math.max(claim.external(), head.external());
+          && rank.mayComeAbove(claimed);
     }
 
     boolean isPast(long seenByAll, long nowNanos) {
@@ -136,12 +138,14 @@ public final class ExistenceClaims {
           || !version.isAbove(overtookAt.version())) {
         return false;
       }
-      if (leaves == null
-          || version.external() <= Math.max(external, overtookAt.version().external())) {
-        return !other.claimed || other.changes();
+      boolean unread = !other.claimed || other.changes();
+      Rank least = rank.after(overtookAt.version());
+      if (leaves == null || !Rank.of(version).isAbove(least)) {
+        return unread;
       }
-      // Its number puts it last after all, so it replaces what this leaves, and not what it read.
-      return !leaves.equals(other.found);
+      // Its rank puts it last after all, so it replaces what this leaves, and not what it read.
+      // A lead in the epoch alone is unsure, since this may have read that epoch elsewhere.
+      return !leaves.equals(other.found) || (unread && version.external() <= least.external());
     }
   }
 
@@ -196,7 +200,7 @@ public final class ExistenceClaims {
   }
 
   /** Judges a claim by the head that a lookup has just given, before that ends. */
-  public Clearance judge(ExistenceClaim claim, Head own) {
+  public Clearance judge(ExistenceClaim claim, Head own, Group group) {
     Head head = claim.greatestWith(own);
     Version version = head.version();
     if (version.takenDown()) {
@@ -205,6 +209,8 @@ public final class ExistenceClaims {
     long nowNanos = loop.nanos();
     Occupant present = Occupant.of(head);
     boolean changes = !claim.leaves().equals(present);
+    long epoch = claim.external() == 0 ? group.epoch() : group.versionedEpoch();
+    var rank = new Rank(Math.max(epoch, version.epoch()), claim.external());
     boolean known = false;
     boolean holds = false;
     boolean leased = false;
@@ -219,8 +225,8 @@ public final class ExistenceClaims {
       } else if (other.leaves != null
           && other.mayFollow(version)
           && (!other.leaves.equals(present)
-              || (changes && other.external > Math.max(claim.external(), version.external())))) {
-        leased |= other.isLeased(nowNanos) || other.wouldReplace(claim, version);
+              || (changes && other.rank.mayComeAbove(rank.after(version))))) {
+        leased |= other.isLeased(nowNanos) || other.wouldReplace(claim, rank.after(version));
         stalled = true;
       }
     }
@@ -237,9 +243,10 @@ public final class ExistenceClaims {
     }
     boolean overtakes =
         memoryOf(head.key()).isYoung(claim.stamp().view(), nowNanos) || claim.overtakes();
-    // A write with a number may rank above one that begins later, whatever the clocks say.
-    if (!known && (changes || overtakes || claim.external() != 0)) {
-      var entry = new Entry(head.key(), claim.stamp(), claim.external(), claim.leaves());
+    boolean outranksLater =
+        rank.mayComeAbove(new Rank(Math.max(group.versionedEpoch(), version.epoch()), 0));
+    if (!known && (changes || overtakes || outranksLater)) {
+      var entry = new Entry(head.key(), claim.stamp(), rank, claim.leaves());
       entry.leasedUntilNanos = nowNanos + LEASE_NANOS;
       entry.overtookAt = overtakes ? head : null;
       entry.overtakesOwnView = claim.overtakes();
@@ -263,7 +270,7 @@ public final class ExistenceClaims {
         return false;
       }
     }
-    Entry entry = entryFor(head.key(), ballot, 0, null);
+    Entry entry = entryFor(head.key(), ballot, Rank.LEAST, null);
     if (entry.overtookAt == null) {
       entry.overtookAt = head;
       entry.overtakesOwnView = true;
@@ -273,7 +280,7 @@ public final class ExistenceClaims {
 
   /** Nothing was sent under this stamp, or ever will be. The claim may still be being looked up. */
   public void release(Key key, Stamp stamp) {
-    Entry entry = entryFor(key, stamp, 0, null);
+    Entry entry = entryFor(key, stamp, Rank.LEAST, null);
     if (entry.arrived == null) {
       release(entry);
     }
@@ -297,7 +304,7 @@ public final class ExistenceClaims {
     for (Change change : changes) {
       Version version = change.version();
       Entry entry =
-          entryFor(change.key(), version.stamp(), version.external(), Occupant.of(change.head()));
+          entryFor(change.key(), version.stamp(), Rank.of(version), Occupant.of(change.head()));
       boolean unseen = entry.storedMeanwhile != null && entry.storedMeanwhile.isAbove(version);
       entry.arrived = version;
       entry.leasedUntilNanos = leasedUntilNanos;
@@ -354,13 +361,13 @@ public final class ExistenceClaims {
     return entries.getOrDefault(key, List.of());
   }
 
-  private Entry entryFor(Key key, Stamp stamp, long external, @Nullable Occupant leaves) {
+  private Entry entryFor(Key key, Stamp stamp, Rank rank, @Nullable Occupant leaves) {
     for (Entry entry : entriesOf(key)) {
       if (entry.stamp.equals(stamp)) {
         return entry;
       }
     }
-    var entry = new Entry(key, stamp, external, leaves);
+    var entry = new Entry(key, stamp, rank, leaves);
     add(entry);
     return entry;
   }

@@ -3,8 +3,13 @@ package quillstone.replication.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Seat;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
@@ -21,6 +26,12 @@ import quillstone.testkit.world.World;
 
 class ClearancesTest {
   private static final Key KEY = new Key(0, "filing");
+  private static final List<Seat> SEATS =
+      Stream.of("a", "b", "c")
+          .map(id -> new Seat(new NodeId(id), 1, Seat.Status.SERVING, null))
+          .toList();
+  private static final Group GROUP =
+      new Group(ShardSet.of(0), 1, SEATS, null, null, false, List.of());
 
   private final Loop loop = new World(1).machine("a").start().loop();
   private final Clocks clocks = new Clocks(1);
@@ -48,6 +59,6 @@ class ClearancesTest {
         new ReadVersions(
             intent, List.of(KEY), stamp.clock(), ballots, /* ages= */ false, List.of(claim));
     List<Boolean> granted = ballots.stream().map(_ -> true).toList();
-    return clearances.judge(request, List.of(Head.absent(KEY)), granted).getFirst();
+    return clearances.judge(request, List.of(Head.absent(KEY)), granted, GROUP).getFirst();
   }
 }
