@@ -13,7 +13,7 @@ Takedowns that the relatives lack go first to a *stage*: a hidden keeper with on
 
 A later list drops the stage, in the command that records the list. Otherwise its takedowns could slip in behind the check of the earlier one. Deleting the index drops the stage too.
 
-The controllers record which lineages the restore has joined, and which members `--copy-of` covers (`RestoreRelatives`). That is a list of those that may lose documents, so whatever it lacks is safe. A restore that an earlier release began has no such record, and the flag then covers only the index that it names.
+`--copy-of` covers the indices that the present command names, and nothing of it is stored. It first covered their whole lineages, as the controllers had recorded them before the restore. That record went with the index, so [a restore that was begun again](bugs/a-restore-that-is-begun-again-widens-copy-of.md) covered more.
 
 ## Options
 
@@ -37,5 +37,5 @@ Dropping the stage seemed enough for a later list. Seed 168 of `RestoreSequences
 - An index with no relative and no name by which one could come, or a list with nothing new, needs no stage. Otherwise each new takedown is written twice, first to one shard. Three commands with `--part`, each of which wrote the same 30,000 new takedowns, took 21 s on three nodes, in one run on four busy cores.
 - Such an index gets its takedowns directly, since one shard would slow a long list. If one is stranded, and another restore or `succeeds` then joins that lineage, it takes effect there when its replica returns, like any takedown that got a 500.
 - A clash that the command's first check missed is found only after all takedowns are staged.
-- The index's own join is made at its binding, and stays if the restore is given up. A new restore's `--copy-of` then covers the joined lineage.
+- The index's own join is made at its binding, and stays if the restore is given up.
 - New takedowns for relatives wait for the end of an upgrade to feature version 8. `legacy.HeldIds` heeds an earlier coordinator's holds until they lapse.

@@ -1,9 +1,11 @@
-# A restore that is begun again widens `--copy-of`
+# A restore that was begun again widened `--copy-of`
 
-**Open.** A restore with `--copy-of mirror` joins `mirror` to the backup's source at its binding. If it is refused later for a live document of the source, a `--resume` is refused too. But deleting the index drops its `RestoreRelatives` and leaves the join, so the same command then covers the source, and takes that document down.
+**How it showed.** A restore with `--copy-of mirror` joined `mirror` to the backup's source, and was refused for a live document of the source. Once the restored index was deleted, the same command took that document down.
 
-**To see it.** Cut the restore short before its takedowns are in place, put one of their ids to the source, delete the restored index, and run the command again.
+**Cause.** The flag covered the lineage that `mirror` had "before this restore". The controllers kept that with the restored index, and the join outlived it.
 
-**Until it is fixed,** read `--copy-of` as covering every index that `_cat/indices` shows in that lineage.
+**Fix.** The flag covers just the indices that it names, and may be repeated. So what a command may remove depends on no history, and the record is gone. Keeping the sides with the lineage was the other way. It would have grown for ever, and a join by an alias or a reindex would still have widened the flag unseen.
 
-**The fix** is to keep the sides with the lineage, or to have the flag cover only the indices that it names, and take several.
+**Cost.** An operator whose lineage has several indices with the document names each, and a resumed restore needs the flags again. The refusal says which is lacking.
+
+**Tests.** `RestoredTakedownsTest.theWordOnOneIndexCoversNoOtherWhenTheRestoreIsBegunAgain`, `RestoredRelativesTest`, and `RestoreSequencesTest`, which had left the flag out after giving up. With it, 16 of its 40 seeds failed.

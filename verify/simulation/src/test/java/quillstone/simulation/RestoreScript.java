@@ -67,7 +67,7 @@ final class RestoreScript {
   /**
    * All that the command does before the documents. It gives whether the takedowns are in place.
    */
-  CompletableFuture<Boolean> restore(long listMillis, List<String> ids, String copyOf) {
+  CompletableFuture<Boolean> restore(long listMillis, List<String> ids, String... copyOf) {
     return bind(listMillis, false, copyOf)
         .thenCompose(_ -> write(listMillis, ids))
         .thenCompose(
@@ -77,13 +77,13 @@ final class RestoreScript {
                     : CompletableFuture.completedFuture(false));
   }
 
-  CompletableFuture<Restore> bind(long listMillis, boolean inPlace, String copyOf) {
+  CompletableFuture<Restore> bind(long listMillis, boolean inPlace, String... copyOf) {
     CollectionEntry copy = entry("copy");
     return binding()
         .bind(
             copy,
             new Command.BeginRestore("monday", 1, List.of(), listMillis, inPlace, copy.id()),
-            new BackupDescent(backedUp, "real", copyOf, false),
+            new BackupDescent(backedUp, "real", List.of(copyOf), false, null),
             TERMS);
   }
 

@@ -143,15 +143,13 @@ class RestoreSequencesTest {
       script.world.runFor(SECONDS);
     }
 
-    /**
-     * By now "other" may be in one lineage with "real", so the next restore vouches for neither.
-     */
+    /** By now "other" may be in one lineage with "real". */
     private void giveUp() {
       steps.add("give up");
       restartCoordinator();
       restore.delete("copy");
       restore.create("copy", true);
-      copyOf = "";
+      copyOf = dice.oneOf("", "other");
     }
 
     void check() {

@@ -141,8 +141,30 @@ class RestoredTakedownsTest {
     expectRefusal(restore.restore(1, LIST, "other"), "--copy-of real");
     assertThat(restore.actionIn("real", ID)).isEqualTo(Action.PUT);
     assertThat(restore.actionIn("other", ID)).isEqualTo(Action.PUT);
-    assertThat(script.world.await(restore.restore(1, LIST, "real"))).isTrue();
+    expectRefusal(restore.restore(1, LIST, "real"), "--copy-of other");
+    assertThat(script.world.await(restore.restore(1, LIST, "other", "real"))).isTrue();
     assertThat(restore.actionIn("other", ID)).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void theWordOnOneIndexCoversNoOtherWhenTheRestoreIsBegunAgain() {
+    script.world.await(restore.bind(1, false, "other"));
+    restore.put("real", ID);
+    restore.delete("copy");
+    restore.create("copy", true);
+
+    expectRefusal(restore.restore(1, LIST, "other"), "--copy-of real");
+    assertThat(restore.actionIn("real", ID)).isEqualTo(Action.PUT);
+  }
+
+  @Test
+  void theWordOnOneIndexCoversNoOtherOfItsLineage() {
+    restore.put("real", ID);
+    List<Integer> both = List.of(restore.entry("real").id(), restore.entry("other").id());
+    script.world.await(restore.service(Y).join(both, RestoreScript.TERMS));
+
+    expectRefusal(restore.restore(1, LIST, "other"), "--copy-of real");
+    assertThat(restore.actionIn("real", ID)).isEqualTo(Action.PUT);
   }
 
   @Test

@@ -80,7 +80,8 @@ class RestoredRelativesTest {
   }
 
   @Test
-  void aResumedRestoreTakesDocumentsOnlyFromTheLineageThatTheOperatorNamed() throws IOException {
+  void aRestoreThatIsResumedOrBegunAgainTakesDocumentsOnlyFromTheIndicesThatTheOperatorNamed()
+      throws IOException {
     fill("appeals");
     fill("mirror");
     calls.ok("PUT /mirror/_doc/3", "{}");
@@ -110,8 +111,12 @@ class RestoredRelativesTest {
     assertThat(run("restore", cluster, "appeals-2", restore).output())
         .contains("[3]", "--copy-of appeals");
     assertThat(calls.ids("appeals", "")).contains("3");
-    calls.ok("DELETE /appeals/_doc/3", "");
-    run("restore", cluster, "appeals-2", restore).expectSuccess();
+    calls.ok("DELETE /appeals-2", "");
+    assertThat(run("restore", cluster, "appeals-2", restore).output())
+        .contains("[3]", "--copy-of appeals");
+    assertThat(calls.ids("appeals", "")).contains("3");
+    Object[] ofBoth = Stream.concat(Stream.of(restore), Stream.of("--copy-of=appeals")).toArray();
+    run("restore", cluster, "appeals-2", ofBoth).expectSuccess();
     for (String index : List.of("appeals", "appeals-2", "mirror")) {
       assertThat(calls.ids(index, "")).containsExactlyInAnyOrder("1", "2");
       assertThat(calls.http().get("/" + index + "/_takedown/3").text())

@@ -2,6 +2,7 @@ package quillstone.cli.records;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -72,8 +73,8 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--copy-of",
       paramLabel = "INDEX",
       description =
-          "Your word that the backup has the documents of this index of the cluster. The two then share their takedowns, for good.")
-  String copyOf = "";
+          "Your word that the backup has the documents of this index of the cluster. The two then share their takedowns, for good, and the backup's may remove its documents. Repeat it for each such index.")
+  List<String> copyOf = new ArrayList<>();
 
   @Option(
       names = "--lineage",

@@ -19,7 +19,8 @@ import quillstone.records.backup.Origin;
  * What is to be restored, and what the operator says of its lineage. The cluster decides which
  * indices it joins.
  */
-record RestoreSource(Manifest backup, @Nullable ReceiptList list, String copyOf, boolean separate) {
+record RestoreSource(
+    Manifest backup, @Nullable ReceiptList list, List<String> copyOf, boolean separate) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** With the longest ids, all escaped, a request stays under a proxy's usual limit of 1 MB. */
@@ -44,7 +45,13 @@ record RestoreSource(Manifest backup, @Nullable ReceiptList list, String copyOf,
         origin.rivals().forEach(body.putArray("rivals")::add);
       }
     }
-    return body.put("copy_of", copyOf).put("separate", separate);
+    // An earlier release takes one name, and no list.
+    if (copyOf.size() == 1) {
+      body.put("copy_of", copyOf.getFirst());
+    } else if (!copyOf.isEmpty()) {
+      copyOf.forEach(body.putArray("copy_of")::add);
+    }
+    return body.put("separate", separate);
   }
 
   /** Fails unless the cluster could bind the session's index, which need not exist. */

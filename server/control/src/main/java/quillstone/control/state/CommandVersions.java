@@ -31,7 +31,10 @@ public final class CommandVersions {
           Command.Configure _,
           Command.AdoptSigningKey _ ->
           0;
-      case Command.PlaceRestore _ -> FeatureVersion.PROVENANCE;
+      case Command.PlaceRestore place ->
+          place.descent().alsoCopyOf().isEmpty()
+              ? FeatureVersion.PROVENANCE
+              : FeatureVersion.LATE_JOIN;
       case Command.Adopt _ -> FeatureVersion.KEPT_CATALOG;
       case Command.OnCollections on -> firstFor(on.command());
     };

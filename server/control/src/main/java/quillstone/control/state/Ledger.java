@@ -262,8 +262,7 @@ public record Ledger(
       return rejected(String.valueOf(refusal.getMessage()));
     }
     Restore begun = requireNonNull(applied.ledger.restorationOf(id).restore());
-    Restore placed =
-        begun.asPlaced(featureVersion() < FeatureVersion.LATE_JOIN ? null : placement.relatives());
+    Restore placed = begun.asPlaced();
     Ledger bound = applied.ledger.progress(id, new Restoration(true, placed)).ledger;
     var standings = new TreeMap<>(catalog().standings());
     standings.computeIfAbsent(id, _ -> place.descent().standing());
@@ -347,9 +346,7 @@ public record Ledger(
   private Applied endRestore(int collection) {
     Restoration known = restorationOf(collection);
     return known.running()
-        ? progress(
-            collection,
-            new Restoration(false, known.restore() == null ? null : known.restore().asEnded()))
+        ? progress(collection, new Restoration(false, known.restore()))
         : new Applied(this, DONE);
   }
 

@@ -23,7 +23,6 @@ import quillstone.model.wire.Added;
  * @param placed whether its lineage was chosen by the backup's identity, and so has that
  * @param stage the id of its latest {@linkplain CollectionEntry#isStage stage}, or 0. That is 0
  *     again once its takedowns are in place
- * @param relatives null once it has ended, or if an earlier release placed it
  */
 public record Restore(
     String backup,
@@ -34,8 +33,7 @@ public record Restore(
     @Added(1) long listMillis,
     @Added(2) boolean takedownsInPlace,
     @Added(3) boolean placed,
-    @Added(4) int stage,
-    @Added(5) @Nullable RestoreRelatives relatives) {
+    @Added(4) int stage) {
   static Restore of(Command.BeginRestore begin) {
     return new Restore(
         begin.backup(),
@@ -46,40 +44,17 @@ public record Restore(
         begin.listMillis(),
         begin.takedownsInPlace(),
         false,
-        0,
-        null);
+        0);
   }
 
-  Restore asPlaced(@Nullable RestoreRelatives found) {
+  Restore asPlaced() {
     return new Restore(
-        backup,
-        parts,
-        ancestors,
-        finished,
-        nextBundles,
-        listMillis,
-        takedownsInPlace,
-        true,
-        stage,
-        found);
+        backup, parts, ancestors, finished, nextBundles, listMillis, takedownsInPlace, true, stage);
   }
 
   Restore withStage(int id) {
     return new Restore(
-        backup,
-        parts,
-        ancestors,
-        finished,
-        nextBundles,
-        listMillis,
-        takedownsInPlace,
-        placed,
-        id,
-        relatives);
-  }
-
-  Restore asEnded() {
-    return relatives == null ? this : asPlaced(null);
+        backup, parts, ancestors, finished, nextBundles, listMillis, takedownsInPlace, placed, id);
   }
 
   /** Its stage, while that has takedowns which the lineage may lack. */
@@ -120,8 +95,7 @@ public record Restore(
         again.listMillis(),
         again.takedownsInPlace(),
         placed,
-        again.takedownsInPlace() ? 0 : stage,
-        relatives);
+        again.takedownsInPlace() ? 0 : stage);
   }
 
   Restore after(Command.SettleBundle settled) {
@@ -143,8 +117,7 @@ public record Restore(
         listMillis,
         takedownsInPlace,
         placed,
-        stage,
-        relatives);
+        stage);
   }
 
   private int nextBundleOf(int part) {

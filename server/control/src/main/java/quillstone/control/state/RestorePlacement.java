@@ -30,7 +30,6 @@ public final class RestorePlacement {
   private final Map<Integer, LineageIdentity> present = new TreeMap<>();
   private final TreeSet<Integer> lineages = new TreeSet<>();
   private final LineageIdentity gained;
-  private final RestoreRelatives found;
 
   /** The names of this very backup's earlier copies. */
   private final List<String> earlierCopies;
@@ -70,9 +69,7 @@ public final class RestorePlacement {
     if (!separate) {
       lineages.addAll(relatives);
     }
-    if (!backup.copyOf().isEmpty()) {
-      lineages.add(theLineageNamed(backup.copyOf()));
-    }
+    backup.copied().forEach(name -> lineages.add(theLineageNamed(name)));
     if (!resumed) {
       requireClear(
           target, own, relatives.isEmpty() ? lineagesWhere(this::mayBeRelative) : relatives);
@@ -86,28 +83,6 @@ public final class RestorePlacement {
     }
     // A copy that is kept apart must not draw the next restore of its backup into both lineages.
     gained = separate && !atHome ? LineageIdentity.NONE : backup.identity();
-    found = relativesAfter(begun, own);
-  }
-
-  /** A restore that is resumed finds its own lineage made of those that it has joined. */
-  private RestoreRelatives relativesAfter(@Nullable Restore begun, @Nullable Integer own) {
-    RestoreRelatives known =
-        begun == null || begun.relatives() == null ? RestoreRelatives.NONE : begun.relatives();
-    Integer joined = begun == null ? null : own;
-    for (Integer lineage : lineages) {
-      if (!lineage.equals(joined)) {
-        known = known.joining(NameHomes.idsOf(catalog.membersOf(lineage)));
-      }
-    }
-    if (backup.copyOf().isEmpty()) {
-      return known;
-    }
-    Integer named = theLineageNamed(backup.copyOf());
-    return known.vouchingFor(
-        NameHomes.idsOf(
-            named.equals(joined)
-                ? new NameHomes(catalog).holders(backup.copyOf())
-                : catalog.membersOf(named)));
   }
 
   /** Those that become one, with that of the target's name. */
@@ -123,9 +98,16 @@ public final class RestorePlacement {
         .toList();
   }
 
-  /** All that the restore has joined or now joins, and the operator's word on them. */
-  public RestoreRelatives relatives() {
-    return found;
+  /**
+   * The ids of the collections whose documents the backup's takedowns may remove. They are just
+   * those that the operator has named, since a lineage may have grown by an earlier try.
+   */
+  public List<Integer> vouched() {
+    var homes = new NameHomes(catalog);
+    return backup.copied().stream()
+        .flatMap(name -> homes.holders(name).stream())
+        .map(CollectionEntry::id)
+        .toList();
   }
 
   /** The marks that they gain. */

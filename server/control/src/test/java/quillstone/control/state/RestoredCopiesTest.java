@@ -190,7 +190,7 @@ class RestoredCopiesTest {
       create(name);
     }
     var begin = new Command.BeginRestore(name, 1, List.of(), 0, false, entry(name).id());
-    var descent = new BackupDescent(LineageIdentity.NONE, name, "", true, standing);
+    var descent = new BackupDescent(LineageIdentity.NONE, name, List.of(), true, standing);
     return apply(new Command.PlaceRestore(begin, descent, List.of()));
   }
 

@@ -180,7 +180,7 @@ public final class RestoreApi {
           new BackupDescent(
               new LineageIdentity(body.texts("lineage")),
               body.text("collection", target),
-              body.text("copy_of", ""),
+              body.texts("copy_of"),
               body.flag("separate", false),
               standingIn(body));
     } catch (IllegalArgumentException e) {

@@ -52,10 +52,11 @@ public record RestoreBinding(ControlClient controllers, CollectionService admin,
       return List.of();
     }
     RestorePlacement placement = placementOf(state, target, backup, descent);
+    List<Integer> vouched = placement.vouched();
     return placement.lineages().stream()
         .flatMap(lineage -> state.catalog().membersOf(lineage).stream())
         .filter(each -> !each.name().equals(target))
-        .filter(each -> !placement.relatives().vouched().contains(each.id()))
+        .filter(each -> !vouched.contains(each.id()))
         .toList();
   }
 
@@ -149,7 +150,7 @@ public record RestoreBinding(ControlClient controllers, CollectionService admin,
     }
     RestorePlacement placement = placementOf(state, target.name(), begin.backup(), descent);
     return staged()
-        .join(state, target, placement.relatives().vouched())
+        .join(state, target, placement.vouched())
         .thenCompose(_ -> requireSettled(target, terms))
         .thenApply(_ -> controllers.state());
   }

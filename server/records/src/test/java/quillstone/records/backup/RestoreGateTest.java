@@ -53,7 +53,7 @@ class RestoreGateTest {
   @Test
   void aPutWithAVersionIsRefusedUntilTheTakedownsAreInPlace() {
     var begun =
-        new Restore("backup", 1, List.of(), ShardSet.EMPTY, Map.of(0, 1), 0, false, true, 0, null);
+        new Restore("backup", 1, List.of(), ShardSet.EMPTY, Map.of(0, 1), 0, false, true, 0);
     for (ClusterState early : List.of(state(true, null), state(true, begun))) {
       assertThat(send(early, completedFuture(early)))
           .containsExactly("RESTORING", "RESTORING", "RESTORING", "takedown");
@@ -145,7 +145,7 @@ class RestoreGateTest {
   private static ClusterState state(boolean restoring) {
     return state(
         restoring,
-        new Restore("backup", 1, List.of(), ShardSet.EMPTY, Map.of(0, 1), 0, true, true, 0, null));
+        new Restore("backup", 1, List.of(), ShardSet.EMPTY, Map.of(0, 1), 0, true, true, 0));
   }
 
   private static ClusterState state(boolean restoring, Restore restore) {
