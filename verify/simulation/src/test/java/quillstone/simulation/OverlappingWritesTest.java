@@ -13,6 +13,7 @@ import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -123,12 +124,27 @@ class OverlappingWritesTest {
   }
 
   @Test
-  @KnownBug("a-held-up-versioned-put-can-replace-another-routings-document")
-  void aHeldUpPutWithAVersionLeavesAnotherRoutingsDocument() {
-    Write quick = s.put().withRouting("b");
+  void aStrandedPutWithAVersionLeavesAnotherRoutingsDocument() {
+    s.fabric.drop(any(Request.ReadVersions.class).and(sentBy(X)).and(to(C)));
+    s.strandOn(Script.B, s.put(2).withRouting("a"));
+    s.fabric.isolate(Script.B);
+    s.restart(A);
+    s.await(() -> s.serves(A));
+    Write other = s.put().withRouting("b");
 
-    assertThat(overtake(s.put(2).withRouting("a"), quick)).containsExactly("unknown", "was absent");
-    assertThat(s.get().body()).isEqualTo(quick.body());
+    boolean created = gist(s.world.await(s.begin(Y, other))).equals("was absent");
+    s.healAndRecover();
+
+    assertThat(Arrays.equals(s.get().body(), other.body())).isEqualTo(created);
+  }
+
+  @Test
+  void aRoutedPutNeedsOnlyTwoReplicasOnceARestartedOneHasHeardFromBoth() {
+    s.restart(A);
+    s.healAndRecover();
+    s.crash(Script.B);
+
+    s.acknowledge(s.put().withRouting("a"));
   }
 
   @Test

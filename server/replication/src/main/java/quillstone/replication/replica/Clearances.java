@@ -22,9 +22,14 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
   /**
    * @param granted for each of the request's ballots, whether it was promised. That of a write
    *     which has to wait is taken back, or the write that it waits for would not be confirmed
+   * @param askedAt the {@linkplain Promises#moment moment} at which the heads were asked for
    */
   List<Clearance> judge(
-      Request.ReadVersions request, List<Head> heads, List<Boolean> granted, Group group) {
+      Request.ReadVersions request,
+      List<Head> heads,
+      List<Boolean> granted,
+      Group group,
+      long askedAt) {
     List<ExistenceClaim> claims = request.existenceClaims();
     var balloted = new BitSet();
     var refused = new BitSet();
@@ -40,7 +45,10 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
         Head head = heads.get(claim.place());
         if (!refused.get(claim.place())
             && changing != claim.leaves().equals(Occupant.of(claim.greatestWith(head)))) {
-          Clearance clearance = existence.judge(claim, head, group);
+          Clearance clearance =
+              changing && mayHaveUnknownRival(claim, head.key(), askedAt)
+                  ? Clearance.LEASED
+                  : existence.judge(claim, head, group);
           boolean low =
               clearance == Clearance.CLEAR && isLow(claim, head.key(), balloted.get(claim.place()));
           clearances.set(i, low ? Clearance.LOW_CLOCK : clearance);
@@ -71,6 +79,14 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
       }
     }
     return clearances;
+  }
+
+  /**
+   * A put of another routing, cleared here before a restart, may be stored on one peer alone. Its
+   * number could later put it above this write, so the seat must first have heard from both peers.
+   */
+  private boolean mayHaveUnknownRival(ExistenceClaim claim, Key key, long askedAt) {
+    return claim.leaves().routing() != null && promises.mayHaveForgotten(key, askedAt);
   }
 
   /**

@@ -185,7 +185,8 @@ final class Responder {
         Consumer<List<Head>> then =
             heads -> {
               List<Boolean> granted = grants.tell(heads);
-              List<Reply.Clearance> cleared = clearances.judge(readVersions, heads, granted, group);
+              List<Reply.Clearance> cleared =
+                  clearances.judge(readVersions, heads, granted, group, askedAt);
               reply(
                   new Reply.VersionsRead(
                       heads,

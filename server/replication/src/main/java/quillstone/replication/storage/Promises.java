@@ -121,7 +121,8 @@ public final class Promises {
             handover != null && handover.successor().equals(self)
                 ? new Predecessor(handover.former(), group.view())
                 : null;
-        group.shards().forEach(shard -> memoryOf(shard).tenure.await(predecessor));
+        boolean neverServed = seat.status() == Seat.Status.NEW;
+        group.shards().forEach(shard -> memoryOf(shard).tenure.await(predecessor, neverServed));
       }
       group
           .shards()
@@ -245,6 +246,11 @@ public final class Promises {
   public void noteBriefed(ShardSet shards) {
     moment++;
     shards.forEach(shard -> memoryOf(shard).tenure.brief(moment));
+  }
+
+  /** Whether a write that this seat once cleared could be stranded on a peer, unknown to it. */
+  public boolean mayHaveForgotten(Key key, long askedAt) {
+    return !memoryOf(key.shard()).tenure.knewAllBy(askedAt);
   }
 
   public boolean areBriefed(ShardSet shards) {

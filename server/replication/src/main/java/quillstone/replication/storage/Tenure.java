@@ -18,9 +18,15 @@ public final class Tenure {
   private @Nullable Predecessor predecessor;
   private boolean served;
   private boolean ended;
+  private boolean first;
 
-  /** The seat is this node's, and does not count yet. */
-  void await(@Nullable Predecessor former) {
+  /**
+   * The seat is this node's, and does not count yet.
+   *
+   * @param neverServed whether nobody has served in it, and so nothing is forgotten
+   */
+  void await(@Nullable Predecessor former, boolean neverServed) {
+    first = neverServed;
     sinceView = former == null ? NEVER : former.leftBy;
     briefedAt = NEVER;
     predecessor = former;
@@ -30,7 +36,7 @@ public final class Tenure {
 
   void serve(long view) {
     if (ended) {
-      await(null);
+      await(null, /* neverServed= */ false);
     }
     sinceView = Math.min(sinceView, view);
     served = true;
@@ -56,6 +62,11 @@ public final class Tenure {
 
   boolean wasBriefedBy(long moment) {
     return !ended && briefedAt <= moment;
+  }
+
+  /** Whether it knew by then of every write that the seat had cleared, and that can still win. */
+  boolean knewAllBy(long moment) {
+    return (first && !ended) || wasBriefedBy(moment);
   }
 
   @Nullable Predecessor predecessor() {

@@ -59,6 +59,8 @@ class ClearancesTest {
         new ReadVersions(
             intent, List.of(KEY), stamp.clock(), ballots, /* ages= */ false, List.of(claim));
     List<Boolean> granted = ballots.stream().map(_ -> true).toList();
-    return clearances.judge(request, List.of(Head.absent(KEY)), granted, GROUP).getFirst();
+    return clearances
+        .judge(request, List.of(Head.absent(KEY)), granted, GROUP, /* askedAt= */ 0)
+        .getFirst();
   }
 }
