@@ -33,11 +33,15 @@ Only the controllers stored which indices exist. After `accept-loss` from an old
 
 A wrong guess: that only a change of the catalog or the placement is worth storing. A lost `trust` changes neither, so its absent node was no longer left out. The latest epoch is stored too.
 
-Another: that the record of former holders can begin anew from the members. A tester had a node join after the copy was made, and then lose its disk. After the loss, receipts said `erased` while that disk had the text. So the state also names the nodes with a replaced folder, and the former holders that have left the list. A node whose folder only lost entries had named counts as having replaced it if it starts without a log. Storing every folder's number would be exact, but would send each node's first start to all the others.
+Another: that the record of former holders can begin anew from the members. A tester had a node join after the copy was made, and then lose its disk. After the loss, receipts said `erased` while that disk had the text. So the state also names the nodes with a replaced folder, and the former holders that have left the list.
+
+We then guessed at a folder that only lost entries had named: it counted as replaced if the node started without a log. A node without the `data` role never starts a log, so its old folder was forgotten. The state now has every folder's number, and nothing is guessed. We had feared the cost of telling each node's first start to all the others, but a delta has only the numbers that changed, and a registration costs more. A restart in the same folder sends nothing. A data node whose number was not yet stored counts as having replaced a folder with no number. `ForgottenDisksTest` holds 300 random sequences of losses and folders to a model.
+
+A third: that every change can wait for two replicas. With two of a shard's three lost and no other whole shard, the drain that must follow `override trust` got 500. No longer waiting for drains would have let a loss forget any recent one. So a drain waits for two replicas for 2 s, and is then answered without. No other step of a runbook is fenced: `trust`, `wiped` and `accept-loss` change no catalog.
 
 ## What it does not cover
 
-- A node that joined after the copy, and first reports from a new folder after the loss without the `data` role, leaves no record of its old folder.
+- A drain that no two replicas could store may be forgotten, until its moves have been stored.
 - A node that is given up, by `--without` or as a controller that the override went on without, may have had the only word of a change. `ForgottenCopies`, `--even-if-empty` and the unknown folder remain for that, and for losses that earlier releases accepted.
 - A node with an old disk passes for a witness. So the leader gives every node 2 s to speak, unless all have.
 - A field that a put has added is stored a moment after its answer. `LostFieldsReporter` gives it back from the stores.

@@ -304,7 +304,8 @@ public final class ControlClient implements Controllers {
 
   private CompletableFuture<Receipt> order(
       Command command, @Nullable Position basis, long timeoutNanos) {
-    if (!KeptState.mustHave(command)) {
+    KeptState.Need need = KeptState.needOf(command);
+    if (need == KeptState.Need.NONE) {
       return give(command, basis, timeoutNanos);
     }
     long deadlineNanos = loop.nanos() + timeoutNanos;
@@ -313,7 +314,14 @@ public final class ControlClient implements Controllers {
             receipt ->
                 receipt.outcome() instanceof ShardOutcome.Rejected
                     ? completedFuture(receipt)
-                    : awaitKept(Math.max(0, deadlineNanos - loop.nanos())).thenApply(_ -> receipt));
+                    : awaitKept(need, Math.max(0, deadlineNanos - loop.nanos()))
+                        .thenApply(_ -> receipt));
+  }
+
+  private CompletableFuture<Void> awaitKept(KeptState.Need need, long timeoutNanos) {
+    return need == KeptState.Need.ALWAYS
+        ? awaitKept(timeoutNanos)
+        : awaitKept(Math.min(timeoutNanos, settings.silenceNanos())).exceptionally(_ -> null);
   }
 
   /** Completes once this node's state would outlive the controllers' log. */

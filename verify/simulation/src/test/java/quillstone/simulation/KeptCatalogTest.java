@@ -77,6 +77,21 @@ class KeptCatalogTest {
   }
 
   @Test
+  void lostNodesCanBeDrainedAfterAnOverrideThoughNoShardHasTwoReplicas() {
+    script.acknowledge(script.put());
+    List.of(B, C).forEach(script.cluster::destroy);
+    script.world.runFor(3 * SECONDS);
+    var operator = new Operator(script.cluster.node(X).control());
+    script.world.await(operator.trust(A));
+
+    script.world.await(operator.drain(B, true));
+    script.world.await(operator.drain(C, true));
+
+    script.await(() -> script.serves(D) && script.serves(E));
+    script.acknowledge(script.put());
+  }
+
+  @Test
   void aNodeThatAShardHadMovedToIsLeftOutUntilItStarts() {
     script.cluster.destroy(E);
     script.beginMove(C, D);

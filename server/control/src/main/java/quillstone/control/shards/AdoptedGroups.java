@@ -2,6 +2,7 @@ package quillstone.control.shards;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import quillstone.control.shards.Seat.Status;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -23,6 +24,7 @@ public final class AdoptedGroups {
    * @param unopened the shards that have never taken a client's write
    * @param dataNodes any of them may have had any shard
    * @param replaced those of them that have replaced a data folder which is not yet wiped
+   * @param folders where they have last run, as far as that was kept
    */
   public static ShardLedger seat(
       ShardLedger ledger,
@@ -30,7 +32,8 @@ public final class AdoptedGroups {
       long lostRevision,
       ShardSet unopened,
       List<NodeId> dataNodes,
-      List<NodeId> replaced) {
+      List<NodeId> replaced,
+      Map<NodeId, Long> folders) {
     long view = Math.max(ledger.groups().revision() + 1, ViewFloors.beyond(lostRevision));
     var groups = new ArrayList<Group>();
     for (Placement placement : placements) {
@@ -47,7 +50,7 @@ public final class AdoptedGroups {
     groups.removeIf(group -> group.shards().isEmpty());
     ShardLedger seated = ledger.with(new Groups(view, groups));
     for (NodeId node : dataNodes) {
-      seated = seated.with(node, seated.logOf(node).adopted());
+      seated = seated.with(node, seated.logOf(node).adopted(folders.getOrDefault(node, 0L)));
     }
     FormerHolders former =
         seated.formerHolders().assumingTheWorst(seated.logs().keySet(), seated.groups());

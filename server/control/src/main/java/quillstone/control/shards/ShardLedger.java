@@ -43,9 +43,6 @@ public record ShardLedger(
     /** The number of each folder that was made before folders had numbers. */
     public static final long UNNUMBERED_FOLDER = 1;
 
-    /** Stands for a folder that only lost entries had named. No folder has this number. */
-    private static final long FORGOTTEN_FOLDER = Long.MAX_VALUE;
-
     static final NodeLog UNSEEN = new NodeLog(0, LogPosition.START, null, false, 0);
 
     NodeLog at(long newBoot, LogPosition newReport) {
@@ -64,17 +61,14 @@ public record ShardLedger(
       return new NodeLog(boot, reported, purged, declared, newFolder);
     }
 
-    /** The record of a node that is known to have had the data role, perhaps in lost entries. */
-    NodeLog adopted() {
-      return boot == 0 && folder == 0 ? in(FORGOTTEN_FOLDER) : this;
+    /** The record of a node that has had the data role, in the given folder if that is not 0. */
+    NodeLog adopted(long kept) {
+      return in(kept != 0 ? kept : folder != 0 ? folder : UNNUMBERED_FOLDER);
     }
 
-    /** Whether it has had the data role in another folder than this. */
-    boolean hasRunOutside(long other, boolean hasNoLog) {
-      if (folder == FORGOTTEN_FOLDER) {
-        return hasNoLog;
-      }
-      return boot != 0 && other != (folder == 0 ? UNNUMBERED_FOLDER : folder);
+    /** Where it has last run, or 0 if it has never had the data role. */
+    long folderInUse() {
+      return folder == 0 && boot != 0 ? UNNUMBERED_FOLDER : folder;
     }
 
     ShardSet purgedAnd(ShardSet more) {
@@ -124,6 +118,14 @@ public record ShardLedger(
   /** Whether an override has left out the node's copies, or may have before any was recorded. */
   public boolean mayHaveLeftOut(NodeId node) {
     return !logOf(node).declared() || !groups.leftOutAt(node).isEmpty();
+  }
+
+  /** The folder that each node last named, in order of name. */
+  public Map<NodeId, Long> folders() {
+    var folders = new TreeMap<NodeId, Long>();
+    logs.forEach((node, log) -> folders.put(node, log.folder()));
+    folders.values().removeIf(folder -> folder == 0);
+    return folders;
   }
 
   /** The shards that the node has ever cleared off a disk. */

@@ -101,7 +101,7 @@ final class Transition {
         ShardSet.ALL.minus(intact),
         seated,
         g -> g.inView(nextView).withSeat(node, s -> s.booted(nextView, false)));
-    noteFolder(node, boot.folder(), boot.logEnd().equals(LogPosition.START));
+    noteFolder(node, boot.folder());
     ledger = ledger.with(node, ledger.logOf(node).at(nextView, log.reported()));
     if (diskIsOld) {
       leaveOutAgain(boot);
@@ -174,12 +174,12 @@ final class Transition {
   }
 
   /** The folder that a node has left may be intact, on a machine that is only switched off. */
-  private void noteFolder(NodeId node, long folder, boolean hasNoLog) {
+  private void noteFolder(NodeId node, long folder) {
     NodeLog log = ledger.logOf(node);
     if (folder == 0 || folder == log.folder()) {
       return;
     }
-    if (log.hasRunOutside(folder, hasNoLog)) {
+    if (log.folderInUse() != 0 && log.folderInUse() != folder) {
       note(ledger.formerHolders().afterReplacing(node, ledger.groups()));
     }
     ledger = ledger.with(node, log.in(folder));
@@ -368,7 +368,9 @@ final class Transition {
   }
 
   private ShardOutcome purged(Purged purged) {
-    noteFolder(purged.node(), purged.folder(), /* hasNoLog= */ false);
+    if (ledger.logOf(purged.node()).folderInUse() != 0) {
+      noteFolder(purged.node(), purged.folder());
+    }
     if (!purged.shards().isEmpty()) {
       ledger = ledger.with(purged.node(), ledger.logOf(purged.node()).withPurged(purged.shards()));
     }

@@ -64,6 +64,7 @@ final class Adoption {
         kept.stamp().revision(),
         unopened,
         dataNodes,
-        kept.replaced());
+        kept.replaced(),
+        kept.folders());
   }
 }

@@ -3,6 +3,7 @@ package quillstone.control.state;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,6 +37,7 @@ public final class ClusterState {
   private final FormerHolders formerHolders;
   private final List<Member> members;
   private final List<NodeId> draining;
+  private final Map<NodeId, Long> folders;
   private final Groups groups;
   private final Map<String, String> settings;
   private final @Nullable SigningKey signingKey;
@@ -60,6 +62,7 @@ public final class ClusterState {
     this.formerHolders = FormerHolders.UNKNOWN;
     this.members = List.copyOf(members);
     this.draining = List.of();
+    this.folders = Map.of();
     this.groups = groups;
     this.settings = Map.of();
     this.signingKey = null;
@@ -84,6 +87,7 @@ public final class ClusterState {
             : ShardLifecycle.without(
                 before.groups.with(delta.revision(), delta.groups()), catalog.dropped());
     this.draining = delta.draining();
+    this.folders = delta.folders().isEmpty() ? before.folders : before.foldersAfter(delta);
     this.settings = delta.settings();
     this.signingKey =
         delta.signingKey() == null && delta.founding() == null
@@ -148,6 +152,10 @@ public final class ClusterState {
     return draining;
   }
 
+  Map<NodeId, Long> folders() {
+    return folders;
+  }
+
   /** What every node understands. An old copy can be wrong only by being too low. */
   public int featureVersion() {
     return FeatureVersion.of(members.stream());
@@ -184,5 +192,11 @@ public final class ClusterState {
     members.forEach(member -> byName.put(member.id(), member));
     delta.members().forEach(member -> byName.put(member.id(), member));
     return List.copyOf(byName.values());
+  }
+
+  private Map<NodeId, Long> foldersAfter(Delta delta) {
+    var all = new TreeMap<>(folders);
+    all.putAll(delta.folders());
+    return Collections.unmodifiableMap(all);
   }
 }

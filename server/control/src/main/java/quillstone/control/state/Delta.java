@@ -26,6 +26,7 @@ import quillstone.model.wire.Added;
  * @param settings all of them, changed or not
  * @param signingKey null if there is none, or it has not changed
  * @param draining all the nodes that are being drained, changed or not
+ * @param folders the data folders that have changed
  */
 public record Delta(
     long cluster,
@@ -44,7 +45,8 @@ public record Delta(
     List<Group> groups,
     @Added(40) Map<String, String> settings,
     @Added(41) @Nullable SigningKey signingKey,
-    @Added(42) List<NodeId> draining) {
+    @Added(42) List<NodeId> draining,
+    @Added(43) Map<NodeId, Long> folders) {
   /** One of a cluster in which no node is being drained. */
   public Delta(
       long cluster,
@@ -80,6 +82,7 @@ public record Delta(
         groups,
         settings,
         signingKey,
-        List.of());
+        List.of(),
+        Map.of());
   }
 }

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import quillstone.control.log.Position;
 import quillstone.control.shards.FormerHolders;
 import quillstone.control.shards.Group;
 import quillstone.control.state.Ledger.Enrolment;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -43,6 +45,9 @@ public final class History {
 
   private final Map<NodeId, Long> enrolledAt = new HashMap<>();
 
+  private final Map<NodeId, Long> folderChangedAt = new HashMap<>();
+  private Map<NodeId, Long> folders = Map.of();
+  private long foldersChangedAt;
   private List<NodeId> draining;
   private long rosterChangedAt;
   private long catalogChangedAt;
@@ -60,6 +65,7 @@ public final class History {
     draining = drainingIn(ledger);
 
     ledger.groups().list().forEach(group -> date(group, position.index()));
+    noteFolders();
     catalogChangedAt = position.index();
     rosterCutAt = position.index();
     restoreChangedAt = position.index();
@@ -83,6 +89,9 @@ public final class History {
     var affected = new TreeSet<NodeId>();
     noteRoster(before.roster(), affected);
     noteCatalog(before, affected);
+    if (!after.shards().logs().equals(before.shards().logs()) || rosterChangedAt == next.index()) {
+      noteFolders();
+    }
     after.groups().list().forEach(group -> noteGroup(group, affected));
     if (!Objects.equals(before.restore(), after.restore())
         || !before.laterRestores().equals(after.laterRestores())) {
@@ -122,7 +131,33 @@ public final class History {
         groupsSince(seen, node),
         ledger.settings(),
         keyAdoptedAt > seen ? ledger.signingKey() : null,
-        draining);
+        draining,
+        foldersSince(seen));
+  }
+
+  private Map<NodeId, Long> foldersSince(long seen) {
+    if (foldersChangedAt <= seen) {
+      return Map.of();
+    }
+    var changed = new TreeMap<>(folders);
+    changed.keySet().removeIf(node -> folderChangedAt.getOrDefault(node, -1L) <= seen);
+    return changed;
+  }
+
+  /** An older controller sends none, so all are news once the last of those is upgraded. */
+  private void noteFolders() {
+    if (ledger.featureVersion() < FeatureVersion.FOLDERS) {
+      return;
+    }
+    Map<NodeId, Long> latest = ledger.shards().folders();
+    latest.forEach(
+        (node, folder) -> {
+          if (!folder.equals(folders.get(node))) {
+            folderChangedAt.put(node, position.index());
+            foldersChangedAt = position.index();
+          }
+        });
+    folders = latest;
   }
 
   /** A node's own part, and what a {@link KeptState} needs of those that have left the roster. */

@@ -21,6 +21,7 @@ import quillstone.model.wire.Added;
  *     the holders out again
  * @param replaced the nodes of which a replaced data folder may have text
  * @param unlisted the nodes that are no longer members, and whose disks may have text
+ * @param folders the number of each one's data folder, so that a later change of it is noticed
  */
 public record KeptState(
     long cluster,
@@ -33,7 +34,8 @@ public record KeptState(
     long latestEpoch,
     Map<String, String> settings,
     @Added(1) List<NodeId> replaced,
-    @Added(2) List<NodeId> unlisted) {
+    @Added(2) List<NodeId> unlisted,
+    @Added(3) Map<NodeId, Long> folders) {
   /**
    * Orders the states of one cluster. Two losses from one copy of the controllers may reuse a
    * position, but views go on above those of the state that was adopted. So the revision comes
@@ -64,20 +66,31 @@ public record KeptState(
         state.groups().list().stream().mapToLong(Group::epoch).max().orElse(0),
         state.settings(),
         List.copyOf(state.formerHolders().replacedByNode().keySet()),
-        List.copyOf(unlisted));
+        List.copyOf(unlisted),
+        state.folders());
+  }
+
+  /** Whether a command's sender is answered only once its effect is kept. */
+  public enum Need {
+    NONE,
+    /** The command repairs shards, so it must also work while none has two replicas to keep it. */
+    IF_POSSIBLE,
+    ALWAYS
   }
 
   /**
-   * Whether the command's sender is answered only once its effect is kept. A new field must not
-   * delay its put, and the stores have it too. A bundle that is forgotten is sent again.
+   * A new field must not delay its put, and the stores have it too. A bundle that is forgotten is
+   * sent again.
    */
-  public static boolean mustHave(Command command) {
+  public static Need needOf(Command command) {
     return switch (command) {
-      case Command.OnCollections on ->
-          !(on.command() instanceof CollectionCommand.Remap
-              || on.command() instanceof CollectionCommand.RemapAll);
-      case Command.OnShards _, Command.SettleBundle _, Command.AdoptSigningKey _ -> false;
-      default -> true;
+      case Command.OnCollections on
+          when on.command() instanceof CollectionCommand.Remap
+              || on.command() instanceof CollectionCommand.RemapAll ->
+          Need.NONE;
+      case Command.OnShards _, Command.SettleBundle _, Command.AdoptSigningKey _ -> Need.NONE;
+      case Command.Drain _ -> Need.IF_POSSIBLE;
+      default -> Need.ALWAYS;
     };
   }
 
@@ -98,6 +111,7 @@ public record KeptState(
         latestEpoch,
         settings,
         replaced,
-        unlisted);
+        unlisted,
+        folders);
   }
 }

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.control.Fleet.dataNodes;
 import static quillstone.control.Fleet.node;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quillstone.control.log.Position;
@@ -35,6 +38,7 @@ class ForgottenDisksTest {
               false,
               FOUNDERS,
               Layout.place(1, FOUNDERS, 1)));
+  private int era;
   private History history = new History(new Position(1, 1), copy);
   private ClusterState witness =
       ClusterState.of(history.since(Position.START, FOUNDERS.getFirst()));
@@ -69,6 +73,50 @@ class ForgottenDisksTest {
   }
 
   @Test
+  void alsoIfItComesBackWithoutTheDataRole() {
+    lose();
+    apply(new ShardCommand.Purged(LATE, SHARD, former().serial(), SECOND_FOLDER));
+    assertThat(former().replacedByNode()).containsEntry(LATE, SHARD);
+  }
+
+  /** The model is the set of folders that have the text. */
+  @Test
+  void receiptsWaitExactlyWhileSomeFolderHasTheText() {
+    History begun = new History(history.position(), history.ledger());
+    ClusterState seen = witness;
+    for (int seed = 0; seed < 300; seed++) {
+      history = new History(begun.position(), begun.ledger());
+      witness = seen;
+      era = 0;
+      var random = new Random(seed);
+      var withText = new HashSet<>(Set.of(FIRST_FOLDER));
+      long folder = FIRST_FOLDER;
+      for (int step = 0; step < 12; step++) {
+        switch (random.nextInt(5)) {
+          case 0 -> lose();
+          case 1 -> folder++;
+          case 2 -> boot(folder, random.nextBoolean() ? WRITTEN : LogPosition.START);
+          case 3 -> {
+            apply(new ShardCommand.Purged(LATE, SHARD, former().serial(), folder));
+            withText.remove(folder);
+          }
+          default -> {
+            if (former().replacedByNode().containsKey(LATE)) {
+              apply(new ShardCommand.Wiped(LATE, former().serial()));
+              withText.retainAll(Set.of(folder));
+            }
+          }
+        }
+        boolean replaced = former().replacedByNode().containsKey(LATE);
+        assertThat(withText.isEmpty() || replaced || !former().shardsOf(LATE).isEmpty())
+            .as("seed %d, step %d", seed, step)
+            .isTrue();
+        assertThat(replaced && folder == FIRST_FOLDER).as("seed %d waits in vain", seed).isFalse();
+      }
+    }
+  }
+
+  @Test
   void soIsItsDiskIfItHadLeftTheList() {
     apply(new Command.Forget(LATE));
 
@@ -100,7 +148,7 @@ class ForgottenDisksTest {
 
   private void lose() {
     KeptState kept = KeptState.of(witness);
-    Ledger lost = copy.inEra(1, Position.START);
+    Ledger lost = copy.inEra(++era, Position.START);
     history = new History(history.position(), lost);
     apply(new Command.Adopt(lost.groups().revision(), kept, true));
   }
