@@ -226,6 +226,7 @@ class RandomOperatorTest {
             .forEach(id -> written.remove(id, ""));
       }
       if (now < 0) {
+        requireShownByAny(holders);
         return;
       }
       movesWithWrites += now != serving && !written.isEmpty() ? 1 : 0;
@@ -236,6 +237,16 @@ class RandomOperatorTest {
               assertThat(shown.getOrDefault(id, ""))
                   .as(() -> id + " after " + String.join("\n", story))
                   .isEqualTo(text));
+    }
+
+    /** A name with no write index is still searched. */
+    private void requireShownByAny(List<CollectionEntry> holders) {
+      written.forEach(
+          (id, text) ->
+              assertThat(
+                      holders.stream().map(each -> cluster.texts(each.id()).getOrDefault(id, "")))
+                  .as(() -> id + " after " + String.join("\n", story))
+                  .matches(shown -> shown.isEmpty() || shown.contains(text)));
     }
 
     private int writeIndex() {

@@ -49,6 +49,10 @@ final class SwapModel {
 
   private final Map<Integer, Write> owed = new TreeMap<>();
   private final Set<Integer> everRemoved = new HashSet<>();
+
+  /** Those that have had the name without a break since they were unrelated to its holder. */
+  private final Set<Index> bystanders = new HashSet<>();
+
   private Index holder = new Index();
   private Layout layout = Layout.EMPTY;
 
@@ -71,6 +75,9 @@ final class SwapModel {
     layout = now;
     now.indices().forEach(name -> see(name, documents.getOrDefault(name, Map.of())));
     boolean waived = step instanceof Aliases aliases && aliases.waived() && status == 200;
+    List<Index> named = now.named().stream().map(this::index).toList();
+    bystanders.retainAll(named);
+    named.stream().filter(index -> !index.isRelatedTo(holder)).forEach(bystanders::add);
     List<String> serving = serving();
     if (!serving.isEmpty() && serving.stream().map(this::index).noneMatch(holder::isRelatedTo)) {
       owed.clear(); // A rollover.
@@ -137,7 +144,14 @@ final class SwapModel {
         .writing()
         .or(() -> layout.named().stream().filter(name -> index(name).equals(holder)).findAny())
         .map(List::of)
-        .orElse(layout.named());
+        .orElseGet(this::heirs);
+  }
+
+  /** A merge makes a relative of a bystander, but passes it no name while an heir has that. */
+  private List<String> heirs() {
+    List<String> heirs =
+        layout.named().stream().filter(name -> !bystanders.contains(index(name))).toList();
+    return heirs.isEmpty() ? layout.named() : heirs;
   }
 
   private void requireOwedWrites(String name, boolean waived) {
@@ -155,6 +169,7 @@ final class SwapModel {
   private void passTo(Index next) {
     owed.values().removeIf(write -> !next.shows(write));
     next.leftOut.removeIf(next::shows);
+    bystanders.remove(next);
     holder = next;
   }
 
