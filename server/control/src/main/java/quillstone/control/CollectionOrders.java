@@ -66,7 +66,8 @@ public record CollectionOrders(ControlClient client, Requester requester) {
                         purpose.restoring(),
                         purpose.predecessor(),
                         purpose.aliases(),
-                        seen)))
+                        seen,
+                        purpose.fillings())))
         .thenApply(
             receipt -> {
               int id = ((ShardOutcome.Changed) receipt.outcome()).shards().next(0);

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,15 +46,21 @@ class JobsTest {
   }
 
   @Test
-  void noEmptyIndexTakesThePlaceOfOneThatIsDeletedWithItsDocuments() {
-    one.ok("PUT /filled", "");
+  void onlyItsCopyTakesThePlaceOfAnIndexThatIsDeletedWithItsDocuments() {
+    one.ok("PUT /filled", "{'aliases':{'shared':{}}}");
     one.ok("PUT /filled/_doc/1", "{}");
     one.ok("PUT /unfilled", "");
-    String swap =
-        "{'actions':[{'remove_index':{'index':'filled'}},{'add':{'index':'unfilled','alias':'filled'}}]}";
+    one.ok("PUT /used", "{'aliases':{'shared':{}}}");
+    one.ok("PUT /used/_doc/2", "{}");
+    String form =
+        "{'actions':[{'remove_index':{'index':'filled'}},{'add':{'index':'%s','alias':'%s'}}]}";
+    String swap = form.formatted("unfilled", "filled");
 
-    assertThat(two.send("POST /_aliases", swap).text())
-        .contains("[unfilled] is empty", "catch_up=false");
+    for (String each :
+        List.of(swap, form.formatted("used", "filled"), form.formatted("used", "shared"))) {
+      assertThat(two.send("POST /_aliases", each).text())
+          .contains("is no copy of [filled]", "catch_up=false");
+    }
     assertThat(two.ids("filled", "")).containsExactly("1");
 
     two.ok("POST /_aliases?catch_up=false", swap);
@@ -63,6 +70,57 @@ class JobsTest {
     two.ok("PUT /rolled-over", "{'aliases':{'filled':{'is_write_index':true}}}");
     two.ok("POST /_aliases", "{'actions':[{'remove_index':{'index':'unfilled'}}]}");
     two.ok("DELETE /rolled-over", "");
+  }
+
+  @Test
+  void aReindexIsOnRecordAsSoonAsTheTargetThatItCreatesExists() {
+    String allowed = JsonCalls.json("{'persistent':{'action.auto_create_index':'made-*'}}");
+    assertThat(one.http().send("PUT", "/_cluster/settings", allowed).status()).isEqualTo(200);
+    one.ok("PUT /unmade", "{'aliases':{'making':{}}}");
+    one.ok("PUT /unmade/_doc/1", "{}");
+    var reindex =
+        CompletableFuture.runAsync(
+            () ->
+                one.send(
+                    "POST /_reindex", "{'source':{'index':'unmade'},'dest':{'index':'made-1'}}"));
+    await()
+        .pollInterval(Duration.ofMillis(1))
+        .atMost(RunningCluster.PATIENCE)
+        .until(() -> two.http().get("/made-1").status() != 404);
+
+    cluster.pause("n1");
+    try {
+      two.send("POST /_aliases", swap("making", "unmade", "made-1"));
+      assertThat(two.ids("making", "")).containsExactly("1");
+    } finally {
+      cluster.resume("n1");
+      reindex.join();
+    }
+  }
+
+  @Test
+  void aReindexThatWakesAfterTheMoveUndoesNoWrite() {
+    one.ok("PUT /dozed", "{'aliases':{'dozing':{}}}");
+    one.ok("PUT /woken", "");
+    List.of("edited", "deleted").forEach(id -> one.ok("PUT /dozing/_doc/" + id, "{'n':1}"));
+    String body = "{'source':{'index':'dozed'},'dest':{'index':'woken'},'conflicts':'proceed'}";
+
+    cluster.pause("n1");
+    var reindex = CompletableFuture.runAsync(() -> one.send("POST /_reindex", body));
+    try {
+      two.ok("POST /_aliases", swap("dozing", "dozed", "woken"));
+      two.ok("PUT /dozing/_doc/edited", "{'n':2}");
+      assertThat(two.send("DELETE /dozing/_doc/deleted", "").status()).isEqualTo(404);
+    } finally {
+      cluster.resume("n1");
+      reindex.join();
+    }
+    // The first may have been refused for the pause alone.
+    one.send("POST /_reindex", body);
+
+    assertThat(two.ids("dozing", "")).containsExactly("edited");
+    assertThat(two.ok("GET /dozing/_doc/edited", "").at("/_source/n").asInt()).isEqualTo(2);
+    assertThat(two.ids("dozed", "")).hasSize(2);
   }
 
   @Test

@@ -20,6 +20,7 @@ import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Glob;
 import quillstone.model.store.CollectionAccess;
 import quillstone.model.store.CollectionAdmin;
+import quillstone.model.store.CollectionAdmin.Purpose;
 
 /**
  * Creates the indices that puts name, where a setting of the cluster allows it.
@@ -56,12 +57,13 @@ public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
    * how the others stand.
    */
   CompletableFuture<Map<String, ApiException>> createAll(
-      List<String> names, CollectionAccess access, Request request) {
-    return CompletableFuture.supplyAsync(() -> awaitAll(names, access, request), Indices.OFF_LOOP);
+      List<String> names, Purpose purpose, CollectionAccess access, Request request) {
+    return CompletableFuture.supplyAsync(
+        () -> awaitAll(names, purpose, access, request), Indices.OFF_LOOP);
   }
 
   private Map<String, ApiException> awaitAll(
-      List<String> names, CollectionAccess access, Request request) {
+      List<String> names, Purpose purpose, CollectionAccess access, Request request) {
     var terms = new CollectionAdmin.Terms(TIMEOUT_NANOS, request.sender());
     long startNanos = request.clock().nanos();
     var refusals = new HashMap<String, ApiException>();
@@ -76,7 +78,7 @@ public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
         continue;
       }
       var begun = new LinkedHashMap<String, CompletableFuture<Boolean>>();
-      some.forEach(name -> begun.put(name, create(name, access, terms)));
+      some.forEach(name -> begun.put(name, create(name, purpose, access, terms)));
       begun.forEach(
           (name, creation) -> {
             try {
@@ -91,7 +93,7 @@ public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
   }
 
   private CompletableFuture<Boolean> create(
-      String name, CollectionAccess access, CollectionAdmin.Terms terms) {
+      String name, Purpose purpose, CollectionAccess access, CollectionAdmin.Terms terms) {
     return access
         .latest(TIMEOUT_NANOS)
         .thenComposeAsync(
@@ -101,13 +103,14 @@ public record AutoCreation(CollectionAdmin admin, Supplier<Values> settings) {
                         IndexTemplate.applyTo(name, new byte[0], catalog),
                         /* stored= */ true,
                         catalog)
-                    .create(admin, access, CollectionAdmin.Purpose.PLAIN, terms),
+                    .create(admin, access, purpose, terms),
             Indices.OFF_LOOP)
         .thenApply(NewIndex.Created::opened)
         .exceptionallyCompose(
             failure -> {
               CollectionEntry rival = access.catalog().named(name);
-              return rival == null
+              // A reindex must go on record with a rival before it waits for that.
+              return rival == null || !purpose.fillings().isEmpty()
                   ? failedFuture(failure)
                   : admin.publish(List.of(rival.id()), terms);
             });

@@ -22,6 +22,7 @@ import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.search.Gate;
 import quillstone.model.store.CollectionAccess;
+import quillstone.model.store.CollectionAdmin.Purpose;
 
 /**
  * Looks names up in this node's copy of the catalog, which may be old. So a request is tried again
@@ -153,8 +154,18 @@ public final class Indices {
    */
   public <T> CompletableFuture<T> afterCreating(
       Stream<String> wanted, Request request, Supplier<CompletableFuture<T>> action) {
+    return afterCreating(wanted, Purpose.PLAIN, request, action);
+  }
+
+  /** The same, where any that is created has this purpose. */
+  public <T> CompletableFuture<T> afterCreating(
+      Stream<String> wanted,
+      Purpose purpose,
+      Request request,
+      Supplier<CompletableFuture<T>> action) {
     return afterTryingToCreate(
         wanted,
+        purpose,
         request,
         refusals -> {
           if (!refusals.isEmpty()) {
@@ -164,9 +175,17 @@ public final class Indices {
         });
   }
 
-  /** The same, where the action is told why each of the names could not be created. */
+  /** As {@link #afterCreating}, where the action is told why each name could not be created. */
   public <T> CompletableFuture<T> afterTryingToCreate(
       Stream<String> wanted,
+      Request request,
+      Function<Map<String, ApiException>, CompletableFuture<T>> action) {
+    return afterTryingToCreate(wanted, Purpose.PLAIN, request, action);
+  }
+
+  private <T> CompletableFuture<T> afterTryingToCreate(
+      Stream<String> wanted,
+      Purpose purpose,
       Request request,
       Function<Map<String, ApiException>, CompletableFuture<T>> action) {
     Caller caller = request.caller();
@@ -183,7 +202,7 @@ public final class Indices {
             .toList();
     return absent.isEmpty()
         ? action.apply(Map.of())
-        : creator.createAll(absent, access, request).thenComposeAsync(action, OFF_LOOP);
+        : creator.createAll(absent, purpose, access, request).thenComposeAsync(action, OFF_LOOP);
   }
 
   /** Makes the attempt, which must look up all its names before it does anything. */

@@ -48,6 +48,7 @@ import quillstone.model.schema.CollectionEntry.Phase;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.CopyOrigin;
 import quillstone.model.schema.CopyOrigin.Stage;
+import quillstone.model.schema.CopyRecord.Announced;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.PendingJoin;
 
@@ -182,6 +183,12 @@ final class CatalogTransition {
     new CopyRules(before).create(entry(spec.firstShard()), copies);
     if (!create.aliases().isEmpty()) {
       giveFirstAliases(spec.firstShard(), create.aliases());
+    }
+    if (before.featureVersion() >= FeatureVersion.EARLY_COPIES) {
+      for (Announced each : create.fillings()) {
+        var announce = new AnnounceCopy(List.of(each.source()), spec.firstShard(), each.run());
+        copies.announced().add(announce);
+      }
     }
     return spec.shards();
   }

@@ -13,6 +13,7 @@ import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Copy;
 import quillstone.model.schema.CopyOrigin;
+import quillstone.model.schema.CopyRecord.Announced;
 import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
@@ -31,6 +32,8 @@ public sealed interface CollectionCommand {
    *     empty. An unknown one becomes a former name of the new collection
    * @param aliases see {@link quillstone.model.store.CollectionAdmin.Purpose#aliases}
    * @param seen as in {@link JoinAsSeen}. It is ignored before feature version 5
+   * @param fillings each acts as an {@link AnnounceCopy} into the new collection. They are ignored
+   *     before feature version 8
    */
   @Tag(1)
   record Create(
@@ -40,7 +43,8 @@ public sealed interface CollectionCommand {
       boolean restoring,
       String predecessor,
       @Added(1) List<Alias.Add> aliases,
-      @Added(2) Map<Integer, Long> seen)
+      @Added(2) Map<Integer, Long> seen,
+      @Added(3) List<Announced> fillings)
       implements CollectionCommand {
     /** One that may join no two lineages. */
     public Create(
@@ -50,7 +54,7 @@ public sealed interface CollectionCommand {
         boolean restoring,
         String predecessor,
         List<Alias.Add> aliases) {
-      this(spec, copysets, createdMillis, restoring, predecessor, aliases, Map.of());
+      this(spec, copysets, createdMillis, restoring, predecessor, aliases, Map.of(), List.of());
     }
 
     public Create(CollectionSpec spec, List<Copyset> copysets, long createdMillis) {

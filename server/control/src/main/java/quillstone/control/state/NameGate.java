@@ -113,7 +113,7 @@ public final class NameGate {
     return List.copyOf(unrecorded);
   }
 
-  /** The moves from a collection that is to be deleted, to a newcomer that is no known copy. */
+  /** The moves from a collection that is to be deleted, to one that is no known copy. */
   public List<Succession> replacements() {
     return List.copyOf(replacements);
   }
@@ -252,7 +252,9 @@ public final class NameGate {
                   && kin.stream().allMatch(home -> servedBefore(name, home, from));
           var next = new Succession(name, from, to, !earlier);
           successions.add(next);
-          if (change.deleted().contains(from) && !had.contains(to) && !copies.areKin(from, to)) {
+          boolean given =
+              !had.contains(to) || (promoted && added.getOrDefault(name, Set.of()).contains(to));
+          if (given && change.deleted().contains(from) && !copies.areKin(from, to)) {
             replacements.add(next);
           }
           if ((promoted || !had.contains(to))

@@ -357,7 +357,8 @@ class RestorePlacementTest {
                 false,
                 "",
                 List.of(new Alias.Add(0, alias, "", null)),
-                seen)));
+                seen,
+                List.of())));
   }
 
   private void giveAlias(int id, String alias, boolean separate) {

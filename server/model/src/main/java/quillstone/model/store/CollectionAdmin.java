@@ -9,6 +9,8 @@ import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Copy;
+import quillstone.model.schema.CopyRecord.Announced;
 import quillstone.model.schema.Mapping;
 
 /**
@@ -31,16 +33,24 @@ public interface CollectionAdmin {
    *     empty
    * @param aliases those that it has from the start, unless they would be refused or may leave a
    *     lineage behind. The collection that they name is ignored
+   * @param fillings the reindex that creates it, which goes on record with it. Its target is
+   *     ignored
    */
-  record Purpose(boolean restoring, String predecessor, List<Alias.Add> aliases) {
+  record Purpose(
+      boolean restoring, String predecessor, List<Alias.Add> aliases, List<Announced> fillings) {
     public static final Purpose PLAIN = new Purpose(false, "");
 
     public Purpose(boolean restoring, String predecessor) {
-      this(restoring, predecessor, List.of());
+      this(restoring, predecessor, List.of(), List.of());
     }
 
     public Purpose with(List<Alias.Add> added) {
-      return new Purpose(restoring, predecessor, added);
+      return new Purpose(restoring, predecessor, added, fillings);
+    }
+
+    public static Purpose toBeFilled(List<Integer> sources, Copy.Run run) {
+      return new Purpose(
+          false, "", List.of(), sources.stream().map(id -> new Announced(id, 0, run)).toList());
     }
   }
 

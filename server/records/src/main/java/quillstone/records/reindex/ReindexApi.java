@@ -18,6 +18,7 @@ import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Copy;
+import quillstone.model.store.CollectionAdmin.Purpose;
 import quillstone.records.jobs.JobOptions;
 import quillstone.records.jobs.JobStart;
 import quillstone.records.jobs.LocalJobs;
@@ -44,15 +45,24 @@ public record ReindexApi(
               names.requireConfirmed();
               var client = JobStart.of(request);
               return completedFuture(target)
-                  .thenCompose(
-                      _ ->
-                          indices.afterCreating(
-                              Stream.ofNullable(target),
-                              request,
-                              () -> start(request, target, client)))
+                  .thenCompose(_ -> createAndStart(request, target, client))
                   .whenComplete((_, _) -> client.end());
             })
         .exceptionally(ControlFailures::explain);
+  }
+
+  /** A target that it creates is on record as its target from the first. */
+  private CompletableFuture<Response> createAndStart(
+      Request request, @Nullable String target, JobStart client) {
+    long token = ThreadLocalRandom.current().nextLong() | 1;
+    if (target == null || indices.known().catalog().byName().containsKey(target)) {
+      return start(request, target, token, client);
+    }
+    return indices.afterCreating(
+        Stream.of(target),
+        Purpose.toBeFilled(sourcesOf(request), new Copy.Run(token, Copy.Run.UNREAD)),
+        request,
+        () -> start(request, target, token, client));
   }
 
   private void awaitOpening(Request request, @Nullable String target, long token) {
@@ -87,22 +97,27 @@ public record ReindexApi(
   }
 
   private void announceUnread(Request request, CollectionEntry target, long token) {
+    List<Integer> sources = sourcesOf(request);
+    if (!sources.isEmpty() && !sources.contains(target.id())) {
+      Reindex.announce(collections, sources, target.id(), new Copy.Run(token, Copy.Run.UNREAD));
+    }
+  }
+
+  /** As far as they can be told from a request that may yet be refused. */
+  private List<Integer> sourcesOf(Request request) {
     List<String> named = Options.parse("reindex", request.body()).object("source").texts("index");
-    List<Integer> sources =
-        indices
+    return named.isEmpty()
+        ? List.of()
+        : indices
             .known()
             .toSearch(new IndexSelection(String.join(",", named), true, true), request.caller())
             .stream()
             .map(index -> index.entry().id())
             .toList();
-    if (!named.isEmpty() && !sources.isEmpty() && !sources.contains(target.id())) {
-      Reindex.announce(collections, sources, target.id(), new Copy.Run(token, Copy.Run.UNREAD));
-    }
   }
 
   private CompletableFuture<Response> start(
-      Request request, @Nullable String target, JobStart client) {
-    long token = ThreadLocalRandom.current().nextLong() | 1;
+      Request request, @Nullable String target, long token, JobStart client) {
     awaitOpening(request, target, token);
     ReindexRequest asked = read(request, target, token);
     Reindex reindex = Reindex.begin(collections, listings, asked, token, client);
