@@ -120,34 +120,66 @@ class ExportTest {
   }
 
   @Test
-  void aScrollThatGetsNoListHasNoTotalAndOnlyAnOrderThatNoEditChanges() throws IOException {
+  void onlyAScrollThatNoEditAffectsDoesWithoutAListAndItHasNoTotal() throws IOException {
     served.lists.away = true;
-    for (String options :
-        List.of(
-            "'sort':'_doc'",
-            "'query':{'match_all':{}}",
-            "'sort':'pages','track_total_hits':false")) {
+    for (String options : List.of("'sort':'_doc'", "'query':{'match_all':{}}")) {
       Reply first = ok(client.call(OPEN, "{'size':40," + options + "}"));
       Reply second = ok(next(first));
 
       assertThat(ids(second)).hasSize(5).doesNotContainAnyElementsOf(ids(first));
       assertThat(List.of(first, second)).allMatch(page -> page.at("/hits/total").isMissingNode());
     }
-    assertThat(client.call(OPEN, "{'size':40,'sort':'pages'}").status()).isEqualTo(503);
+    for (String options :
+        List.of(
+            "'sort':'pages'",
+            "'sort':'pages','track_total_hits':false",
+            "'sort':'_doc','query':{'match':{'body':'order'}}",
+            "'sort':'_doc','post_filter':{'exists':{'field':'pages'}}")) {
+      assertThat(client.call(OPEN, "{'size':4," + options + "}").status()).isEqualTo(503);
+    }
     assertThat(ok(client.call(OPEN, "{'size':45,'sort':'pages'}")).at("/hits/total/value").asInt())
         .as("one page needs no list")
         .isEqualTo(45);
   }
 
-  @Test
-  void tooManyMatchesToListAreRefusedInAnOrderThatAnEditCouldChange() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"_doc", "pages"})
+  void howeverManyMatchItGivesOneThatIsEditedOutOfItsQuery(String sort) throws IOException {
     var many = new Finding.Ranked(List.of(), 300_000_000, true, List.of());
-    served.collection.forcedAnswer =
-        CompletableFuture.completedFuture(
-            new Answer.Found(many, new Coverage(8, ShardSet.range(0, 8))));
+    var count = new Answer.Found(many, new Coverage(8, ShardSet.range(0, 8)));
+    served.collection.onSearch =
+        search ->
+            served.collection.forcedAnswer =
+                search.countUpTo() == 0 ? null : CompletableFuture.completedFuture(count);
+    String body = "{'size':7,'sort':'%s','query':{'match':{'body':'order'}}}".formatted(sort);
 
-    assertThat(client.call(OPEN, "{'sort':'pages'}").reason()).contains("too many matches to list");
+    Reply page = ok(client.call(OPEN, body));
+    put("d50", "{'body':'other'}");
+    var walked = new ArrayList<String>();
+    while (walked.addAll(ids(page))) {
+      page = ok(next(page));
+    }
+
+    assertThat(walked).containsExactlyInAnyOrderElementsOf(IDS);
     assertThat(ok(client.call(OPEN, "{'sort':'_doc'}")).at("/hits/total").isMissingNode()).isTrue();
+  }
+
+  @Test
+  void soDoesOneThatOpensWithoutAShard() throws IOException {
+    served.collection.missing = ShardSet.of(4);
+    String body = "{'size':1,'sort':'_doc','query':{'match':{'body':'order'}}}";
+    Reply page = ok(client.call(OPEN + "&allow_partial_search_results=true", body));
+    assertThat(page.at("/coverage/missing").asText()).isEqualTo("4");
+    assertThat(page.at("/hits/total/relation").asText()).isEqualTo("gte");
+    for (String id : IDS) {
+      put(id, "{'body':'other'}");
+    }
+    var walked = new ArrayList<String>();
+    while (walked.addAll(ids(page))) {
+      page = ok(next(page));
+    }
+
+    assertThat(walked).isEqualTo(IDS.stream().filter(id -> Key.of(id, 8).shard() != 4).toList());
   }
 
   @ParameterizedTest
@@ -222,21 +254,22 @@ class ExportTest {
 
   @Test
   void laterPagesCountNothingAndKeepTheMeaningOfNow() throws IOException {
-    served.lists.away = true;
     String body =
         "{'size':1,'aggs':{'p':{'terms':{'field':'pages'}}},"
             + "'query':{'bool':{'must_not':{'range':{'published':{'gte':'now'}}}}}}";
     Reply first = ok(client.call(OPEN, body));
+    Reply second = ok(next(first));
     Query opened = served.collection.lastSearch.query();
     for (long now = System.currentTimeMillis(); System.currentTimeMillis() == now; ) {
       Thread.onSpinWait();
     }
-    Reply second = ok(next(first));
+    ok(next(second));
 
     assertThat(first.at("/aggregations/p/buckets")).hasSize(3);
     assertThat(second.at("/aggregations").isMissingNode()).isTrue();
     assertThat(served.collection.lastSearch.countUpTo()).isZero();
-    assertThat(served.collection.lastSearch.query()).isEqualTo(opened);
+    assertThat(((Query.Bool) served.collection.lastSearch.query()).must())
+        .isEqualTo(((Query.Bool) opened).must());
   }
 
   @ParameterizedTest

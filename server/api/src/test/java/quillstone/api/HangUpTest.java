@@ -22,9 +22,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.api.index.IndexAdminApi;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Coverage;
+import quillstone.model.search.Finding;
 import quillstone.testkit.KnownBug;
 
 /** A write is not stored once its client has given up, even where a proxy hides that. */
@@ -449,6 +453,35 @@ class HangUpTest {
       }
       assertThat(new ObjectMapper().readTree(body.toString()).at("/items/0/index/status").asInt())
           .isEqualTo(201);
+    }
+  }
+
+  @Test
+  void theFirstPageOfALargeScrollIsAnsweredEarly() throws IOException {
+    try (var served = Served.ready()) {
+      var all = new Coverage(8, ShardSet.range(0, 8));
+      var count = new Answer.Found(new Finding.Ranked(List.of(), 500_000, true, List.of()), all);
+      var listed = new CompletableFuture<Answer>();
+      var listing = new CompletableFuture<Void>();
+      served.collection.onSearch =
+          search -> {
+            boolean counts = search.countUpTo() > 0;
+            served.collection.forcedAnswer =
+                counts ? CompletableFuture.completedFuture(count) : listed;
+            var _ = counts || listing.complete(null);
+          };
+      served.client.write("GET /archive/_search?scroll=1m HTTP/1.0\r\n\r\n");
+      listing.join();
+      served.clock.advance(Duration.ofSeconds(3));
+
+      assertThat(served.client.read().headers()).containsEntry("x-accel-buffering", "no");
+      listed.complete(new Answer.Found(Finding.Ranked.of(List.of()), all));
+
+      var body = new StringBuilder();
+      for (int next; (next = served.client.readByte()) >= 0; ) {
+        body.append((char) next);
+      }
+      assertThat(new ObjectMapper().readTree(body.toString()).has("_scroll_id")).isTrue();
     }
   }
 

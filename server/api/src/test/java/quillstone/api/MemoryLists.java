@@ -2,11 +2,13 @@ package quillstone.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import quillstone.api.search.ScrollLists;
 
 /** The lists of scrolls, in a map. */
@@ -18,7 +20,15 @@ final class MemoryLists implements ScrollLists {
   volatile boolean away;
 
   @Override
-  public CompletableFuture<Handle> keep(List<Piece> pieces, long timeoutNanos) {
+  public Path workFolder() {
+    return NONE.workFolder();
+  }
+
+  @Override
+  public CompletableFuture<Handle> keep(Pieces given, long stallNanos) {
+    List<Piece> pieces =
+        IntStream.range(0, given.count()).mapToObj(n -> given.get(n).join()).toList();
+    given.close();
     if (away) {
       return CompletableFuture.failedFuture(ScrollLists.notKept());
     }

@@ -3,6 +3,7 @@ package quillstone.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,8 +23,6 @@ class WalkOverVariantsTest {
   @BeforeEach
   void start() throws IOException {
     served = Served.ready();
-    // Only a scroll with no list chooses its matches again for each page.
-    served.lists.away = true;
     put("b", "order");
     put("c", "order");
   }
@@ -35,28 +34,40 @@ class WalkOverVariantsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {PHRASE, FUZZY})
-  void aScrollIsRefusedOnlyWhileItsTermsDiffer(String query) throws IOException {
+  void aScrollKeepsItsMatchesThoughItsTermsDiffer(String query) throws IOException {
     Reply first = openScroll(query);
     put("a", "ordal");
-    assertRefused(scroll(first));
 
-    put("a", "ordure");
     assertShows(first, "b");
     assertShows(scroll(first), "c");
   }
 
-  @Test
-  void aScrollUnderTheLimitTakesNewTerms() throws IOException {
-    Reply first = openScroll("{'match_phrase_prefix':{'body':'ord'}}");
+  @ParameterizedTest
+  @ValueSource(strings = {PHRASE, FUZZY})
+  void aWalkIsRefusedOnlyWhileItsTermsDiffer(String query) throws IOException {
+    Reply first = walk(query, null);
     put("a", "ordal");
-    assertShows(scroll(first), "c");
+    assertRefused(walk(query, first));
+
+    put("a", "ordure");
+    assertShows(first, "b");
+    assertShows(walk(query, first), "c");
   }
 
   @Test
-  void aScrollThatReachesTheLimitLaterIsRefused() throws IOException {
-    Reply first = openScroll(PHRASE.replace(":1", ":2"));
+  void aWalkUnderTheLimitTakesNewTerms() throws IOException {
+    String query = "{'match_phrase_prefix':{'body':'ord'}}";
+    Reply first = walk(query, null);
+    put("a", "ordal");
+    assertShows(walk(query, first), "c");
+  }
+
+  @Test
+  void aWalkThatReachesTheLimitLaterIsRefused() throws IOException {
+    String query = PHRASE.replace(":1", ":2");
+    Reply first = walk(query, null);
     put("a", "ordain ordal");
-    assertRefused(scroll(first));
+    assertRefused(walk(query, first));
   }
 
   @ParameterizedTest
@@ -86,6 +97,12 @@ class WalkOverVariantsTest {
   private Reply search(String sort, String more) throws IOException {
     return served.client.call(
         "POST /archive/_search", "{'size':1,'sort':" + sort + ",'query':" + PHRASE + more + "}");
+  }
+
+  private Reply walk(String query, @Nullable Reply last) throws IOException {
+    String after = last == null ? "" : ",'search_after':" + last.at("/hits/hits/0/sort");
+    return served.client.call(
+        "POST /archive/_search", "{'size':1,'sort':'_doc','query':" + query + after + "}");
   }
 
   private Reply openScroll(String query) throws IOException {

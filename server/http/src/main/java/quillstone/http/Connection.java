@@ -481,6 +481,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         if (place > 0 && !mayRunAhead(exchange.route())) {
           return;
         }
+        exchange.ranAhead = place > 0;
         start(exchange, arrival);
       }
       if ((exchange.stage() instanceof Running && !exchange.route().isSafe())

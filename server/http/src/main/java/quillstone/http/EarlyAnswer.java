@@ -61,6 +61,9 @@ final class EarlyAnswer {
   }
 
   void start() {
+    if (started || exchange.ranAhead || exchange.headOnly) {
+      return;
+    }
     started = true;
     sendSpaceIn(lastSignNanos + SPACE_EVERY_NANOS - clock.nanos());
   }
@@ -143,6 +146,9 @@ final class EarlyAnswer {
     headSent = true;
     var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     Renderer.describe(head, Response.JSON_TYPE);
+    if (exchange.originGrant != null) {
+      head.headers().add(exchange.originGrant);
+    }
     // nginx would otherwise keep the spaces to itself.
     head.headers().add("x-accel-buffering", "no");
     // HTTP/1.0, which nginx speaks by default, has no chunks: its body ends with the connection.

@@ -86,6 +86,9 @@ final class Exchange {
   /** Any thread may read it. */
   volatile Behind behind = Behind.UNKNOWN;
 
+  /** Whether it began before those ahead of it had been answered. */
+  boolean ranAhead;
+
   /** What {@link ReadAhead} holds for it until it is answered. */
   long readAheadBytes;
 

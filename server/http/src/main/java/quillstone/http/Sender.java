@@ -82,6 +82,11 @@ public final class Sender implements Requester {
     return probed.isDone() ? probed : probed.thenRunAsync(this::requirePresent);
   }
 
+  /** The same for a read, which stays silent if other answers may have to leave before its own. */
+  public void keepWaitingUnlessPipelined() {
+    channel.eventLoop().execute(earlyAnswer::start);
+  }
+
   void requirePresent() {
     if (!channel.isActive() || hasHungUp()) {
       throw ApiException.overloaded("the client hung up before the request could begin");

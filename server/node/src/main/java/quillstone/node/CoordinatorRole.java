@@ -176,7 +176,8 @@ final class CoordinatorRole {
                 () -> SearchDefaults.of(new Parameters(controllers.state().settings())),
                 SharedScrollTokens.start(
                     writes, network, () -> coordinatorsIn(controllers.state())),
-                SharedScrollLists.start(writes, network, () -> controllers.state().members())),
+                SharedScrollLists.start(
+                    writes, network, () -> controllers.state().members(), machine.folder().root())),
             new IndexAdminApi(indices, collections, swaps).routes(),
             new IndexEditApi(indices, collections).routes(),
             new TemplateApi(indices, collections).routes(),

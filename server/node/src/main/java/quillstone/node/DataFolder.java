@@ -125,6 +125,10 @@ public final class DataFolder implements AutoCloseable {
     return number;
   }
 
+  Path root() {
+    return root;
+  }
+
   /** What this node remembers of its cluster. */
   Path membership() {
     return root.resolve(MEMBERSHIP);

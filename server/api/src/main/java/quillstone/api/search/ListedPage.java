@@ -75,7 +75,7 @@ record ListedPage(
     return find(search, taken.ids)
         .thenComposeAsync(
             answer -> {
-              if (!isUsable(answer)) {
+              if (!isUsable(answer, takesPartials)) {
                 return completedFuture(new Filled(answer, taken.next));
               }
               var found = (Answer.Found) answer;
@@ -110,7 +110,7 @@ record ListedPage(
                 find(textless, tried.ids)
                     .thenComposeAsync(
                         answer -> {
-                          if (!isUsable(answer)) {
+                          if (!isUsable(answer, takesPartials)) {
                             return completedFuture(new Filled(answer, live.next));
                           }
                           var found = (Answer.Found) answer;
@@ -147,7 +147,7 @@ record ListedPage(
         takesPartials ? halfway() : deadlineNanos);
   }
 
-  private boolean isUsable(Answer answer) {
+  static boolean isUsable(Answer answer, boolean takesPartials) {
     return answer instanceof Answer.Found found
         && (!found.coverage().partial() || (takesPartials && found.coverage().anyAnswered()));
   }

@@ -2,7 +2,7 @@ package quillstone.api.search;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import quillstone.http.Limits;
+import quillstone.http.ApiException;
 
 /**
  * The time that a scroll's first page gets beside its timeout: all that its listing has taken, up
@@ -12,6 +12,8 @@ final class ListingTime {
   private final LongSupplier nanos;
   private final BooleanSupplier clientWaits;
 
+  private long beganNanos;
+  private boolean adding;
   private volatile long addedNanos;
 
   ListingTime(LongSupplier nanos, BooleanSupplier clientWaits) {
@@ -19,16 +21,24 @@ final class ListingTime {
     this.clientWaits = clientWaits;
   }
 
-  /** Gives what to call at the end of each step of a listing that begins now. */
-  Runnable begin() {
-    long beganNanos = nanos.getAsLong();
-    return () -> addSince(beganNanos);
+  /** From now on each step adds to the time. */
+  synchronized void begin() {
+    beganNanos = nanos.getAsLong();
+    adding = true;
   }
 
-  private synchronized void addSince(long beganNanos) {
-    if (clientWaits.getAsBoolean()) {
-      addedNanos = Math.min(nanos.getAsLong() - beganNanos, Limits.TIMEOUT.toNanos());
+  synchronized void endStep() {
+    if (adding) {
+      addedNanos = nanos.getAsLong() - beganNanos;
     }
+  }
+
+  /** Also ends a listing that nobody waits for. */
+  void endStepOrGiveUp() {
+    if (!clientWaits.getAsBoolean()) {
+      throw ApiException.overloaded("the client hung up while its scroll's matches were listed");
+    }
+    endStep();
   }
 
   long addedNanos() {

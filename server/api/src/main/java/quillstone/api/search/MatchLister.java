@@ -6,18 +6,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Indices;
-import quillstone.model.runtime.Allowance;
-import quillstone.model.runtime.HeapShare;
 import quillstone.model.search.Answer;
+import quillstone.model.search.Coverage;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Search;
-import quillstone.model.search.Searches;
 import quillstone.model.search.Slice;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Value;
@@ -29,75 +28,75 @@ import quillstone.model.search.Value;
  * meanwhile. Each run of shards is walked in the order of ids, which no edit changes, and the
  * search's own order is made here.
  */
-final class MatchLister implements AutoCloseable {
-  /** About what four cores list in five seconds, by id. See journal/scroll-lists.md. */
-  static final int MAX_IDS = 2_000_000;
-
-  static final Answer TOO_LARGE = new Answer.Rejected("the matches are too many to list");
-
-  /** Its runs, and the pieces that they become, then take all of their share at most. */
-  private static final long MAX_RUN_BYTES = HeapShare.READ_REQUESTS.bytes() / 2;
-
+final class MatchLister {
   private static final int ROUND_HITS = SearchParser.MAX_WINDOW;
 
   /** Rounds under way at once. Each has about 2 MB of hits. */
   private static final int LANES = 4;
 
-  private final Searches index;
-  private final Allowance room;
-  private final LongSupplier deadlineNanos;
-  private final Runnable onProgress;
+  private final Function<Search, CompletableFuture<Answer>> index;
+  private final boolean takesPartials;
   private final Search byId;
   private final int slices;
   private final SortedRuns runs;
   private final AtomicInteger nextSlice = new AtomicInteger();
+  private final AtomicReference<Coverage> coverage;
 
   private volatile @Nullable Answer failure;
-  private long heldBytes;
+  private volatile boolean stopped;
 
-  /** The search's sort must end with the id. It is expected to have so many matches. */
+  /**
+   * @param search its sort must end with the id
+   * @param counted has the number of matches to expect
+   */
   MatchLister(
-      Searches index,
-      int shards,
+      Function<Search, CompletableFuture<Answer>> index,
+      boolean takesPartials,
       Search search,
-      long matches,
-      Allowance room,
-      LongSupplier deadlineNanos,
-      Runnable onProgress) {
+      Answer.Found counted,
+      SortedRuns runs) {
     this.index = index;
-    this.room = room;
-    this.deadlineNanos = deadlineNanos;
-    this.onProgress = onProgress;
-    List<SortKey> sort = search.sort();
-    boolean idComesFirst = sort.getFirst().field().equals(SortKey.ID);
-    List<SortKey> walked =
-        idComesFirst
-            ? List.of(sort.getFirst())
-            : Stream.concat(Stream.of(sort.getLast()), sort.stream().limit(sort.size() - 1L))
-                .toList();
-    byId = search.uncounted().fetching(Fetch.NOTHING).sortedBy(walked);
-    runs = new SortedRuns(idComesFirst ? walked : sort);
+    this.takesPartials = takesPartials;
+    this.runs = runs;
+    coverage = new AtomicReference<>(counted.coverage());
+    List<SortKey> sort = orderOf(search);
+    byId =
+        search
+            .uncounted()
+            .fetching(Fetch.NOTHING)
+            .sortedBy(
+                Stream.concat(Stream.of(sort.getLast()), sort.stream().limit(sort.size() - 1L))
+                    .toList());
     // Every node sends a whole round of hits, so in a wide cluster each round asks only a few.
-    int ownShards = Math.ceilDiv(shards, search.slice() == null ? 1 : search.slice().count());
-    slices = Math.clamp(Math.ceilDiv(matches, ROUND_HITS), 1, ownShards);
+    int ownShards =
+        Math.ceilDiv(
+            counted.coverage().shardCount(), search.slice() == null ? 1 : search.slice().count());
+    slices = Math.clamp(Math.ceilDiv(counted.ranked().total(), ROUND_HITS), 1, ownShards);
   }
 
-  /** Gives null once {@link #runs} has every match, or else the answer that stopped it. */
+  /** The keys of the values that it gives to its runs. */
+  static List<SortKey> orderOf(Search search) {
+    SortKey first = search.sort().getFirst();
+    return first.field().equals(SortKey.ID) ? List.of(first) : search.sort();
+  }
+
+  /** Gives null once the runs have every match, or else the answer that stopped it. */
   CompletableFuture<@Nullable Answer> list() {
     return CompletableFuture.allOf(
             IntStream.range(0, LANES)
-                .mapToObj(_ -> listSlices())
+                .mapToObj(_ -> listSlices().whenComplete((_, thrown) -> stopIf(thrown)))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> failure);
   }
 
-  SortedRuns runs() {
-    return runs;
+  /** The shards whose matches are all listed. */
+  Coverage coverage() {
+    return coverage.get();
   }
 
   private CompletableFuture<Void> listSlices() {
     int part = nextSlice.getAndIncrement();
-    if (part >= slices || failure != null) {
+    if (part >= slices || stopped) {
       return completedFuture(null);
     }
     Slice own = byId.slice() == null ? new Slice(0, 1) : byId.slice();
@@ -107,19 +106,27 @@ final class MatchLister implements AutoCloseable {
         .thenComposeAsync(_ -> listSlices(), Indices.OFF_LOOP);
   }
 
+  private void stopIf(@Nullable Throwable thrown) {
+    if (thrown != null) {
+      stopped = true;
+    }
+  }
+
   private CompletableFuture<Void> listOn(Search round) {
     return index
-        .search(round, false, deadlineNanos.getAsLong())
+        .apply(round)
         .thenComposeAsync(
             answer -> {
-              if (!(answer instanceof Answer.Found found) || found.coverage().partial()) {
+              if (!ListedPage.isUsable(answer, takesPartials)) {
                 failure = answer;
+                stopped = true;
                 return completedFuture(null);
               }
+              var found = (Answer.Found) answer;
+              coverage.updateAndGet(found.coverage()::sharedWith);
               List<Hit> hits = found.ranked().hits();
               keep(hits, round.after());
-              onProgress.run();
-              return hits.size() < ROUND_HITS || failure != null
+              return hits.size() < ROUND_HITS || stopped
                   ? completedFuture(null)
                   : listOn(round.paged(hits.getLast().sortValues(), ROUND_HITS));
             },
@@ -137,23 +144,6 @@ final class MatchLister implements AutoCloseable {
         fresh.add(values);
       }
     }
-    charge(runs.add(fresh));
-  }
-
-  private synchronized void charge(long runBytes) {
-    if (heldBytes / 2 + runBytes > MAX_RUN_BYTES) {
-      failure = TOO_LARGE;
-    } else if (room.tryTake(2 * runBytes, 0)) {
-      heldBytes += 2 * runBytes;
-    } else {
-      failure = new Answer.Overloaded("too many large scrolls are opening: open fewer at once");
-    }
-  }
-
-  /** Gives its room back. No round may be under way. */
-  @Override
-  public synchronized void close() {
-    room.release(heldBytes);
-    heldBytes = 0;
+    runs.add(fresh);
   }
 }

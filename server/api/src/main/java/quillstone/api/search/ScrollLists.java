@@ -1,6 +1,7 @@
 package quillstone.api.search;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,13 @@ public interface ScrollLists {
   ScrollLists NONE =
       new ScrollLists() {
         @Override
-        public CompletableFuture<Handle> keep(List<Piece> pieces, long timeoutNanos) {
+        public Path workFolder() {
+          return Path.of(System.getProperty("java.io.tmpdir"));
+        }
+
+        @Override
+        public CompletableFuture<Handle> keep(Pieces pieces, long stallNanos) {
+          pieces.close();
           return CompletableFuture.failedFuture(notKept());
         }
 
@@ -61,8 +68,24 @@ public interface ScrollLists {
     }
   }
 
-  /** It fails with {@link #notKept} unless the list is stored within the time. */
-  CompletableFuture<Handle> keep(List<Piece> pieces, long timeoutNanos);
+  /** A list that is yet to be kept, which may be larger than the heap. No call blocks. */
+  interface Pieces {
+    int count();
+
+    CompletableFuture<Piece> get(int number);
+
+    /** No more are wanted. */
+    void close();
+  }
+
+  /** Where this node may put nameless files while it makes a list. */
+  Path workFolder();
+
+  /**
+   * It fails with {@link #notKept} if no keeper stores every piece, each within the time. It closes
+   * the pieces, perhaps later.
+   */
+  CompletableFuture<Handle> keep(Pieces pieces, long stallNanos);
 
   /**
    * Gives at least one id from this place on, and none of the next piece. It fails with {@link
@@ -88,7 +111,7 @@ public interface ScrollLists {
         "the scroll has been cleared, has expired, or has lost its list of ids: start it again");
   }
 
-  private static ApiException unavailable(String reason) {
+  static ApiException unavailable(String reason) {
     return new ApiException(503, "search_phase_execution_exception", reason);
   }
 }

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Indices;
@@ -13,7 +13,7 @@ import quillstone.http.Request;
 import quillstone.http.Sender;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.search.Answer;
-import quillstone.model.search.EqualScores;
+import quillstone.model.search.Coverage;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Query;
@@ -24,28 +24,40 @@ import quillstone.model.search.SortKey;
 /**
  * Runs one page of a scroll. The first lists the matches, and each later one goes on in that list.
  *
- * <p>A scroll that gets no list is a walk by {@code search_after}, with no total for a client to
- * stop at. That is allowed only in an order that no edit changes, or if the client wants no total.
+ * <p>Only a scroll that no edit can affect may do without a list: one of every document, in the
+ * order of ids. It is then a walk by {@code search_after}, with no total for a client to stop at.
  */
 final class ScrollRun implements Searches {
-  /** A smaller list fails only for a passing reason, so its client should ask again. */
+  /** A longer list may take seconds, and stock scan helpers hang up after ten of silence. */
   private static final int LARGE_IDS = 100_000;
 
-  private static final String ADVICE =
-      "sort by [_doc], divide it by [slice], or set [track_total_hits] to false to accept that an"
-          + " edit may move a match past it unseen";
+  /** A scroll that needs no list does not wait for a longer one. */
+  private static final int MOST_NEEDLESS_IDS = 2_000_000;
 
-  private static final Answer NEEDS_LIST =
-      new Answer.Rejected("the scroll has too many matches to list: " + ADVICE);
+  /** So 40,000 short ids and their sort values need no file. */
+  private static final int SPOOL_HEAP_BYTES = 1 << 20;
+
+  /** What a listing holds at most, if its ids are short. Each adds about so much until then. */
+  private static final long LISTING_BYTES = 16 << 20;
+
+  private static final long ID_BYTES = 64;
+
+  private static final Answer TOO_MANY =
+      new Answer.Rejected(
+          "a scroll holds at most " + Integer.MAX_VALUE + " matches: divide it by [slice]");
 
   private static final Answer NEEDS_TIME =
       new Answer.Overloaded(
-          "the scroll's matches were not listed in time: give a longer [timeout], " + ADVICE);
+          "the scroll's matches were not listed in time: leave out [timeout], and ask again");
+
+  private static final Answer NEEDS_ROOM =
+      new Answer.Overloaded("too many large scrolls are opening: open fewer at once");
 
   private final SearchPlan plan;
   private final ScrollLists lists;
   private final Allowance room;
   private final LongSupplier nanos;
+  private final Sender sender;
   private final ListingTime time;
 
   private volatile @Nullable ListPlace next;
@@ -55,8 +67,8 @@ final class ScrollRun implements Searches {
     this.lists = lists;
     this.room = room;
     this.nanos = request.clock()::nanos;
-    Sender sender = request.sender();
-    this.time = new ListingTime(nanos, () -> !sender.hasHungUp());
+    this.sender = request.sender();
+    this.time = new ListingTime(nanos, () -> !request.sender().hasHungUp());
   }
 
   /** The plan for one run, which keeps to its scroll's list if it has or may get one. */
@@ -91,92 +103,141 @@ final class ScrollRun implements Searches {
     if (place != null) {
       return page(search, place, deadlineNanos);
     }
+    // A shard that is down takes all the time that it is given.
     return plan.searches()
-        .search(search, fresh, deadlineNanos)
+        .search(search, fresh, takesPartials() ? afterThirds(1, deadlineNanos) : deadlineNanos)
         .thenComposeAsync(first -> open(search, first, deadlineNanos), Indices.OFF_LOOP);
   }
 
-  private CompletableFuture<Answer> open(Search search, Answer answer, long deadlineNanos) {
-    if (!(answer instanceof Answer.Found first) || first.coverage().partial()) {
+  private CompletableFuture<Answer> open(Search search, Answer answer, long dueNanos) {
+    if (!ListedPage.isUsable(answer, takesPartials())) {
       return completedFuture(answer);
     }
+    var first = (Answer.Found) answer;
     Finding.Ranked ranked = first.ranked();
     if (ranked.totalExact() && ranked.total() <= ranked.hits().size()) {
       next = ListPlace.END;
       return completedFuture(first);
     }
-    if (ranked.total() > MatchLister.MAX_IDS) {
-      return completedFuture(mayGoUnlisted() ? first : NEEDS_LIST);
+    if (ranked.total() > MOST_NEEDLESS_IDS && needsNoList()) {
+      return completedFuture(first);
+    }
+    if (ranked.total() > Integer.MAX_VALUE) {
+      return completedFuture(TOO_MANY);
+    }
+    long bytes = Math.min(ranked.total() * ID_BYTES, LISTING_BYTES);
+    if (!room.tryTake(bytes, 0)) {
+      return completedFuture(NEEDS_ROOM);
+    }
+    if (!plan.request().policy().namesTimeout()) {
+      time.begin();
+    }
+    if (ranked.total() > LARGE_IDS) {
+      sender.keepWaitingUnlessPipelined();
     }
     // Its hits may be large, and the list may begin with others.
     var counted =
         new Answer.Found(
             ranked.withHits(List.of()), first.coverage(), first.statistics(), first.cutTerms());
-    return list(ScoreCursor.scoredAs(search, first.statistics()), counted, deadlineNanos);
+    return list(ScoreCursor.scoredAs(search, first.statistics()), counted, dueNanos)
+        .whenComplete((_, _) -> room.release(bytes));
   }
 
   private CompletableFuture<Answer> list(Search search, Answer.Found counted, long dueNanos) {
-    long matches = counted.ranked().total();
-    // Stock scan helpers hang up after 10 s, and a walk with no list serves them.
-    boolean onTime =
-        plan.request().policy().namesTimeout() || (matches > LARGE_IDS && mayGoUnlisted());
-    Runnable onProgress = onTime ? () -> {} : time.begin();
-    long listedByNanos = earlier(dueNanos);
-    var lister =
-        new MatchLister(
-            plan.searches(),
-            plan.shardCount(),
-            search,
-            matches,
-            room,
-            () -> listedByNanos + time.addedNanos(),
-            onProgress);
+    var runs =
+        new SortedRuns(
+            MatchLister.orderOf(search), this::newSpool, SortedRuns.FAN_IN, time::endStepOrGiveUp);
+    long listedByNanos = afterThirds(2, dueNanos);
+    Function<Search, CompletableFuture<Answer>> rounds =
+        round -> {
+          long byNanos = listedByNanos + time.addedNanos();
+          return plan.searches()
+              .search(round, false, takesPartials() ? afterThirds(1, byNanos) : byNanos);
+        };
+    var lister = new MatchLister(rounds, takesPartials(), search, counted, runs);
     return lister
         .list()
         .thenCompose(
             failure -> {
               if (failure == null) {
-                return keep(lister.runs(), search, counted, dueNanos, onProgress);
+                return keep(runs, search, dueNanos, counted, lister.coverage());
               }
-              boolean lasting = failure.equals(MatchLister.TOO_LARGE);
-              boolean late = failure instanceof Answer.Found;
-              boolean large = lasting || matches > LARGE_IDS;
-              if ((late && takesPartials()) || (large && mayGoUnlisted())) {
+              boolean large = counted.ranked().total() > LARGE_IDS;
+              if (large && needsNoList()) {
                 return plan.searches().search(search, false, dueNanos + time.addedNanos());
               }
-              return completedFuture(lasting ? NEEDS_LIST : large && late ? NEEDS_TIME : failure);
+              boolean late = failure instanceof Answer.Found;
+              return completedFuture(large && late ? NEEDS_TIME : failure);
             })
-        .whenComplete((_, _) -> lister.close());
+        .whenComplete((_, _) -> runs.close());
+  }
+
+  private Spool newSpool() {
+    return new Spool(lists.workFolder(), SPOOL_HEAP_BYTES);
   }
 
   private CompletableFuture<Answer> keep(
-      SortedRuns runs, Search search, Answer.Found counted, long dueNanos, Runnable onProgress) {
-    int size = runs.size();
-    List<ScrollLists.Piece> pieces = runs.merge(onProgress);
-    long deadlineNanos = dueNanos + time.addedNanos();
-    return lists
-        .keep(pieces, earlier(deadlineNanos) - nanos.getAsLong())
-        .thenApply(Optional::of)
-        .exceptionally(_ -> Optional.empty())
-        .thenComposeAsync(
-            kept -> {
-              if (kept.isPresent()) {
-                return page(search, new ListPlace(kept.get(), size, 0), deadlineNanos)
-                    .thenApply(page -> withCounts(page, counted, size));
+      SortedRuns runs, Search search, long dueNanos, Answer.Found counted, Coverage listed) {
+    if (runs.size() > Integer.MAX_VALUE) {
+      return completedFuture(TOO_MANY);
+    }
+    int size = (int) runs.size();
+    Spool pieces = newSpool();
+    return completedFuture(pieces)
+        .thenAccept(runs::mergeInto)
+        .whenComplete(
+            (_, thrown) -> {
+              runs.close();
+              if (thrown != null) {
+                pieces.close();
               }
-              return mayGoUnlisted()
+            })
+        .thenCompose(
+            _ ->
+                lists.keep(
+                    new SpooledPieces(pieces, pieces.size(), time),
+                    afterThirds(2, dueNanos + time.addedNanos()) - nanos.getAsLong()))
+        .handleAsync(
+            (list, thrown) -> {
+              long deadlineNanos = dueNanos + time.addedNanos();
+              if (thrown == null) {
+                return page(search, new ListPlace(list, size, 0), deadlineNanos)
+                    .thenApply(page -> withCounts(page, counted, listed, size));
+              }
+              return needsNoList()
                   ? plan.searches().search(search, false, deadlineNanos)
-                  : CompletableFuture.failedFuture(ScrollLists.notKept());
+                  : CompletableFuture.<Answer>failedFuture(thrown);
             },
-            Indices.OFF_LOOP);
+            Indices.OFF_LOOP)
+        .thenCompose(Function.identity());
   }
 
-  private static Answer withCounts(Answer answer, Answer.Found counted, int total) {
+  private record SpooledPieces(Spool spool, int count, ListingTime time)
+      implements ScrollLists.Pieces {
+    @Override
+    public CompletableFuture<ScrollLists.Piece> get(int number) {
+      return CompletableFuture.supplyAsync(
+          () -> {
+            time.endStep();
+            return new ScrollLists.Piece(spool.get(number));
+          },
+          Indices.OFF_LOOP);
+    }
+
+    @Override
+    public void close() {
+      Indices.OFF_LOOP.execute(spool::close);
+    }
+  }
+
+  private static Answer withCounts(
+      Answer answer, Answer.Found counted, Coverage listed, int total) {
     if (!(answer instanceof Answer.Found page)) {
       return answer;
     }
     var ranked = new Finding.Ranked(page.ranked().hits(), total, true, counted.ranked().facets());
-    return new Answer.Found(ranked, page.coverage(), counted.statistics(), counted.cutTerms());
+    return new Answer.Found(
+        ranked, page.coverage().sharedWith(listed), counted.statistics(), counted.cutTerms());
   }
 
   private CompletableFuture<Answer> page(Search search, ListPlace place, long deadlineNanos) {
@@ -193,22 +254,21 @@ final class ScrollRun implements Searches {
     return plan.request().policy().partials() == SearchPolicy.Partials.ALL;
   }
 
-  private boolean mayGoUnlisted() {
+  /** No edit takes a document out of its matches, or moves it. An alias's filter holds anyway. */
+  private boolean needsNoList() {
     SearchRequest request = plan.request();
     Search search = request.search();
     Query own = request.unfiltered() == null ? search.query() : request.unfiltered();
-    boolean scoresTie =
-        search.rescoring() == null
-            && EqualScores.in(own, plan.indices().getFirst().spec().mapping());
-    return !request.showTotal()
-        || search.sort().stream()
+    return own instanceof Query.MatchAll
+        && search.refinement() == null
+        && search.sort().stream()
             .map(SortKey::field)
             .takeWhile(field -> !field.equals(SortKey.ID))
-            .allMatch(field -> scoresTie && field.equals(SortKey.SCORE));
+            .allMatch(SortKey.SCORE::equals);
   }
 
-  /** Leaves a third of the remaining time for what follows. */
-  private long earlier(long deadlineNanos) {
-    return deadlineNanos - (deadlineNanos - nanos.getAsLong()) / 3;
+  /** The moment when so many thirds of the time that is left will have passed. */
+  private long afterThirds(int thirds, long deadlineNanos) {
+    return deadlineNanos - (deadlineNanos - nanos.getAsLong()) / 3 * (3 - thirds);
   }
 }

@@ -24,6 +24,15 @@ public record Coverage(
     return new Coverage(shardCount, begun ? ShardSet.EMPTY : covered, covered, unconfirmedNames);
   }
 
+  /** That of an answer which rests on both. */
+  public Coverage sharedWith(Coverage other) {
+    return new Coverage(
+        shardCount,
+        covered.minus(other.missing()),
+        restoring.union(other.restoring),
+        unconfirmedNames || other.unconfirmedNames);
+  }
+
   /** With the shards of another collection, numbered after these. */
   public Coverage followedBy(Coverage next) {
     return new Coverage(

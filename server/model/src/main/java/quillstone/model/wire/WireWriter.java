@@ -73,6 +73,10 @@ public final class WireWriter {
     }
   }
 
+  public int size() {
+    return size;
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(bytes, size);
   }

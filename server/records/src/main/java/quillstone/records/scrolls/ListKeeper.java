@@ -23,11 +23,16 @@ import quillstone.records.scrolls.Messages.Reply;
 
 /** Keeps lists on a data node's disk, with a file for each piece. Owned by the loop. */
 public final class ListKeeper {
-  /** Forty lists of the greatest length with short ids, or 65,536 small ones. */
-  private static final long MAX_BYTES = 1L << 30;
+  /** The lists may take so much, or a twentieth of a larger disk. A short id takes 10 bytes. */
+  private static final long LEAST_ROOM_BYTES = 1L << 30;
 
-  /** What a file counts for at least, which bounds their number and the heap that notes them. */
-  private static final int LEAST_BYTES = 16 << 10;
+  private static final int DISK_SHARE = 20;
+
+  /** A file counts for at least this, and for its share of the most that the heap should note. */
+  private static final int LEAST_FILE_BYTES = 16 << 10;
+
+  /** As many as the longest list has. */
+  private static final int MAX_FILES = 1 << 18;
 
   private static final long EXPIRY_NANOS = TimeUnit.DAYS.toNanos(1);
 
@@ -62,7 +67,11 @@ public final class ListKeeper {
 
   /** The folder must be its own. The lists there count as just used. */
   public static void start(Loop loop, Network network, Disk disk) {
-    start(loop, network, disk, MAX_BYTES);
+    var _ =
+        disk.space()
+            .thenApply(space -> Math.max(LEAST_ROOM_BYTES, space.totalBytes() / DISK_SHARE))
+            .exceptionally(_ -> LEAST_ROOM_BYTES)
+            .thenAcceptAsync(maxBytes -> start(loop, network, disk, maxBytes), loop);
   }
 
   static void start(Loop loop, Network network, Disk disk, long maxBytes) {
@@ -110,7 +119,7 @@ public final class ListKeeper {
     }
     byte[] content = FORMAT.encode(piece);
     long limit = Math.min(maxBytes, bytes + space.freeBytes() - space.reserveBytes() / 2);
-    long needed = Math.max(content.length, LEAST_BYTES);
+    long needed = countedFor(content.length);
     dropUnusedFor(IN_USE_NANOS, limit - needed);
     if (bytes + needed > limit) {
       return CompletableFuture.failedFuture(ScrollLists.notKept());
@@ -129,9 +138,13 @@ public final class ListKeeper {
   private void note(String file, long fileBytes, CompletableFuture<Void> written) {
     Kept list = lists.computeIfAbsent(listOf(file), _ -> new Kept());
     list.files.put(file, written);
-    list.bytes += Math.max(fileBytes, LEAST_BYTES);
-    bytes += Math.max(fileBytes, LEAST_BYTES);
+    list.bytes += countedFor(fileBytes);
+    bytes += countedFor(fileBytes);
     var _ = use(listOf(file));
+  }
+
+  private long countedFor(long fileBytes) {
+    return Math.max(fileBytes, Math.max(LEAST_FILE_BYTES, maxBytes / MAX_FILES));
   }
 
   private @Nullable Kept use(String name) {

@@ -1,5 +1,6 @@
 package quillstone.records.scrolls;
 
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,7 +17,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.search.ScrollLists;
-import quillstone.api.search.ScrollLists.Piece;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -34,30 +34,36 @@ public final class SharedScrollLists implements ScrollLists {
   /** Once one keeper has a list, so long is waited for a second. */
   private static final long SECOND_COPY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Then the others get so long for the rest, while the list's heap is counted nowhere. */
-  private static final long LAST_COPY_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private final SecureRandom tokens = new SecureRandom();
   private final Loop loop;
   private final Network.Port<Ask> port;
   private final Supplier<List<Member>> members;
+  private final Path workFolder;
   private final Map<Long, CompletableFuture<@Nullable Reply>> calls = new HashMap<>();
 
-  private SharedScrollLists(Loop loop, Network network, Supplier<List<Member>> members) {
+  private SharedScrollLists(
+      Loop loop, Network network, Supplier<List<Member>> members, Path workFolder) {
     this.loop = loop;
     this.port = network.port(Messages.ASK);
     this.members = members;
+    this.workFolder = workFolder;
   }
 
-  public static ScrollLists start(Loop loop, Network network, Supplier<List<Member>> members) {
-    var lists = new SharedScrollLists(loop, network, members);
+  public static ScrollLists start(
+      Loop loop, Network network, Supplier<List<Member>> members, Path workFolder) {
+    var lists = new SharedScrollLists(loop, network, members, workFolder);
     network.listen(Messages.REPLY, loop, (_, reply) -> lists.end(reply.call(), reply));
     return lists;
   }
 
   @Override
-  public CompletableFuture<Handle> keep(List<Piece> pieces, long timeoutNanos) {
-    var upload = new Upload(pieces, loop.nanos() + timeoutNanos);
+  public Path workFolder() {
+    return workFolder;
+  }
+
+  @Override
+  public CompletableFuture<Handle> keep(Pieces pieces, long stallNanos) {
+    var upload = new Upload(pieces, stallNanos);
     long token = tokens.nextLong();
     loop.execute(() -> upload.start(new Handle(token, chooseKeepers())));
     return upload.result;
@@ -148,62 +154,70 @@ public final class SharedScrollLists implements ScrollLists {
     }
   }
 
-  /** Sends one list to its keepers, a piece at a time to each. */
+  /** Sends one list to its keepers, a piece at a time to each, for as long as that takes them. */
   private final class Upload {
     final CompletableFuture<Handle> result = new CompletableFuture<>();
-    private final List<Piece> pieces;
-    private long deadlineNanos;
+    private final Pieces pieces;
+    private final long stallNanos;
     private int running;
     private int copies;
 
-    Upload(List<Piece> pieces, long deadlineNanos) {
+    Upload(Pieces pieces, long stallNanos) {
       this.pieces = pieces;
-      this.deadlineNanos = deadlineNanos;
+      this.stallNanos = stallNanos;
     }
 
     void start(Handle list) {
       running = list.keepers().size();
+      if (running == 0) {
+        settle(list);
+      }
       list.keepers().forEach(keeper -> sendFrom(0, keeper, list));
-      settle(list);
     }
 
     private void sendFrom(int number, NodeId keeper, Handle list) {
-      if (number == pieces.size()) {
-        copies++;
-        running--;
-        settle(list);
+      if (number == pieces.count()) {
+        end(list, true);
         return;
       }
+      long deadlineNanos = loop.nanos() + stallNanos;
       loop.when(
-          call(
-              keeper,
-              call -> new Ask.Keep(call, list.token(), number, pieces.get(number)),
-              () -> deadlineNanos - loop.nanos()),
+          pieces
+              .get(number)
+              .thenComposeAsync(
+                  piece ->
+                      call(
+                          keeper,
+                          call -> new Ask.Keep(call, list.token(), number, piece),
+                          () -> deadlineNanos - loop.nanos()),
+                  loop),
           reply -> {
             if (reply != null && reply.done()) {
               sendFrom(number + 1, keeper, list);
             } else {
-              running--;
-              settle(list);
+              end(list, false);
             }
           },
-          result::completeExceptionally);
+          _ -> end(list, false));
+    }
+
+    private void end(Handle list, boolean copied) {
+      copies += copied ? 1 : 0;
+      running--;
+      settle(list);
     }
 
     private void settle(Handle list) {
+      if (running == 0) {
+        pieces.close();
+      }
       if (copies == 0 && running == 0) {
         drop(list);
         result.completeExceptionally(ScrollLists.notKept());
       } else if (copies > 1 || running == 0) {
-        finish(list);
+        result.complete(list);
       } else if (copies == 1) {
-        loop.schedule(SECOND_COPY_NANOS, () -> finish(list));
-      }
-    }
-
-    private void finish(Handle list) {
-      if (result.complete(list)) {
-        deadlineNanos = loop.nanos() + LAST_COPY_NANOS;
+        loop.schedule(SECOND_COPY_NANOS, () -> result.complete(list));
       }
     }
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.api.search.ScrollLists.PIECE_IDS;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +37,9 @@ class SharedScrollListsTest {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(9);
 
   private World world;
+  private Boot coordinator;
   private ScrollLists lists;
+  private int closes;
   private long maxBytes = 1 << 20;
 
   static IntStream seeds() {
@@ -66,6 +69,18 @@ class SharedScrollListsTest {
           .isEqualTo(
               IDS.subList(from, from < PIECE_IDS ? Math.min(from + 10, PIECE_IDS) : from + 10));
     }
+  }
+
+  @Test
+  void storingTakesAsLongAsItMakesProgress() {
+    start(1);
+    List<String> ids = IntStream.range(0, 5 * PIECE_IDS).mapToObj(i -> "d" + i).toList();
+    Handle list = world.await(keep(ids, TIMEOUT_NANOS / 2));
+    world.runFor(TIMEOUT_NANOS);
+
+    assertThat(world.await(lists.read(list, ids.size() - 1, 1, TIMEOUT_NANOS)))
+        .containsExactly(ids.getLast());
+    assertThat(closes).isOne();
   }
 
   @Test
@@ -116,14 +131,38 @@ class SharedScrollListsTest {
   }
 
   private void startCoordinator() {
-    Boot boot = world.machine("coordinator").start();
-    lists = SharedScrollLists.start(boot.loop(), boot.network(), () -> MEMBERS);
+    coordinator = world.machine("coordinator").start();
+    lists =
+        SharedScrollLists.start(
+            coordinator.loop(), coordinator.network(), () -> MEMBERS, Path.of("unused"));
   }
 
   private CompletableFuture<Handle> keep(List<String> ids) {
-    return lists.keep(
-        ids.stream().gather(Gatherers.windowFixed(PIECE_IDS)).map(Piece::of).toList(),
-        TIMEOUT_NANOS);
+    return keep(ids, 0);
+  }
+
+  private CompletableFuture<Handle> keep(List<String> ids, long nanosEach) {
+    List<Piece> all = ids.stream().gather(Gatherers.windowFixed(PIECE_IDS)).map(Piece::of).toList();
+    var pieces =
+        new ScrollLists.Pieces() {
+          @Override
+          public int count() {
+            return all.size();
+          }
+
+          @Override
+          public CompletableFuture<Piece> get(int number) {
+            var piece = new CompletableFuture<Piece>();
+            coordinator.loop().schedule(nanosEach, () -> piece.complete(all.get(number)));
+            return piece;
+          }
+
+          @Override
+          public void close() {
+            closes++;
+          }
+        };
+    return lists.keep(pieces, TIMEOUT_NANOS);
   }
 
   private int statusOfRead(Handle list) {
