@@ -17,7 +17,7 @@ Only the last was built. The others were traced through the code.
 | One replica of each shard writes ids and sort values, as first proposed | It alone scales with the cluster. But merging shards needs the sort values on disk, which erasure must then filter, and one lost node ends the scroll. |
 | **The coordinator lists the ids in their final order, and three data nodes keep the list** | Chosen. With one order for all shards no sort value is stored, so erasure has nothing to do. Listing and pages are ordinary searches, with their proofs, hedges and filters. The store and the leaves do not change. |
 
-Listing takes many searches, and no snapshot spans them. So `MatchLister` walks in the order of ids, which no edit disturbs, and sorts in the heap. "The start" is the opening request: a document that matches throughout it is listed.
+Listing takes many searches, and no snapshot spans them. So `MatchLister` walks in the order of ids, which no edit disturbs, and sorts them itself. "The start" is the opening request: a document that matches throughout it is listed.
 A search that fits one page needs no list.
 
 ## Measured
@@ -40,18 +40,43 @@ With 400,000 matches, in the second and warm run, as a live walk and then with a
 
 The list of 2,000,000 takes 17 MB on each keeper.
 
+## Lists of any length
+
+At first a list had to fit the coordinator's heap and a stock client's patience. Past 2,000,000 ids a sorted scroll was refused, and one in the order of ids walked live. That missed a document which was edited out of its query.
+So did any scroll whose list could not be stored, or whose first page was allowed to be partial.
+
+| option | why not |
+| --- | --- |
+| Walk live, over "matches now, or was written since the start" | It shows documents that never matched, to a script that may delete what it is shown. |
+| Answer at once, and list in the background | Exact only over pinned segments, which hold up erasure and die with their node. |
+| Each leaf lists one snapshot | As above: sort values on disk, and one lost node ends the scroll. |
+| List in passes of 2,000,000, in the final order | An edit between two passes moves a document from one to the other. |
+| **The same listing, with a merge sort on the coordinator's disk** | Chosen. |
+
+`SortedRuns` merges 256 runs at a time, so its heap is bounded. Its files have no name, and their key is only in the heap, so neither a crash nor erasure has anything to clear.
+The pieces are read from there as each keeper takes them, and the time for storing is for each piece. Python's `helpers.scan` hangs up after 10 s of silence, so a large first page is answered early, as a slow bulk is.
+With partial results allowed, the shards that answer are listed, and the first page names the others.
+
+Only `match_all` in the order of ids still walks live. No edit changes what it matches or where, and a dump of two billion documents should not wait an hour for its first page.
+
+Three nodes of 768 MB shared four cores of a machine at a load of 40. A term matched 6,000,000 documents in 24 shards, and the client gave up after 10 s of silence. After the first page, 100 were edited out of the query. One run each:
+
+| order | first page | shown, all distinct |
+| --- | --- | --- |
+| `_doc` | 34 s | 6,000,000 |
+| By a number | 27 s | 6,000,000 |
+
+Tests: `ExportTest.howeverManyMatchItGivesOneThatIsEditedOutOfItsQuery` and `soDoesOneThatOpensWithoutAShard`, `SortedRunsTest`, and `SharedScrollListsTest.storingTakesAsLongAsItMakesProgress`.
+
 ## What it cannot do
 
 One coordinator lists, within one request. We expected a million ids a second. It is 360,000 to 590,000 by id, and fewer in other orders, where each round passes over its whole shard.
-So hundreds of millions need slices, each of which has its own list. Without a list a scroll falls back on the live walk, with no total for a client to stop at.
-In the order of ids that still gives every document that goes on matching. In any other an edit could lose one in silence, so the scroll is refused unless it asks for no total.
-Listing in the background would lift the bound, but is exact only over pinned segments.
+So hundreds of millions want slices, each of which has its own list. While no data node has been upgraded to keep lists, a scroll that needs one gets a 503.
 
 ## What failed
 
 Listing first had to fit the default timeout, so the machine's speed decided whether a sorted scroll was refused. Now each round, and each piece that is sorted, moves the deadline while the client waits (`ListingTime`).
 Counting rounds alone still failed on a coordinator that ran a twentieth of the time.
-A large scroll that can do without a list still gives it up on time: Python's `helpers.scan` hangs up after 10 s, so waiting would fail an export that the live walk completes.
 
 An id that was cut off just before its added place was still a valid id, of a live walk with a total. `ExportTest.aDamagedIdIsNeverAFailureOfTheServer` found that, and `listMark` refuses it.
 

@@ -1,5 +1,6 @@
 package quillstone.api.search;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -91,7 +92,7 @@ final class MatchLister {
 
   /** The shards whose matches are all listed. */
   Coverage coverage() {
-    return coverage.get();
+    return requireNonNull(coverage.get());
   }
 
   private CompletableFuture<Void> listSlices() {

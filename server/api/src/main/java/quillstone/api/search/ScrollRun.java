@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -197,19 +198,21 @@ final class ScrollRun implements Searches {
                 lists.keep(
                     new SpooledPieces(pieces, pieces.size(), time),
                     afterThirds(2, dueNanos + time.addedNanos()) - nanos.getAsLong()))
-        .handleAsync(
-            (list, thrown) -> {
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            thrown ->
+                needsNoList()
+                    ? completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(thrown))
+        .thenComposeAsync(
+            kept -> {
               long deadlineNanos = dueNanos + time.addedNanos();
-              if (thrown == null) {
-                return page(search, new ListPlace(list, size, 0), deadlineNanos)
-                    .thenApply(page -> withCounts(page, counted, listed, size));
-              }
-              return needsNoList()
+              return kept.isEmpty()
                   ? plan.searches().search(search, false, deadlineNanos)
-                  : CompletableFuture.<Answer>failedFuture(thrown);
+                  : page(search, new ListPlace(kept.get(), size, 0), deadlineNanos)
+                      .thenApply(page -> withCounts(page, counted, listed, size));
             },
-            Indices.OFF_LOOP)
-        .thenCompose(Function.identity());
+            Indices.OFF_LOOP);
   }
 
   private record SpooledPieces(Spool spool, int count, ListingTime time)
