@@ -57,7 +57,7 @@ Seconds of CPU of three real nodes without their compilers, by turns, on four co
 
 ## What is left
 
-- An overtaken write that some replica may have shown cannot be stored again. It says `updated` or `not_found`, or gets 500. The order is then wrong, and [among three nobody may say `created`](bugs/overtaken-writes-get-500-or-no-credit-while-a-replica-is-away.md).
+- An overtaken write that [a third operation may have read](bugs/overtaken-writes-get-500-or-no-credit-while-a-replica-is-away.md) cannot be stored again. It says `updated` or `not_found`, in the wrong order, or gets 500.
 - One that learns only that it was replaced, after two replicas lost their memory, claims no change. Then nobody may have said `created`.
 - A mutant that let readers pass survived 6,000 `CONDITIONS` seeds, and has no script. So no test now needs that rule, and the mutant was not kept.
 - A takedown waits for nothing, so two that overlap can both say `was_live`.

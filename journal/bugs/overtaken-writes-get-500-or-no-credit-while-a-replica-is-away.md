@@ -1,6 +1,6 @@
 # Overtaken writes get 500, or no credit, while a replica is away
 
-**Open. Found by** a tester, a model, on three real nodes with too few cores, one of them paused. Bulks of the same 2,000 ids were sent at once, and took longer than a claim's 100 ms.
+**Fixed. Found by** a tester, a model, on three real nodes with too few cores, one of them paused. Bulks of the same 2,000 ids were sent at once, and took longer than a claim's 100 ms.
 
 | bulks at once | all nodes up | one paused |
 | --- | --- | --- |
@@ -8,7 +8,36 @@
 | Three of puts of new ids | Each of 6,000 ids was `created` once. | All three said `updated` for 42 of 6,000 ids, and for 111 of 10,000 in another run. |
 | Two of puts of new ids | | Each of 10,000 ids was `created` once. |
 
-**Cause.** An overtaken write begins afresh only if all three replicas say that they never showed it. With one away it must stand where it is, and gets 500 if a rival left another occupant.
-The missing `created` is explained by reading alone: the second put overtakes the first, and the third reads the first and overtakes the second. Each overtaken one leaves the credit to its rival, though the third claims none. [Sparing the second was wrong elsewhere](../exact-existence.md#what-the-simulation-found).
+## Nobody said `created`
 
-**Test.** `OverlappingWritesTest.aPutThatADeleteOvertakesIsAnsweredWithAReplicaPaused`, which is expected to fail. The missing `created` has none.
+An overtaken put leaves `created` to a rival that leaves the same occupant. Two kinds of rival never claimed it.
+
+- One that had read a live document, and so changed nothing. It is now no rival, since it is as if it had read the overtaken write. A rival that *changes* what the overtaken write leaves still counts. Sparing that kind is [what was wrong before](../exact-existence.md#what-the-simulation-found).
+- One that a replica had cleared as a creation, and whose writer then went by the other two. The random test found this once the first was fixed. A claim that overtakes is now bound to the occupant that its last round read, so every replica knows what it will say.
+
+## The 500s
+
+An overtaken write began afresh only if all three replicas had stored its rival first. What matters is less than that: no other answer may rest on it. Every answer needs a majority, so a majority can vouch that the write is *void*, if each notes these ways to rest on it.
+
+| way | how a replica knows, or prevents it |
+| --- | --- |
+| A write follows it | The replica cleared a claim by the occupant that it leaves, or its own claim came with a low clock. |
+| A `GET`, a ballot or a refusal reads it there | The look-up notes that. |
+| A `GET` finds it on one replica alone, and writes it back | The others report it as overtaken, and the `GET` reads again. |
+| That one replica calls it decided, from its peers' logs | They call the shard contested until the rival arrives, for at most 2 s. |
+
+So a write that arrives *before* its rival can be void too. It asks again for up to a second, where it used to give up after 64 ms. Nothing changes for a write that nobody overtakes.
+
+Of 1,000 simulated races each, in which every message takes up to 400 ms:
+
+| | all up: before, now | one paused: before, now |
+| --- | --- | --- |
+| Three puts, and none says `created` | 13, 0 | 29, 0 |
+| 500s of a put and a delete | 57, 9 | 65, 0 |
+| 500s of two puts and two deletes | 206, 68 | 179, 40 |
+
+Counting a majority of "stored after its rival" alone changed almost nothing in such races, since most writes arrive first. Resent claims and copies from a peer's log also counted as readers at first, which cost most of the gain.
+
+**What is left** is a true 500. A third write or a `GET` has rested on the write, or one of the majority never heard its claim in time, or the rival's coordinator died. Stored again, it could take effect twice.
+
+**Tests.** `OvertakenWritesTest`, and `OverlappingWritesTest.aPutThatADeleteOvertakesIsAnsweredWithAReplicaPaused`.

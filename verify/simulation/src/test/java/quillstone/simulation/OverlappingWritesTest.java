@@ -25,7 +25,6 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.replication.message.Request;
 import quillstone.simulation.fault.MessageKind;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** What two writes of one id say of the document that each replaced, and what that costs. */
@@ -148,11 +147,10 @@ class OverlappingWritesTest {
   }
 
   @Test
-  @KnownBug("overtaken-writes-get-500-or-no-credit-while-a-replica-is-away")
   void aPutThatADeleteOvertakesIsAnsweredWithAReplicaPaused() {
     s.fabric.hold(to(C));
 
-    assertThat(overtake(s.put(), s.delete())).doesNotContain("unknown");
+    assertThat(overtake(s.put(), s.delete())).containsExactly("was absent", "was absent");
   }
 
   @Test

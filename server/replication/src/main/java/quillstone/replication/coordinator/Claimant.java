@@ -30,8 +30,8 @@ import quillstone.replication.message.Request.ExistenceClaim;
 final class Claimant {
   private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(2);
 
-  /** A rival that has not died sends its write, or gives up its claim, within a few pauses. */
-  private static final int MAX_DOUBTS = 4;
+  /** A rival that has not died sends its write, or gives up its claim, within this second. */
+  private static final int MAX_DOUBTS = 6;
 
   /** Later than this share of its time, a write that is stored does not begin again. */
   private static final double AGAIN_BY = 0.75;
@@ -71,6 +71,10 @@ final class Claimant {
   private long claimedNanos;
   private boolean renewed;
   private boolean changes;
+
+  /** How many of its versions have been stored, not counting those that were void. */
+  private int versions;
+
   private Credit credit = Credit.UNCONFIRMED;
 
   Claimant(Quorums quorums, Operation operation, Write write) {
@@ -131,6 +135,9 @@ final class Claimant {
   /** Only a write that others must learn of needs a stamp that is above all theirs. */
   private int clearedBy(Head read) {
     Occupant found = Occupant.of(read);
+    if (claim == null || !claim.finds(found).equals(found)) {
+      return 0;
+    }
     boolean anyClock =
         leaves.equals(found)
             && !overtakes
@@ -164,6 +171,7 @@ final class Claimant {
 
   /** Notes that it is about to be stored as what follows that head. */
   void follow(Head read) {
+    versions++;
     changes = !leaves.equals(Occupant.of(read));
     credit = heedsRivals(read) ? Credit.UNCONFIRMED : Credit.EARNED;
   }
@@ -229,24 +237,38 @@ final class Claimant {
   }
 
   /**
-   * Goes on with a write that is settled, unless it is to be answered now. One that no replica has
-   * ever shown can take effect afresh, after the write that overtook it.
+   * Goes on with a write that is settled, unless it is to be answered now. One that is void can
+   * take effect afresh, after the write that overtook it.
+   *
+   * @param view that in which the reports were made
    */
-  boolean goesOn(StoreRound.Item item, List<Overtaken> reports) {
+  boolean goesOn(StoreRound.Item item, List<Overtaken> reports, long view) {
     if (credit == Credit.EARNED
         || credit == Credit.UNCONFIRMED
         || operation.deadline().hasSpent(AGAIN_BY)) {
       return false;
     }
-    if (!operation.hasProposer()
-        && reports.stream().filter(Overtaken::unseen).count() == REPLICAS) {
+    boolean mayBeginAfresh = !write.isExclusive() && versions == 1;
+    if (mayBeginAfresh && isVoid(item, reports, view)) {
+      versions = 0;
+      doubts = 0;
       operation.proposer(quorums).beginAfresh();
       return true;
     }
-    if (isRivalSent(reports) || ++doubts > MAX_DOUBTS) {
+    boolean mayLearnMore = !isRivalSent(reports) || (mayBeginAfresh && credit == Credit.UNKNOWN);
+    if (!mayLearnMore || doubts == MAX_DOUBTS) {
       return false;
     }
-    quorums.loop.schedule(LONGEST_PAUSE_NANOS, () -> quorums.store(item));
+    quorums.loop.schedule(LONGEST_PAUSE_NANOS << doubts++, () -> quorums.store(item));
     return true;
+  }
+
+  /**
+   * Whether no answer rests on the write, or ever will. Every answer needs a majority, so the word
+   * of one is enough. Only those of two views need not meet.
+   */
+  private static boolean isVoid(StoreRound.Item item, List<Overtaken> reports, long view) {
+    return reports.stream().filter(Overtaken::unseen).count()
+        >= (item.change().version().stamp().view() == view ? MAJORITY : REPLICAS);
   }
 }

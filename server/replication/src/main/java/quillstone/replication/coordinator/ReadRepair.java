@@ -140,9 +140,11 @@ final class ReadRepair {
               ? null
               : new StoreRound.BallotTerms(
                   item.reading.group().view(), item.needsConfirming(version));
+      boolean readAtOne =
+          !version.equals(item.reading.version()) || item.reading.holders().size() == 1;
       quorums.store(
           new StoreRound.Item(
-              item.operation, change, false, terms, () -> item.then.accept(change)));
+              item.operation, change, false, readAtOne, terms, () -> item.then.accept(change)));
     }
   }
 

@@ -75,13 +75,24 @@ final class StoreRound implements Exchanges.Listener {
    * A change to settle.
    *
    * @param own whether it is the operation's own write, and not a version that it read
+   * @param readAtOne whether it is a version that only one replica gave
    */
   record Item(
       Operation operation,
       Change change,
       boolean own,
+      boolean readAtOne,
       @Nullable BallotTerms terms,
       Runnable onSettled) {
+    Item(
+        Operation operation,
+        Change change,
+        boolean own,
+        @Nullable BallotTerms terms,
+        Runnable onSettled) {
+      this(operation, change, own, /* readAtOne= */ false, terms, onSettled);
+    }
+
     boolean mayBeSentIn(long view) {
       return terms == null || terms.view == view || terms.view == BallotTerms.ANY_VIEW;
     }
@@ -289,10 +300,12 @@ final class StoreRound implements Exchanges.Listener {
       for (Item item : batch.items()) {
         Claimant claimant = tellClaimant(item);
         boolean confirmed = !lacksConfirmation(item);
-        if (claimant != null && claimant.goesOn(item, reportsOn(item))) {
+        if (claimant != null && claimant.goesOn(item, reportsOn(item), batch.scope().view())) {
           item.operation.setLastResort(confirmed ? item.onSettled : null);
         } else if (!confirmed) {
           item.operation.proposer(quorums).tryAgain();
+        } else if (item.readAtOne && mayBeVoid(item)) {
+          quorums.readVersions(item.operation);
         } else {
           finish(item);
         }
@@ -326,6 +339,16 @@ final class StoreRound implements Exchanges.Listener {
   private List<Reply.Overtaken> reportsOn(Item item) {
     Map<NodeId, Reply.Overtaken> reports = overtaken.get(item.change.version().stamp());
     return reports == null ? List.of() : List.copyOf(reports.values());
+  }
+
+  /**
+   * Whether a version has been overtaken, so that its writer may store it afresh. To show it would
+   * have it take effect twice. Replicas that are asked for it again note that something rests on
+   * it.
+   */
+  private boolean mayBeVoid(Item item) {
+    return item.change.version().stamp().view() == batch.scope().view()
+        && stored.size() - reportsOn(item).size() < MAJORITY;
   }
 
   private boolean lacksConfirmation(Item item) {

@@ -86,7 +86,8 @@ public sealed interface Reply {
    * Says of a change that other writes have not waited for it.
    *
    * @param displaced whether a rival leaves another occupant than the change, or is not known
-   * @param unseen whether a greater version was here before it, so that it was never shown here
+   * @param unseen whether a greater version was here before it, and no other operation has been
+   *     allowed here to rest on it
    */
   record Overtaken(Stamp stamp, Rival rival, boolean displaced, boolean unseen) {
     /** How far a write has got that was cleared by another occupant than the change leaves. */

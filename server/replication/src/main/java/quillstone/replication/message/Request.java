@@ -70,6 +70,14 @@ public sealed interface Request {
     /** A write that waits asks again at least this often. */
     public static final long LONGEST_PAUSE_NANOS = MILLISECONDS.toNanos(16);
 
+    /**
+     * The occupant that it replaces if it is sent. One that overtakes is bound to what its last
+     * round read, so that every replica can tell the overtaken write what it will say.
+     */
+    public Occupant finds(Occupant present) {
+      return overtakes && follows != null ? Occupant.of(follows) : present;
+    }
+
     public Head greatestWith(Head own) {
       return follows != null && follows.version().isAbove(own.version()) ? follows : own;
     }

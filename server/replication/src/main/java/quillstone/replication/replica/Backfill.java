@@ -141,6 +141,7 @@ final class Backfill {
     ticket = Math.max(ticket, local.intake.ticketOfAllShown());
     // Clients' writes wait behind these, and a marked replica cannot be searched until they are in.
     boolean inBulk = talk.purpose() == Purpose.RECOVER || talk.purpose() == Purpose.MOVE;
+    local.existence.noteCopied(changes);
     ticket = Math.max(ticket, local.intake.take(shards, changes, inBulk));
     talk.pace(bytes, () -> talk.awaitTicket(local.intake.hasBacklog() ? ticket : 0, this::fetch));
   }

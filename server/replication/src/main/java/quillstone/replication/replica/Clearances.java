@@ -45,21 +45,22 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
         Head head = heads.get(claim.place());
         if (!refused.get(claim.place())
             && changing != claim.leaves().equals(Occupant.of(claim.greatestWith(head)))) {
-          Clearance clearance =
+          boolean low = isLow(claim, head.key(), balloted.get(claim.place()));
+          clearances.set(
+              i,
               changing && mayHaveUnknownRival(claim, head.key(), askedAt)
                   ? Clearance.LEASED
-                  : existence.judge(claim, head, group);
-          boolean low =
-              clearance == Clearance.CLEAR && isLow(claim, head.key(), balloted.get(claim.place()));
-          clearances.set(i, low ? Clearance.LOW_CLOCK : clearance);
+                  : existence.judge(claim, head, group, low));
         }
       }
     }
     var writing = new BitSet();
     var waiting = new BitSet();
+    var unrefusable = new BitSet();
     for (int i = 0; i < claims.size(); i++) {
       int place = claims.get(i).place();
       writing.set(place);
+      unrefusable.set(place, !balloted.get(place) && claims.get(i).leaves().routing() == null);
       switch (clearances.get(i)) {
         case CLEAR, LOW_CLOCK ->
             clocks.noteCleared(request.keys().get(place), claims.get(i).stamp().clock());
@@ -77,6 +78,12 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
         promises.release(request.keys().get(place), ballot);
         granted.set(i, false);
       }
+    }
+    // A read or a refusal needs no clearance to rest on a head.
+    for (int i = unrefusable.nextClearBit(0);
+        i < heads.size();
+        i = unrefusable.nextClearBit(i + 1)) {
+      existence.noteRelied(heads.get(i).key(), heads.get(i).version().stamp());
     }
     return clearances;
   }

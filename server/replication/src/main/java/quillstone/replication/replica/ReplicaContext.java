@@ -26,6 +26,7 @@ import quillstone.replication.message.Exchanges;
 import quillstone.replication.message.LinkProbes;
 import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Request;
+import quillstone.replication.storage.ExistenceClaims;
 import quillstone.replication.storage.History;
 import quillstone.replication.storage.Holdings;
 import quillstone.replication.storage.Imports;
@@ -51,6 +52,7 @@ final class ReplicaContext {
   final Holdings holdings;
   final History history;
   final Intake intake;
+  final ExistenceClaims existence;
   final PutScreen screen;
   final Renumbering renumbering;
   final Fence fence;
@@ -96,6 +98,7 @@ final class ReplicaContext {
         new LinkProbes(
             loop, exchanges, placement, new Request.Hello(), silent -> silentSources = silent);
     this.intake = new Intake(loop, opened, boot, holdings, history, settings);
+    this.existence = new ExistenceClaims(loop);
     this.screen = new PutScreen(loop, store);
     this.renumbering = new Renumbering(loop, store, placement, holdings, intake, screen, settings);
     this.fence = new Fence(outside.disk());

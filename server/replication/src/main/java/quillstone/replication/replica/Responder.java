@@ -61,7 +61,7 @@ final class Responder {
     this.lookups = new Lookups(local.loop, local.settings.intakeBytes());
     local.meters.gauge("quillstone.replica.lookup.bytes", lookups, Lookups::heldBytes);
     this.clocks = new Clocks(local.settings.clockSlots());
-    this.existence = new ExistenceClaims(local.loop);
+    this.existence = local.existence;
     this.clearances = new Clearances(existence, promises, clocks);
     this.acknowledged =
         new AcknowledgedVersions(ACKNOWLEDGED_PER_CLOCK * local.settings.clockSlots());
@@ -432,7 +432,7 @@ final class Responder {
           local.intake.end(),
           local.vouched().about(shards),
           local.serving().containsAll(shards),
-          local.intake.uncontested(shards));
+          existence.uncontested(local.intake.uncontested(shards)));
     }
 
     /** Adds the next shard to the page: any part of the first, and the others only whole. */

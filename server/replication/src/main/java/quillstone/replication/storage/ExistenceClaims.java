@@ -19,6 +19,7 @@ import java.util.SequencedSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
@@ -53,6 +54,9 @@ public final class ExistenceClaims {
    */
   private static final long YOUNG_VIEW_NANOS = SECONDS.toNanos(5);
 
+  /** Longer than the writer of an overtaken write goes on asking what has become of its rival. */
+  private static final long AWAIT_RIVAL_NANOS = SECONDS.toNanos(2);
+
   /** One write, under one stamp. */
   private static final class Entry {
     final Key key;
@@ -69,7 +73,7 @@ public final class ExistenceClaims {
 
     boolean overtakesOwnView;
 
-    /** The last version that was stored while it had not arrived. */
+    /** The greatest version that was stored since it was noted. */
     @Nullable Version storedMeanwhile;
 
     @Nullable Version arrived;
@@ -77,10 +81,16 @@ public final class ExistenceClaims {
     /** Whether it was cleared here, and whatever has overtaken it here is still known. */
     boolean claimed;
 
-    /** The occupant by which it was cleared here. */
+    /** The occupant that it will say it has replaced, as far as is known here. */
     @Nullable Occupant found;
 
     boolean released;
+
+    /** Whether the answer to another operation may rest on it. */
+    boolean relied;
+
+    /** It is then kept, since its writer or a reader may send it again. */
+    boolean overtaken;
 
     /** The moment at which it was stored or released, or 0. */
     long endedAt;
@@ -102,6 +112,18 @@ public final class ExistenceClaims {
       }
       return !released
           && (rank.mayComeAbove(Rank.of(version)) || stamp.compareTo(version.stamp()) > 0);
+    }
+
+    boolean isCovered() {
+      return arrived != null && storedMeanwhile != null && storedMeanwhile.isAbove(arrived);
+    }
+
+    boolean isUnseen() {
+      return claimed && !relied && isCovered();
+    }
+
+    boolean isNotBelow(Version version) {
+      return stamp.equals(version.stamp()) || mayFollow(version);
     }
 
     /** One that is stored and yet was not read can never be passed over. */
@@ -129,6 +151,13 @@ public final class ExistenceClaims {
       return arrived == null && stamp.unique() == writers.unique() && stamp.compareTo(writers) < 0;
     }
 
+    /**
+     * It is then as if it had read the other, and it claims no change that the other could cede.
+     */
+    boolean keepsWhatIsLeftBy(Entry other) {
+      return found != null && found.equals(leaves) && found.equals(other.leaves);
+    }
+
     boolean overtook(Entry other, Version version) {
       if (overtookAt == null
           || released
@@ -138,7 +167,7 @@ public final class ExistenceClaims {
           || !version.isAbove(overtookAt.version())) {
         return false;
       }
-      boolean unread = !other.claimed || other.changes();
+      boolean unread = (!other.claimed || other.changes()) && !keepsWhatIsLeftBy(other);
       Rank least = rank.after(overtookAt.version());
       if (leaves == null || !Rank.of(version).isAbove(least)) {
         return unread;
@@ -186,6 +215,10 @@ public final class ExistenceClaims {
   private final SequencedSet<Lookup> lookups = new LinkedHashSet<>();
   private final Queue<Entry> ended = new ArrayDeque<>();
   private final Map<Integer, ShardMemory> memories = new HashMap<>();
+
+  /** Writes that came before their rivals, with the time at which each gives up being void. */
+  private final Map<Entry, Long> awaitingRivals = new LinkedHashMap<>();
+
   private final ExistenceTurns turns = new ExistenceTurns();
   private long moment;
 
@@ -199,12 +232,17 @@ public final class ExistenceClaims {
     return lookup;
   }
 
-  /** Judges a claim by the head that a lookup has just given, before that ends. */
-  public Clearance judge(ExistenceClaim claim, Head own, Group group) {
+  /**
+   * Judges a claim by the head that a lookup has just given, before that ends.
+   *
+   * @param low whether another write of the id may have had a clock as high
+   */
+  public Clearance judge(ExistenceClaim claim, Head own, Group group, boolean low) {
     Head head = claim.greatestWith(own);
     Version version = head.version();
+    Clearance clear = low ? Clearance.LOW_CLOCK : Clearance.CLEAR;
     if (version.takenDown()) {
-      return Clearance.CLEAR;
+      return clear;
     }
     long nowNanos = loop.nanos();
     Occupant present = Occupant.of(head);
@@ -241,6 +279,15 @@ public final class ExistenceClaims {
     if (leased || (stalled && !claim.overtakes())) {
       return leased ? Clearance.LEASED : Clearance.STALLED;
     }
+    if (claim.overtakes() ? !low && claim.finds(present).equals(present) : !low || !changes) {
+      // Its writer can use this answer, and may have read the other's change here or elsewhere.
+      for (Entry other : entriesOf(head.key())) {
+        other.relied |=
+            other.stamp.unique() != claim.stamp().unique()
+                && present.equals(other.leaves)
+                && other.isNotBelow(version);
+      }
+    }
     boolean overtakes =
         memoryOf(head.key()).isYoung(claim.stamp().view(), nowNanos) || claim.overtakes();
     boolean outranksLater =
@@ -251,12 +298,14 @@ public final class ExistenceClaims {
       entry.overtookAt = overtakes ? head : null;
       entry.overtakesOwnView = claim.overtakes();
       entry.claimed = true;
-      entry.found = present;
+      // A later write may have followed it here before this claim came.
+      entry.relied = low;
+      entry.found = claim.finds(present);
       if (entry.mayFollow(version)) {
         add(entry);
       }
     }
-    return Clearance.CLEAR;
+    return clear;
   }
 
   /**
@@ -270,12 +319,31 @@ public final class ExistenceClaims {
         return false;
       }
     }
+    entriesOf(head.key()).forEach(other -> other.relied |= other.isNotBelow(head.version()));
     Entry entry = entryFor(head.key(), ballot, Rank.LEAST, null);
     if (entry.overtookAt == null) {
       entry.overtookAt = head;
       entry.overtakesOwnView = true;
     }
     return true;
+  }
+
+  /** Notes that a peer's changes are entering the log, perhaps ahead of their writers' copies. */
+  public void noteCopied(List<Change> changes) {
+    for (Change change : changes) {
+      for (Entry entry : entriesOf(change.key())) {
+        if (entry.stamp.equals(change.version().stamp())) {
+          arrive(entry, change.version());
+        }
+      }
+    }
+  }
+
+  /** Notes that an answer may rest on the write with that stamp. */
+  public void noteRelied(Key key, Stamp stamp) {
+    for (Entry entry : entriesOf(key)) {
+      entry.relied |= entry.stamp.equals(stamp);
+    }
   }
 
   /** Nothing was sent under this stamp, or ever will be. The claim may still be being looked up. */
@@ -298,17 +366,16 @@ public final class ExistenceClaims {
    * @return to be called once they are searchable, and gives those that were overtaken
    */
   public Supplier<List<Overtaken>> accept(List<Change> changes) {
-    record Accepted(Version version, Entry entry, boolean unseen) {}
+    record Accepted(Version version, Entry entry) {}
     long leasedUntilNanos = loop.nanos() + Request.Claim.LEASE_NANOS;
     var accepted = new ArrayList<Accepted>(changes.size());
     for (Change change : changes) {
       Version version = change.version();
       Entry entry =
           entryFor(change.key(), version.stamp(), Rank.of(version), Occupant.of(change.head()));
-      boolean unseen = entry.storedMeanwhile != null && entry.storedMeanwhile.isAbove(version);
-      entry.arrived = version;
+      arrive(entry, version);
       entry.leasedUntilNanos = leasedUntilNanos;
-      accepted.add(new Accepted(version, entry, unseen));
+      accepted.add(new Accepted(version, entry));
     }
     return () -> {
       var overtaken = new ArrayList<Overtaken>();
@@ -317,8 +384,8 @@ public final class ExistenceClaims {
         if (!each.entry.claimed
             && each.entry.stamp.compareTo(memoryOf(each.entry.key).floor) <= 0) {
           overtaken.add(new Overtaken(each.entry.stamp, Overtaken.Rival.SENT, true, false));
-        } else if (each.unseen || !rivals.isEmpty()) {
-          overtaken.add(report(each.entry, rivals, each.unseen));
+        } else if (each.entry.isUnseen() || !rivals.isEmpty()) {
+          overtaken.add(report(each.entry, rivals));
         }
         if (each.entry.changes()) {
           turns.changed(each.entry.key, requireNonNull(each.entry.leaves), loop.nanos());
@@ -330,13 +397,46 @@ public final class ExistenceClaims {
     };
   }
 
+  /** A write that has come ahead of its rival may yet be void. Any other is there to be read. */
+  private void arrive(Entry own, Version version) {
+    own.arrived = version;
+    own.overtaken |= own.isUnseen();
+    if (own.isCovered() || own.relied) {
+      return;
+    }
+    for (Entry other : entriesOf(own.key)) {
+      if (own.claimed && other.overtook(own, version)) {
+        own.overtaken = true;
+        awaitingRivals.putIfAbsent(own, loop.nanos() + AWAIT_RIVAL_NANOS);
+        return;
+      }
+    }
+    own.relied = true;
+  }
+
+  /**
+   * Those of the shards in whose log no write may yet be void. A peer calls a version decided on
+   * this word, and then shows it with no other's.
+   */
+  public ShardSet uncontested(ShardSet shards) {
+    endWaitsForRivals();
+    return shards.minus(ShardSet.of(awaitingRivals.keySet(), entry -> entry.key.shard()));
+  }
+
+  private void endWaitsForRivals() {
+    long nowNanos = loop.nanos();
+    awaitingRivals.forEach(
+        (entry, untilNanos) -> entry.relied |= !entry.isCovered() && untilNanos - nowNanos <= 0);
+    awaitingRivals.keySet().removeIf(entry -> entry.relied || entry.isCovered());
+  }
+
   /** Gives those that overtook it. */
   private List<Entry> stored(Entry own, Version version) {
     var rivals = new ArrayList<Entry>();
     for (Entry other : entriesOf(own.key)) {
       if (other.isUnsentBy(own.stamp)) {
         release(other);
-      } else if (other.arrived == null) {
+      } else if (other.storedMeanwhile == null || version.isAbove(other.storedMeanwhile)) {
         other.storedMeanwhile = version;
       }
       if (other.overtook(own, version)) {
@@ -346,7 +446,7 @@ public final class ExistenceClaims {
     return rivals;
   }
 
-  private static Overtaken report(Entry own, List<Entry> rivals, boolean unseen) {
+  private static Overtaken report(Entry own, List<Entry> rivals) {
     Overtaken.Rival furthest =
         rivals.stream()
             .map(rival -> rival.arrived == null ? Overtaken.Rival.CLAIMED : Overtaken.Rival.SENT)
@@ -354,7 +454,7 @@ public final class ExistenceClaims {
             .orElse(Overtaken.Rival.NONE);
     boolean displaced =
         rivals.stream().anyMatch(rival -> !Objects.equals(rival.leaves, own.leaves));
-    return new Overtaken(own.stamp, furthest, displaced, unseen);
+    return new Overtaken(own.stamp, furthest, displaced, own.isUnseen());
   }
 
   private List<Entry> entriesOf(Key key) {
@@ -417,7 +517,7 @@ public final class ExistenceClaims {
       if (ofId == null) {
         continue;
       }
-      if (entry.released || entry.overtookAt == null) {
+      if (entry.released || (entry.overtookAt == null && !entry.overtaken)) {
         ofId.remove(entry);
       }
       if (ofId.isEmpty()) {

@@ -1,0 +1,147 @@
+package quillstone.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.simulation.Script.A;
+import static quillstone.simulation.Script.B;
+import static quillstone.simulation.Script.C;
+import static quillstone.simulation.Script.ID;
+import static quillstone.simulation.Script.X;
+import static quillstone.simulation.Script.Y;
+import static quillstone.simulation.Script.any;
+import static quillstone.simulation.Script.carrying;
+import static quillstone.simulation.Script.sentBy;
+import static quillstone.simulation.Script.to;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Action;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.replication.message.Request;
+import quillstone.simulation.oracle.Filing;
+import quillstone.testkit.world.Fabric;
+
+/** Writes of one id that overtake each other, also while only two replicas can say who did. */
+class OvertakenWritesTest {
+  private static final int ROUNDS = Integer.getInteger("rounds", 300);
+
+  private final Script s = new Script();
+  private final Random random = new Random(Long.getLong("seed", 1));
+  private int serial;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofThreePutsOneCreates(boolean paused) {
+    slowDown(paused);
+    for (int round = 0; round < ROUNDS; round++) {
+      assertThat(race("ppp", round))
+          .hasOnlyElementsOfType(Outcome.Written.class)
+          .filteredOn(each -> !((Outcome.Written) each).wasLive())
+          .hasSize(1);
+    }
+  }
+
+  @Test
+  void aPutAndADeleteAreBothAnsweredWithAReplicaPaused() {
+    slowDown(/* paused= */ true);
+    for (int round = 0; round < ROUNDS; round++) {
+      assertThat(race("pd", round)).hasOnlyElementsOfType(Outcome.Written.class);
+    }
+  }
+
+  /** The oracle judges these. A write that a third has read before it was overtaken gets 500. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void amongReadersFewAreLeftInDoubt(boolean paused) {
+    slowDown(paused);
+    long inDoubt = 0;
+    for (int round = 0; round < ROUNDS; round++) {
+      inDoubt += race("ppdgdgg", round).stream().filter(Outcome.Unknown.class::isInstance).count();
+    }
+    assertThat(inDoubt).isLessThan(ROUNDS / 8);
+  }
+
+  @Test
+  void aPutThatArrivesBeforeTheDeleteThatOvertookItComesAfterIt() {
+    s.fabric.hold(to(C));
+    Fabric.Rule first = s.fabric.hold(any(Request.Store.class).and(sentBy(X)));
+    Fabric.Rule second = s.fabric.hold(any(Request.Store.class).and(sentBy(Y)));
+    var put = begin(X, s.put());
+    s.await(() -> first.count() > 0);
+    var delete = begin(Y, s.delete());
+    s.await(() -> second.count() > 0);
+
+    first.lift();
+    s.world.runFor(300 * MILLIS);
+    second.lift();
+
+    assertThat(List.of(s.world.await(put), s.world.await(delete)))
+        .allMatch(each -> each instanceof Outcome.Written written && !written.wasLive());
+    assertThat(s.get().head().live()).isTrue();
+  }
+
+  /** Only C has the put, and the others do not know that a reader has found it there. */
+  @Test
+  void aReaderDoesNotShowAPutThatIsToBeStoredAfresh() {
+    s.fabric.drop(any(Request.Fetch.class));
+    Fabric.Rule own = s.fabric.hold(any(Request.Store.class).and(sentBy(X)).and(to(A, B)));
+    Write slow = s.put();
+    var put = begin(X, slow);
+    s.await(() -> own.count() > 0);
+    Fabric.Rule notB = s.fabric.drop(sentBy(Y).and(to(B)));
+    Fabric.Rule writeBack = s.fabric.hold(carrying(slow).and(sentBy(Y)));
+    var get = s.client(Y).get(List.of(ID), 30 * SECONDS).thenApply(List::getFirst);
+    s.await(() -> writeBack.count() > 0);
+    notB.lift();
+    s.fabric.hold(to(C));
+    s.world.await(begin(Y, s.delete()));
+
+    Fabric.Rule afresh = s.fabric.hold(any(Request.ReadVersions.class).and(sentBy(X)));
+    own.lift();
+    s.await(() -> afresh.count() > 0);
+    writeBack.lift();
+
+    assertThat(((Outcome.Found) s.world.await(get)).change().head().live()).isFalse();
+    afresh.lift();
+    assertThat(s.world.await(put)).isInstanceOf(Outcome.Written.class);
+    assertThat(s.get().body()).isEqualTo(slow.body());
+  }
+
+  private void slowDown(boolean paused) {
+    if (paused) {
+      s.fabric.hold(to(C));
+    }
+    s.fabric.setLatency(_ -> (long) (random.nextDouble() * random.nextDouble() * 400 * MILLIS));
+  }
+
+  /** Begins a put, a delete or a {@code GET} for each letter, and gives their answers. */
+  private List<Outcome> race(String kinds, int round) {
+    String id = ID + round;
+    var answers = new ArrayList<CompletableFuture<Outcome>>();
+    for (int kind : kinds.chars().toArray()) {
+      NodeId coordinator = random.nextBoolean() ? X : Y;
+      answers.add(
+          switch (kind) {
+            case 'p' ->
+                begin(coordinator, new Write(Action.PUT, id, 0, Filing.source(++serial, 1)));
+            case 'd' -> begin(coordinator, new Write(Action.DELETE, id, 0, new byte[0]));
+            default ->
+                s.client(coordinator).get(List.of(id), 30 * SECONDS).thenApply(List::getFirst);
+          });
+      s.world.runFor(random.nextInt(kind == 'g' ? 800 : 100) * MILLIS);
+    }
+    return answers.stream().map(s.world::await).toList();
+  }
+
+  private CompletableFuture<Outcome> begin(NodeId coordinator, Write write) {
+    return s.client(coordinator).write(List.of(write), 30 * SECONDS).thenApply(List::getFirst);
+  }
+}
