@@ -1,8 +1,8 @@
 # A field that is mapped late excludes no earlier document
 
-**Fixed for jobs. Open for aliases.**
+**Fixed.**
 
-**How it showed.** An index with `"dynamic": false` stores documents with `"held": true`. The field is mapped afterwards. A job that excluded `held:true` was now accepted, and removed or copied those documents. An alias with that filter still shows them. A new sub-field does the same, and so does a new field with `copy_to` an old one.
+**How it showed.** An index with `"dynamic": false` stores documents with `"held": true`. The field is mapped afterwards. A job that excluded `held:true` was now accepted, and removed or copied those documents. An alias with that filter showed them. A new sub-field does the same, and so does a new field with `copy_to` an old one.
 
 **Cause.** A document is indexed by the mapping that it was written under. Its version has the count of those fields, but no search can read that.
 
@@ -12,15 +12,20 @@ A removal goes on with the other matches, and a reindex stops, so that its copy 
 
 **Cost.** One comparison for each match. A removal reads the source of a match only if that is older than an excluded field.
 
-**Way round for an alias.** Run `_update_by_query` after adding the field, and before the alias is used.
+**Fix for aliases.** The mapping records its `LateFields`: those that were added where documents could already store their values. That is under `"dynamic": false`, now or earlier, in a disabled object, at a path that was mapped already, or with a `null_value`. The command that adds a field records it, so no coordinator knows the one without the other. Every use of a filter passes `QueryParser.limited`, which answers 400 if the filter excludes by such a field, or by one that it copies to. So the alias's age does not matter, and hits, counts, facets and reads by id are all covered.
+
+- An `_update_by_query` of all documents ends the fields that were late when it began. After a conflict it reads the versions again, since the winner may have stored the old one.
+- A mapping call that finds the index empty ends them too, because many clients create an index and then map it.
+- A backup keeps the record in its settings. A restored document is indexed with every field before the first late one, since the backup may have read it before an update that its mapping already knew of.
+- A mapping stores the record only if it differs from what its fields imply. An earlier release's mapping has none, so each of its added fields counts as late unless it is as a document would have added it. Such an alias is refused from the upgrade on, and only an update after the last node's upgrade ends that. One case cannot be told: an index of an earlier release whose `dynamic` was changed from false to true.
 
 | option for aliases | against it |
 | --- | --- |
 | Make each document's count of fields searchable | It changes the segments' format. It would also hide older documents that have no such value, unless the index recorded which had unindexed ones. |
 | Refuse a filter that excludes by any added field | Every field of a dynamic index is added, so most such aliases would stop. |
-| Refuse only if the field may have been stored unindexed, until an `_update_by_query` has ended | The catalog would have to record both. Stored mappings have neither, and it stops aliases whose earlier documents never had the field. |
+| **Chosen:** refuse only if the field may have been stored unindexed, until an `_update_by_query` has ended | It stops aliases whose earlier documents never had the field. |
 | Scan the sources when the alias is made | It reads the whole index in one request, and misses an alias that is older than its field. |
 | Check each hit's source, as a job does | Counts, aggregations and the choice of the top hits would still see the documents. |
 | Have the nodes index earlier documents again by themselves | The whole cure, but replicas must agree on when, and the alias must wait until then. |
 
-**Tests.** `AliasFiltersTest.aFieldThatIsMappedLateExcludesEarlierDocumentsToo` and the two after it. `anAliasHidesEarlierDocumentsByAFieldThatIsMappedLate` is a `@KnownBug`.
+**Tests.** `AliasFiltersTest.aFieldThatIsMappedLateExcludesEarlierDocumentsToo` and the two after it. `anAliasHidesEarlierDocumentsByAFieldThatIsMappedLate`, and seeded sequences in `noOrderOfPutsAndMappingsMakesAnAliasShowWhatItExcludes`.

@@ -1,12 +1,15 @@
 package quillstone.system;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -19,7 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.wire.WireReader;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
-import quillstone.testkit.KnownBug;
 
 /** What an alias hides stays hidden, whatever fields are added and whatever is searched for. */
 class AliasFiltersTest {
@@ -271,7 +273,6 @@ class AliasFiltersTest {
   }
 
   @Test
-  @KnownBug("a-field-that-is-mapped-late-excludes-no-earlier-document")
   void anAliasHidesEarlierDocumentsByAFieldThatIsMappedLate() {
     mapLate("stored");
     calls.ok(
@@ -279,6 +280,86 @@ class AliasFiltersTest {
         "{'filter': {'bool': {'must_not': {'term': {'held': true}}}}}");
 
     assertThat(calls.send("GET /stored-free/_search", "").text()).doesNotContain("Seal");
+    calls.ok("POST /stored/_update_by_query?q=title:open", "");
+    calls.ok("POST /stored/_update_by_query?max_docs=1", "");
+    assertThat(List.of("_search", "_count", "_doc/held", "_search?scroll=1m"))
+        .allSatisfy(
+            path ->
+                assertThat(calls.send("GET /stored-free/" + path, "").text())
+                    .contains("[held]", "_update_by_query"));
+    calls.ok("POST /stored/_update_by_query", "");
+    assertThat(calls.ids("stored-free", "{}")).containsExactlyInAnyOrder("plain", "recent");
+  }
+
+  /**
+   * Each alias is older than its field. It may refuse only while some document could have stored
+   * that field unindexed, and otherwise shows exactly those whose sources its filter passes.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void noOrderOfPutsAndMappingsMakesAnAliasShowWhatItExcludes(int seed) {
+    var random = new Random(seed);
+    String index = "order-" + seed;
+    List<String> fields = List.of("a", "b", "o.c", "all", "title.raw");
+    String alias = "'%s-%s': {'filter': {'bool': {'must_not': {'term': {'%2$s': 'x'}}}}}";
+    boolean dynamic = seed % 2 == 0;
+    calls.ok(
+        "PUT /" + index,
+        """
+        {'settings': {'number_of_shards': 2, 'query.parse.allow_unmapped_fields': true},
+          'aliases': {%s}, 'mappings': {'dynamic': %s,
+          'properties': {'title': {'type': 'text'}, 'all': {'type': 'keyword'}}}}"""
+            .formatted(
+                fields.stream().map(it -> alias.formatted(index, it)).collect(joining(",")),
+                dynamic));
+    List<String> additions =
+        List.of(
+            "'a': {'type': 'keyword'}",
+            "'o': {'properties': {'c': {'type': 'keyword'}}}",
+            "'b': {'type': 'keyword', 'copy_to': 'all'}",
+            "'title': {'type': 'text', 'fields': {'raw': {'type': 'keyword'}}}");
+    var holders = new HashMap<String, String>();
+    boolean copies = false;
+    boolean mayBeLate = false;
+    for (int step = 0; step < 14; step++) {
+      switch (random.nextInt(8)) {
+        case 0 -> {
+          dynamic = !dynamic;
+          calls.ok("PUT /" + index + "/_mapping", "{'dynamic': " + dynamic + "}");
+        }
+        case 1, 2, 3 -> {
+          String addition = additions.get(random.nextInt(additions.size()));
+          var reply =
+              calls.send("PUT /" + index + "/_mapping", "{'properties': {" + addition + "}}");
+          copies |= reply.status() == 200 && addition.contains("copy_to");
+          mayBeLate |= addition.contains("raw") && !holders.isEmpty();
+        }
+        case 4 -> {
+          // The first may add fields itself.
+          calls.ok("POST /" + index + "/_update_by_query", "");
+          calls.ok("POST /" + index + "/_update_by_query", "");
+          mayBeLate = false;
+        }
+        default -> {
+          String field = List.of("a", "b", "o.c", "title").get(random.nextInt(4));
+          calls.ok("PUT /" + index + "/_doc/" + step, "{'" + field + "': 'x'}");
+          holders.put(String.valueOf(step), field);
+        }
+      }
+      mayBeLate |= !dynamic && !holders.isEmpty();
+      for (String field : fields) {
+        var reply = calls.send("GET /" + index + "-" + field + "/_search?size=20", "");
+        String source = field.equals("all") && copies ? "b" : field.replace(".raw", "");
+        if (reply.status() == 200) {
+          assertThat(calls.ids(index + "-" + field, "{'size': 20}"))
+              .as("%s after step %d", field, step)
+              .containsExactlyInAnyOrderElementsOf(
+                  holders.keySet().stream().filter(id -> !holders.get(id).equals(source)).toList());
+        } else if (!mayBeLate) {
+          assertThat(reply.text()).as("after step %d", step).contains("which the index lacks");
+        }
+      }
+    }
   }
 
   @ParameterizedTest

@@ -77,13 +77,20 @@ public record IndexEditApi(Indices indices, CollectionAdmin admin) {
       throw ApiException.badRequest("the body must say what is to change");
     }
     return IndexChanges.acknowledge(
-        admin.remapAll(
-            chosen.stream().map(CollectionEntry::id).toList(),
-            entry -> {
-              Mapping before = entry.spec().mapping();
-              return AliasFilters.requireUnspoilt(before, edit.apply(before), entry.aliases());
-            },
-            IndexChanges.termsOf(request)));
+        admin
+            .remapAll(
+                chosen.stream().map(CollectionEntry::id).toList(),
+                entry -> {
+                  Mapping before = entry.spec().mapping();
+                  return AliasFilters.requireUnspoilt(before, edit.apply(before), entry.aliases());
+                },
+                IndexChanges.termsOf(request))
+            .thenApplyAsync(
+                done -> {
+                  LateFieldSettlement.settleEmpty(indices, chosen);
+                  return done;
+                },
+                Indices.OFF_LOOP));
   }
 
   private CompletableFuture<Response> shut(

@@ -17,6 +17,7 @@ import quillstone.api.input.Options;
 import quillstone.http.ApiException;
 import quillstone.http.Limits;
 import quillstone.model.schema.FieldRules.Dynamic;
+import quillstone.model.schema.LateFields;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 
@@ -98,7 +99,9 @@ public final class MappingJson {
     AnalysisSettings stored = AnalysisSettings.of(base);
     Mapping before = reread(base, settings, stored.readingWith(changes.objectNode()));
     Mapping after = reread(base, settings.setAll(changes), stored.readingWith(changes));
-    if (!after.continues(before) || !after.added().equals(before.added())) {
+    if (!after.continues(before)
+        || !after.added().equals(before.added())
+        || !LateFields.of(after).equals(LateFields.of(before))) {
       throw ApiException.badRequest(
           "these settings would change how the present fields are indexed or scored, which only a reindex can");
     }
@@ -264,6 +267,12 @@ public final class MappingJson {
         .forEach(
             name ->
                 root.withObject("/index/mapping").withArrayProperty(MappingReader.ADDED).add(name));
+    LateFields late = mapping.rules().late();
+    if (late != null) {
+      ObjectNode settings = root.withObject("/index/mapping");
+      late.names().forEach(settings.putArray(MappingReader.LATE)::add);
+      late.onceUnmapped().forEach(settings.putArray(MappingReader.ONCE_UNMAPPED)::add);
+    }
     if (mapping.allowsUnmapped()) {
       root.withObject("/index/query/parse").put("allow_unmapped_fields", "true");
     }

@@ -20,6 +20,7 @@ import quillstone.api.input.Options;
 import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.FieldRules.Dynamic;
 import quillstone.model.schema.Json;
+import quillstone.model.schema.LateFields;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.schema.PathSet;
@@ -32,6 +33,11 @@ final class MappingReader {
 
   /** The setting that keeps the order in which fields were added, for a backup. */
   static final String ADDED = "added_fields";
+
+  /** The settings that keep its {@link LateFields}. */
+  static final String LATE = "late_fields";
+
+  static final String ONCE_UNMAPPED = "once_unmapped";
 
   /** Of {@code _meta} and the other options of the root, which every node holds. */
   private static final int MAX_OPTION_CHARS = 100_000;
@@ -116,7 +122,7 @@ final class MappingReader {
   static Mapping extend(Mapping base, Options addition) {
     var reader = new MappingReader(addition, base);
     reader.readMappings(addition);
-    return reader.finish(base.k1(), base.b(), base.allowsUnmapped());
+    return LateFields.noted(base, reader.finish(base.k1(), base.b(), base.allowsUnmapped()));
   }
 
   /**
@@ -147,6 +153,7 @@ final class MappingReader {
     }
     sort.addAll(faults.orElse(List.of(), () -> SortSettings.read(settings, fields, unindexed)));
     restoreOrder(faults.orElse(List.of(), () -> settings.texts("mapping." + ADDED)));
+    LateFields late = settings.node("mapping." + LATE) == null ? null : readLate();
     if (!described) {
       faults.finish(settings);
       faults.finish(root);
@@ -158,7 +165,22 @@ final class MappingReader {
         && !objects.containsValue(Dynamic.TRUE)) {
       faults.add("[properties] must name from 1 to " + MAX_FIELDS + " fields that are indexed");
     }
-    return finish(k1, b, allowsUnmapped);
+    Mapping mapping = finish(k1, b, allowsUnmapped);
+    return late == null ? mapping : late.storedIn(mapping);
+  }
+
+  private LateFields readLate() {
+    return faults.orElse(
+        LateFields.NONE,
+        () ->
+            new LateFields(
+                added.stream()
+                    .filter(Set.copyOf(settings.texts("mapping." + LATE))::contains)
+                    .toList(),
+                settings.texts("mapping." + ONCE_UNMAPPED).stream()
+                    .filter(path -> path.isEmpty() || objects.containsKey(path))
+                    .distinct()
+                    .toList()));
   }
 
   /** A dynamic mapping would not heed these settings. Any other meets them by its nature. */
@@ -189,7 +211,8 @@ final class MappingReader {
     faults.throwIfAny();
     objects.remove("", Dynamic.FALSE);
     var rules =
-        new FieldRules(objects, options.isEmpty() ? "" : options.toString(), ignoresMalformed);
+        new FieldRules(
+            objects, options.isEmpty() ? "" : options.toString(), ignoresMalformed, null);
     return new Mapping(
         fields,
         k1,

@@ -20,6 +20,7 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.LateFields;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
 
@@ -34,6 +35,7 @@ public final class PutValidator {
   private static final int KEPT_EXTENSIONS = 16;
 
   private final Mapping mapping;
+  private final int countBeforeLate;
   private final FilterReach filters;
   private final SourceParser parser;
   private final @Nullable UnknownFields unknown;
@@ -57,6 +59,7 @@ public final class PutValidator {
   private PutValidator(Mapping mapping, FilterReach filters) {
     this.filters = filters;
     this.mapping = mapping;
+    countBeforeLate = LateFields.of(mapping).countBefore(mapping);
     parser = new SourceParser(mapping);
     unknown = mapping.rules().heedsUnknown() ? new UnknownFields(mapping) : null;
     earlierParsers = cacheOf(count -> new SourceParser(mapping.asOf(count)));
@@ -97,7 +100,8 @@ public final class PutValidator {
 
   /**
    * The same for a backup's put, which was acknowledged once, so that only the heap that this node
-   * has can keep it out. In the mapping that it comes from, it keeps the fields that indexed it.
+   * has can keep it out. In the mapping that it comes from, it keeps the fields that indexed it,
+   * and gains those that the index takes every document to have.
    */
   public Write checkRestored(Write put, boolean sameMapping) {
     Consumer<SourceParser> validation =
@@ -105,6 +109,14 @@ public final class PutValidator {
 
     if (!sameMapping || put.fields() < 0 || put.fields() > mapping.added().size()) {
       return check(put, validation);
+    }
+    if (put.fields() < countBeforeLate) {
+      try {
+        validation.accept(earlierParsers.get(countBeforeLate));
+        return put.withFields(countBeforeLate);
+      } catch (InvalidValueException _) {
+        // It was acknowledged without them, and must not be lost for that.
+      }
     }
     validate(earlierParsers.get(put.fields()), validation);
     return put;

@@ -6,14 +6,17 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
+import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.LateFields;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.Query;
@@ -22,7 +25,8 @@ import quillstone.model.search.QueryDraft;
 /**
  * Reads the filters of aliases. One may be older than the fields that it names, and it guards
  * documents, so it is refused where a field's type would change its meaning, and shows nothing
- * while {@linkplain MissingFields a field's absence} might widen it.
+ * while {@linkplain MissingFields a field's absence} might widen it, or that of a {@linkplain
+ * LateFields late field}'s values.
  */
 public final class AliasFilters {
   private static final Pattern DATE_MATH = Pattern.compile("(?i)now([-+/].*)?|\\d.*\\|\\|.*");
@@ -30,9 +34,13 @@ public final class AliasFilters {
 
   private AliasFilters() {}
 
-  /** Throws unless the mapping can run the filter as it is now. */
+  /** Throws unless the mapping has the fields that the filter needs. */
   public static void requireUsable(Mapping mapping, String filter) {
-    var _ = new QueryParser(mapping, System.currentTimeMillis()).limited(Queries.ALL, filter);
+    if (!filter.isEmpty()) {
+      var parser = new QueryParser(mapping, System.currentTimeMillis());
+      var _ = limit(Queries.ALL, parser.filterOf(filter), /* secret= */ false);
+      parser.requireFilterFields();
+    }
   }
 
   /**
@@ -55,8 +63,8 @@ public final class AliasFilters {
   private static Query read(Mapping mapping, String filter, long nowMillis) {
     return filter.isEmpty()
         ? Queries.ALL
-        : new QueryParser(mapping, nowMillis)
-            .limitedUnchecked(Queries.ALL, filter, /* secret= */ false);
+        : limit(
+            Queries.ALL, new QueryParser(mapping, nowMillis).filterOf(filter), /* secret= */ false);
   }
 
   /** Gives the later mapping, unless it would spoil a filter that the earlier one can run. */
@@ -73,9 +81,23 @@ public final class AliasFilters {
     return after;
   }
 
-  /** See {@link QueryParser#limited}. */
-  static Query limit(
-      Query query, String json, boolean secret, Context context, Function<JsonNode, Query> parser) {
+  /** Throws if documents may have values, by which the filter excludes, that the index lacks. */
+  static void requireIndexed(Query filter, Mapping mapping) {
+    Set<String> excluding = Exclusions.of(filter);
+    LateFields late = excluding.isEmpty() ? LateFields.NONE : LateFields.of(mapping);
+    for (String name : excluding) {
+      String source = late.feeding(name, mapping);
+      if (source != null) {
+        throw new ApiException(
+            400,
+            UnmappedFields.IN_SEARCH,
+            "an alias's filter excludes by [%s], and might show what it is to hide, since documents could store [%s] before it was mapped: run _update_by_query on the index itself, with no query"
+                .formatted(name, source));
+      }
+    }
+  }
+
+  static Query parse(String json, Context context, Function<JsonNode, Query> parser) {
     JsonNode clause =
         Options.parse("alias", ("{\"filter\":" + json + "}").getBytes(UTF_8))
             .requiredNode("filter");
@@ -86,6 +108,11 @@ public final class AliasFilters {
                 range -> check(range, context.mapping()),
                 () -> QueryLimits.normalized(() -> parser.apply(clause)));
     checkRanges(filter, context.mapping());
+    return filter;
+  }
+
+  /** See {@link QueryParser#limited}. */
+  static Query limit(Query query, Query filter, boolean secret) {
     return new QueryDraft.Shown(filter, secret)
         .around(
             QueryLimits.normalized(

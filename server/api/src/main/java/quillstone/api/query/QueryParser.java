@@ -129,18 +129,23 @@ public final class QueryParser {
     if (filter.isEmpty()) {
       return query;
     }
-    Query limited = limitedUnchecked(query, filter, secret);
+    Query read = filterOf(filter);
+    requireFilterFields();
+    AliasFilters.requireIndexed(read, context.mapping());
+    return AliasFilters.limit(query, read, secret);
+  }
+
+  /** Throws if the filter that was read cannot be used until the mapping has gained some field. */
+  void requireFilterFields() {
     missing()
         .requireHarmless(
             _ -> true,
-            "an alias's filter names [%s], which the index lacks, and so might show what it is to hide: correct the name, or map that field. If documents have it already, run _update_by_query before the alias is used");
-    return limited;
+            "an alias's filter names [%s], which the index lacks, and so might show what it is to hide: correct the name, or map that field");
   }
 
-  /** The same, even if the filter cannot be used until the mapping has gained some field. */
-  Query limitedUnchecked(Query query, String filter, boolean secret) {
-    return AliasFilters.limit(
-        query, filter, secret, context, node -> clause("filter", node, Share.NOTHING));
+  /** Reads an alias's filter, even if that cannot be used yet. */
+  Query filterOf(String json) {
+    return AliasFilters.parse(json, context, node -> clause("filter", node, Share.NOTHING));
   }
 
   /**

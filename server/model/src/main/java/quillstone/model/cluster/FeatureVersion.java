@@ -51,6 +51,9 @@ public final class FeatureVersion {
    */
   public static final int FOLDERS = 8;
 
+  /** From here on a mapping records which of its fields came after documents could store them. */
+  public static final int LATE_FIELDS = 8;
+
   private FeatureVersion() {}
 
   /**

@@ -3,6 +3,8 @@ package quillstone.model.schema;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /**
@@ -13,10 +15,15 @@ import quillstone.model.wire.Tag;
  *     fields, and those that are declared with no field at all
  * @param options the JSON of the root's other options, such as {@code date_detection}, or empty
  * @param ignoresMalformed the default of new fields
+ * @param late read it by {@link LateFields#of}
  */
-public record FieldRules(Map<String, Dynamic> objects, String options, boolean ignoresMalformed) {
+public record FieldRules(
+    Map<String, Dynamic> objects,
+    String options,
+    boolean ignoresMalformed,
+    @Added(1) @Nullable LateFields late) {
   /** Unknown fields are only stored. */
-  public static final FieldRules NONE = new FieldRules(Map.of(), "", false);
+  public static final FieldRules NONE = new FieldRules(Map.of(), "", false, null);
 
   /** What becomes of a document with an unknown field. */
   public enum Dynamic {
@@ -36,6 +43,10 @@ public record FieldRules(Map<String, Dynamic> objects, String options, boolean i
 
   public FieldRules {
     objects = Collections.unmodifiableMap(new TreeMap<>(objects));
+  }
+
+  public FieldRules with(@Nullable LateFields other) {
+    return new FieldRules(objects, options, ignoresMalformed, other);
   }
 
   /** The rule for an unknown field of this path, which is never {@link Dynamic#INHERITED}. */

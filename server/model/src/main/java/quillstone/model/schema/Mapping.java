@@ -321,6 +321,11 @@ public record Mapping(
         fields, k1, b, disabled, true, unindexed, analysisSettings, added, fieldRules, sort);
   }
 
+  public Mapping with(FieldRules other) {
+    return new Mapping(
+        fields, k1, b, disabled, allowsUnmapped, unindexed, analysisSettings, added, other, sort);
+  }
+
   public FieldRules rules() {
     return fieldRules == null ? FieldRules.NONE : fieldRules;
   }
@@ -388,6 +393,14 @@ public record Mapping(
   /** The fields, indexed or not. */
   public List<Field> declared() {
     return Stream.concat(fields.stream(), unindexed.stream()).toList();
+  }
+
+  /** The field of this name, indexed or not. */
+  public @Nullable Field declared(String name) {
+    Field indexed = field(name);
+    return indexed != null
+        ? indexed
+        : unindexed.stream().filter(each -> each.name().equals(name)).findAny().orElse(null);
   }
 
   /** What snippets go by. They come from the source, so their fields need no index. */

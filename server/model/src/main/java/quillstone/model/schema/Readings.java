@@ -36,7 +36,9 @@ public final class Readings {
   }
 
   /** A new mapping, or one with new fields, as every node of this feature version can read it. */
-  public static Mapping atFeatureVersion(int version, Mapping mapping) {
+  public static Mapping atFeatureVersion(int version, Mapping latest) {
+    Mapping mapping =
+        version >= FeatureVersion.LATE_FIELDS ? latest : latest.with(latest.rules().with(null));
     if (version >= FeatureVersion.THIRD_READING || !hasThird(mapping)) {
       return mapping;
     }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -98,11 +99,14 @@ public record ByQueryApi(
           all.forEach(matches -> job.expect(matches.count()));
           List<LeftOutMatches> unseen =
               all.stream().map(each -> new LeftOutMatches(groups, each.index().entry())).toList();
+          var updates = new ArrayList<WholeUpdate>();
           for (Matches matches : all) {
             Consumer<List<String>> change =
                 ids -> new MatchChanger(matches, job, action, write).change(ids);
             if (action == Action.PUT) {
-              matches.walk(batchSize, job, change);
+              var update = new WholeUpdate(matches, job);
+              matches.walk(batchSize, job, change.andThen(update::check));
+              updates.add(update);
             } else {
               matches.drain(batchSize, job, change);
             }
@@ -121,6 +125,7 @@ public record ByQueryApi(
           // Last, so that a takedown still removes all that it can find.
           if (!job.isOver()) {
             unseen.forEach(LeftOutMatches::requireNone);
+            updates.forEach(update -> update.end(indices));
           }
         });
   }

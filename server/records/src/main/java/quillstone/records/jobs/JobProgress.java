@@ -198,6 +198,10 @@ public final class JobProgress {
     return stopped;
   }
 
+  synchronized boolean hasConflicts() {
+    return counts.containsKey(Count.VERSION_CONFLICTS);
+  }
+
   public synchronized void count(Count what) {
     counts.merge(what, 1L, Long::sum);
   }

@@ -1,12 +1,10 @@
 package quillstone.records.jobs;
 
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.query.Exclusions;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
@@ -15,7 +13,6 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.schema.SourceParser;
 import quillstone.model.search.Query;
-import quillstone.model.search.QueryDraft;
 
 /**
  * Tells which of a query's matches may match only because they were indexed before a field was
@@ -52,8 +49,7 @@ final class LateExclusions {
 
   LateExclusions(Mapping mapping, Query query) {
     this.mapping = mapping;
-    var names = new HashSet<String>();
-    collect(query, /* excluded= */ false, names);
+    Set<String> names = Exclusions.of(query);
     for (Field field : mapping.fields()) {
       int since = names.contains(field.name()) ? completeSince(field) : 0;
       if (since > 0) {
@@ -116,48 +112,5 @@ final class LateExclusions {
         .mapToInt(each -> mapping.added().indexOf(each.name()) + 1)
         .max()
         .orElse(0);
-  }
-
-  private static void collect(Query query, boolean excluded, Set<String> names) {
-    switch (query) {
-      case Query.Bool bool -> {
-        Stream.of(bool.must(), bool.should(), bool.filter())
-            .flatMap(List::stream)
-            .forEach(clause -> collect(clause, excluded, names));
-        bool.mustNot().forEach(clause -> collect(clause, !excluded, names));
-      }
-      case Query.DisMax best -> best.clauses().forEach(clause -> collect(clause, excluded, names));
-      case Query.Boost boost -> collect(boost.query(), excluded, names);
-      case Query.ConstantScore constant -> collect(constant.query(), excluded, names);
-      default -> {
-        if (excluded) {
-          names.addAll(fieldsOf(query));
-        }
-      }
-    }
-  }
-
-  /** Those that the clause itself reads, and not the clauses within it. */
-  private static List<String> fieldsOf(Query clause) {
-    return switch (clause) {
-      case Query.Term term -> List.of(term.field());
-      case Query.Phrase phrase -> List.of(phrase.field());
-      case Query.Terms terms -> List.of(terms.field());
-      case Query.Range range -> List.of(range.field());
-      case Query.Ranges ranges -> List.of(ranges.field());
-      case Query.TermRange range -> List.of(range.field());
-      case Query.Wildcard wildcard -> List.of(wildcard.field());
-      case Query.Regexp regexp -> List.of(regexp.field());
-      case Query.Exists exists -> List.of(exists.field());
-      case Query.Proximity proximity -> List.of(proximity.field());
-      case Query.Draft(QueryDraft.Variants variants) -> List.of(variants.pattern().field());
-      case Query.Draft(QueryDraft.OpenPhrase open) -> fieldsOf(open.phrase());
-      case Query.Draft(QueryDraft.OpenProximity open) -> fieldsOf(open.query());
-      case Query.Draft(QueryDraft.AcrossFields across) ->
-          across.terms().stream().map(Query.Term::field).toList();
-      case Query.Draft(QueryDraft.Shown _), Query.Ids _, Query.MatchAll _, Query.MatchNone _ ->
-          List.of();
-      case Query.Bool _, Query.DisMax _, Query.Boost _, Query.ConstantScore _ -> List.of();
-    };
   }
 }

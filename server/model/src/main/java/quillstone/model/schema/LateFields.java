@@ -1,0 +1,128 @@
+package quillstone.model.schema;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.schema.FieldRules.Dynamic;
+import quillstone.model.schema.Mapping.Field;
+
+/**
+ * Where a collection's documents may have values that its mapping would index, and its index lacks.
+ *
+ * <p>Invariant: it errs only by naming too much. It grows in the command that changes the mapping,
+ * and shrinks only once every document has been indexed since.
+ *
+ * <p>A mapping stores one only if that differs from what its fields imply. So those of earlier
+ * releases have one too, and an ordinary dynamic index stores none.
+ *
+ * @param names the fields that were added after documents could store them, in order
+ * @param onceUnmapped the objects, with the empty path for the root, that no longer just store
+ *     their unknown fields, and did
+ */
+public record LateFields(List<String> names, List<String> onceUnmapped) {
+  public static final LateFields NONE = new LateFields(List.of(), List.of());
+
+  public LateFields {
+    names = List.copyOf(names);
+    onceUnmapped = List.copyOf(onceUnmapped);
+  }
+
+  public static LateFields of(Mapping mapping) {
+    LateFields stored = mapping.rules().late();
+    return stored == null ? impliedBy(mapping) : stored;
+  }
+
+  /** The later mapping, with what its change makes late. */
+  public static Mapping noted(Mapping before, Mapping after) {
+    LateFields earlier = of(before);
+    var names = new ArrayList<>(earlier.names);
+    List<String> fresh = after.added().subList(before.added().size(), after.added().size());
+    List<String> paths = before.declared().stream().map(Field::path).toList();
+    for (String name : fresh) {
+      Field field = after.declared(name);
+      if (field != null
+          && (paths.contains(field.path())
+              || couldBeStored(field, before)
+              || earlier.onceUnmapped.stream()
+                  .anyMatch(object -> object.isEmpty() || PathSet.isIn(field.path(), object)))) {
+        names.add(name);
+      }
+    }
+    Stream<String> changed =
+        after.rules().objects().keySet().stream()
+            .filter(object -> onlyStores(before, object) && !onlyStores(after, object));
+    return new LateFields(
+            names, Stream.concat(earlier.onceUnmapped.stream(), changed).distinct().toList())
+        .storedIn(after);
+  }
+
+  /**
+   * The latest mapping, once all documents have been indexed again since the collection was as
+   * given. Its rules may have changed and changed back meanwhile, unless it is still so.
+   */
+  public static Mapping settled(CollectionEntry since, CollectionEntry latest) {
+    LateFields now = of(latest.spec().mapping());
+    List<String> indexed = since.spec().mapping().added();
+    return new LateFields(
+            now.names.stream().filter(name -> !indexed.contains(name)).toList(),
+            since.equals(latest) ? List.of() : now.onceUnmapped)
+        .storedIn(latest.spec().mapping());
+  }
+
+  /** The mapping with this record in place of its own. */
+  public Mapping storedIn(Mapping mapping) {
+    return mapping.with(mapping.rules().with(equals(impliedBy(mapping)) ? null : this));
+  }
+
+  /** A late field whose values belong in the named one: itself, or one that copies to it. */
+  public @Nullable String feeding(String name, Mapping mapping) {
+    Field target = mapping.field(name);
+    for (String late : names) {
+      Field field = mapping.declared(late);
+      if (target != null
+          && field != null
+          && (late.equals(name) || field.copyTo().contains(target.path()))) {
+        return late;
+      }
+    }
+    return null;
+  }
+
+  /** How many of the added fields came before the first late one. */
+  public int countBefore(Mapping mapping) {
+    return (int) mapping.added().stream().takeWhile(name -> !names.contains(name)).count();
+  }
+
+  /** Every added field is late, unless it is as a document would have added it. */
+  private static LateFields impliedBy(Mapping mapping) {
+    var names = new ArrayList<String>(0);
+    boolean templated = mapping.rules().options().contains("dynamic_templates");
+    String newPath = null;
+    for (String name : mapping.added()) {
+      Field field = mapping.declared(name);
+      if (field == null) {
+        continue;
+      }
+      boolean withItsPath =
+          name.equals(field.path())
+              || (field.path().equals(newPath) && (templated || name.endsWith(".keyword")));
+      newPath = withItsPath ? field.path() : null;
+      if (!withItsPath || couldBeStored(field, mapping)) {
+        names.add(name);
+      }
+    }
+    return new LateFields(names, List.of());
+  }
+
+  /** A null adds no field, and is indexed as a {@code null_value}. */
+  private static boolean couldBeStored(Field field, Mapping mapping) {
+    return mapping.rules().at(field.path()) == Dynamic.FALSE
+        || mapping.disables(field.path())
+        || field.nullValue() != null;
+  }
+
+  private static boolean onlyStores(Mapping mapping, String object) {
+    return mapping.rules().at(object + ".member") == Dynamic.FALSE;
+  }
+}
