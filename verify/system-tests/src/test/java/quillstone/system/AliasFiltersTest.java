@@ -10,6 +10,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -301,7 +302,10 @@ class AliasFiltersTest {
     var random = new Random(seed);
     String index = "order-" + seed;
     List<String> fields = List.of("a", "b", "o.c", "all", "title.raw");
-    String alias = "'%s-%s': {'filter': {'bool': {'must_not': {'term': {'%2$s': 'x'}}}}}";
+    UnaryOperator<String> alias =
+        it ->
+            "'%s-%s': {'filter': {'bool': {'must_not': {'term': {'%2$s': 'x'}}}}}"
+                .formatted(index, it);
     boolean dynamic = seed % 2 == 0;
     calls.ok(
         "PUT /" + index,
@@ -309,9 +313,7 @@ class AliasFiltersTest {
         {'settings': {'number_of_shards': 2, 'query.parse.allow_unmapped_fields': true},
           'aliases': {%s}, 'mappings': {'dynamic': %s,
           'properties': {'title': {'type': 'text'}, 'all': {'type': 'keyword'}}}}"""
-            .formatted(
-                fields.stream().map(it -> alias.formatted(index, it)).collect(joining(",")),
-                dynamic));
+            .formatted(fields.stream().map(alias).collect(joining(",")), dynamic));
     List<String> additions =
         List.of(
             "'a': {'type': 'keyword'}",
