@@ -21,6 +21,8 @@ import quillstone.records.reindex.Comparison.Need;
  * ApiException} if the target lacks something that it cannot be given.
  *
  * @param trimmed whether the source got only parts of the target's documents
+ * @param bypassed whether a name has gone on without the target, and the source has got its later
+ *     writes from elsewhere
  */
 record CatchUpRule(
     Copy edge,
@@ -28,6 +30,7 @@ record CatchUpRule(
     CollectionEntry target,
     boolean inService,
     boolean trimmed,
+    boolean bypassed,
     Leader leader)
     implements DocumentCopier.Rule {
   /** For the edge between the same two, as the catalog has it. */
@@ -46,7 +49,13 @@ record CatchUpRule(
         target,
         new NameHomes(catalog).isInService(target.id()),
         there != null && there.trims(),
+        isBypassed(catalog.copies(), edge),
         leaderOf(catalog.copies(), edge));
+  }
+
+  private static boolean isBypassed(CopyRecord copies, Copy edge) {
+    return !copies.sourceLeads(edge)
+        && copies.stale().values().stream().anyMatch(stale -> stale.contains(edge.target()));
   }
 
   private static Leader leaderOf(CopyRecord copies, Copy edge) {
@@ -122,6 +131,7 @@ record CatchUpRule(
             target,
             inService,
             trimmed,
+            bypassed,
             leader);
     return (original, held) ->
         original.version().isCopied() || edge.beganBefore(original.version(), retired)
@@ -140,7 +150,7 @@ record CatchUpRule(
 
   /** For a document of the target, which may have been deleted before the source was filled. */
   void requireNoLeftover(Change original, Change held) {
-    if (new Comparison(edge, original, held).isLeftover()) {
+    if (new Comparison(edge, original, held).isLeftover(bypassed)) {
       throw lack(
           "[%s] still has [%s], which [%s] does not: delete it there, or reindex into a new index"
               .formatted(target.name(), held.key().id(), source.name()));

@@ -136,11 +136,14 @@ record Comparison(Copy edge, Change original, Change held) {
 
   /**
    * Whether the target has a document from elsewhere, or from before, that the source never had.
+   *
+   * @param bypassed whether the source may lack even the record of a delete that came after a
+   *     client's write to the target. No reindex or check is sure to hand such a record on
    */
-  boolean isLeftover() {
+  boolean isLeftover(boolean bypassed) {
     return held.action() == Action.PUT
-        && original.version().equals(Version.NONE)
-        && (isThirds() || (isOwn() && !isEdit()));
+        && ((bypassed && isOwn() && original.action() == Action.DELETE)
+            || (original.version().equals(Version.NONE) && (isThirds() || (isOwn() && !isEdit()))));
   }
 
   /** Whether the target's has been written since a swap that the original came before. */
