@@ -9,13 +9,11 @@
 **Fix.**
 
 - `Create` carries the reindex's sources, so a target that it creates is never without its record. If the name exists, or a rival creates it, the reindex announces itself before it waits for anything.
-- No record can close the first window, in which only the stopped coordinator has heard of the reindex. To every other node it has not been sent. So `Swaps` has one rule that needs no record: **a request that deletes an index with documents, and gives its name to an index outside its family, needs `catch_up=false`.** It does not ask what the receiver holds. The first rule did, and let the source go if the target had one document of its own.
+- No record can close the first window, in which only the stopped coordinator has heard of the reindex. Its client has no answer, so nothing has been promised, and to every other node it has not been sent. `Swaps` refuses the one request that can only be a mistake: it deletes an index with documents, and gives its name to an empty, unrelated one. That now includes a receiver that already had the alias, and is given it again.
 - A move that deletes nothing is a rollover, and loses nothing. A reindex that wakes after it has read nothing that it still relies on, since it announces before it looks at the target. So it is a reindex sent after a rollover, for which each id that has been written or deleted since is a version conflict.
 
-**What it costs.** Whoever fills an index by bulks or a restore, and swaps it in with `remove_index`, must now add the flag, or move the alias first and delete afterwards. `622e13dd` accepted that request. No narrower rule is safe: a target that has every id may still have older versions.
-
-**What no rule can tell.** A partial copy that is on record may be swapped in with `remove_index`, which drops what it was asked to leave out. A further partial reindex that no node has heard of does not stop that.
+**A wider rule, undone.** `7c235695` refused that request whatever the receiver held. But loading a new index by bulks and swapping it in with `remove_index` is a common recipe, which the manual of `622e13dd` allows, and nothing tells it from a swap after a reindex that no node has heard of. So a swap that follows a reindex with no answer still deletes the source, as it asks to, if the target has documents of its own or is a partial copy.
 
 **A wrong guess.** An earlier rule also refused the later deletion of an index that had been rolled over, which `SwapSequencesTest` met.
 
-**Tests.** In `JobsTest`: `aReindexIsOnRecordAsSoonAsTheTargetThatItCreatesExists`, `onlyItsCopyTakesThePlaceOfAnIndexThatIsDeletedWithItsDocuments` and `aReindexThatWakesAfterTheMoveUndoesNoWrite`. The last passed before the fix too.
+**Tests.** In `JobsTest`: `aReindexIsOnRecordAsSoonAsTheTargetThatItCreatesExists`, `noEmptyIndexTakesThePlaceOfOneThatIsDeletedWithItsDocuments` and `aReindexThatWakesAfterTheMoveUndoesNoWrite`. The last passed before the fix too.

@@ -46,20 +46,17 @@ class JobsTest {
   }
 
   @Test
-  void onlyItsCopyTakesThePlaceOfAnIndexThatIsDeletedWithItsDocuments() {
+  void noEmptyIndexTakesThePlaceOfOneThatIsDeletedWithItsDocuments() {
     one.ok("PUT /filled", "{'aliases':{'shared':{}}}");
     one.ok("PUT /filled/_doc/1", "{}");
-    one.ok("PUT /unfilled", "");
-    one.ok("PUT /used", "{'aliases':{'shared':{}}}");
-    one.ok("PUT /used/_doc/2", "{}");
+    one.ok("PUT /unfilled", "{'aliases':{'shared':{}}}");
     String form =
-        "{'actions':[{'remove_index':{'index':'filled'}},{'add':{'index':'%s','alias':'%s'}}]}";
-    String swap = form.formatted("unfilled", "filled");
+        "{'actions':[{'remove_index':{'index':'filled'}},{'add':{'index':'unfilled','alias':'%s'}}]}";
+    String swap = form.formatted("filled");
 
-    for (String each :
-        List.of(swap, form.formatted("used", "filled"), form.formatted("used", "shared"))) {
+    for (String each : List.of(swap, form.formatted("shared"))) {
       assertThat(two.send("POST /_aliases", each).text())
-          .contains("is no copy of [filled]", "catch_up=false");
+          .contains("[unfilled] is empty", "catch_up=false");
     }
     assertThat(two.ids("filled", "")).containsExactly("1");
 
@@ -70,6 +67,20 @@ class JobsTest {
     two.ok("PUT /rolled-over", "{'aliases':{'filled':{'is_write_index':true}}}");
     two.ok("POST /_aliases", "{'actions':[{'remove_index':{'index':'unfilled'}}]}");
     two.ok("DELETE /rolled-over", "");
+  }
+
+  @Test
+  void anIndexThatClientsHaveLoadedMayReplaceAnother() {
+    one.ok("PUT /outdated", "");
+    one.ok("PUT /outdated/_doc/1", "{}");
+    one.ok("PUT /reloaded", "");
+    one.ok("PUT /reloaded/_doc/2", "{}");
+
+    two.ok(
+        "POST /_aliases",
+        "{'actions':[{'remove_index':{'index':'outdated'}},{'add':{'index':'reloaded','alias':'outdated'}}]}");
+
+    assertThat(two.ids("outdated", "")).containsExactly("2");
   }
 
   @Test

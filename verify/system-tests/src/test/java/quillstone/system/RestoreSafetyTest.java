@@ -175,7 +175,7 @@ class RestoreSafetyTest {
 
     backUp("strangers", 3);
     one.ok(
-        "POST /_aliases?lineage=separate&catch_up=false",
+        "POST /_aliases?lineage=separate",
         "{'actions':[{'remove_index':{'index':'writs'}},{'add':{'index':'strangers','alias':'writs'}}]}");
     assertThat(run("takedown", "writs", "--file", list).output()).contains("--list-of writs-2");
     one.ok("POST /writs/_takedown/1", "");

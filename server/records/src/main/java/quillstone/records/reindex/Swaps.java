@@ -111,7 +111,7 @@ public record Swaps(CollectionService collections, Indices indices, Listings lis
         var catchUp =
             new CatchUp(collections, indices, listings, Retries.PATIENCE_NANOS, () -> true);
         gate.unrecorded().forEach(catchUp::requireUnrelated);
-        gate.replacements().forEach(this::requireNothingToLose);
+        gate.replacements().forEach(this::requireFilled);
         for (Map<Copy, Step> round : needed) {
           int done = watched.size();
           round.forEach(this::watch);
@@ -128,30 +128,31 @@ public record Swaps(CollectionService collections, Indices indices, Listings lis
       }
     }
 
-    /**
-     * Nothing tells this from a swap after a reindex that only its stopped coordinator knows of,
-     * whatever the receiver holds.
-     */
-    private void requireNothingToLose(NameGate.Succession move) {
+    /** A reindex may have ended before it was on record, as when its coordinator died at once. */
+    private void requireFilled(NameGate.Succession move) {
       CollectionEntry from = collections.catalog().ownerOf(move.from());
       CollectionEntry to = collections.catalog().ownerOf(move.to());
       if (from == null || to == null) {
         throw new IllegalArgumentException(CollectionCommand.OVERTAKEN);
       }
-      if (mayHaveDocuments(from)) {
+      if ((!to.isOpen() || isEmpty(to)) && mayHaveDocuments(from)) {
         throw ApiException.badRequest(
             NameGate.waivable(
-                "[%s] is no copy of [%s], which the request deletes with its documents: reindex into it first"
+                "[%s] is empty, and would take the place of [%s], which the request deletes: reindex into it first"
                     .formatted(to.name(), from.name())));
       }
     }
 
     private boolean mayHaveDocuments(CollectionEntry collection) {
       try {
-        return !Matches.allOf(IndexBinding.byIdentity(indices, collection)).first(1).isEmpty();
+        return !isEmpty(collection);
       } catch (ApiException | CompletionException _) {
         return true;
       }
+    }
+
+    private boolean isEmpty(CollectionEntry collection) {
+      return Matches.allOf(IndexBinding.byIdentity(indices, collection)).first(1).isEmpty();
     }
 
     /** A name of the deleted source can later go only to a copy that is shown to lack nothing. */
