@@ -26,6 +26,7 @@ final class Progress {
   private volatile long leaderCommit = -1;
   private volatile long lagMillis;
   private long idleMillis;
+  private long stuckMillis;
   private long lastApplied = -1;
 
   /** The server has given a vote. */
@@ -62,17 +63,24 @@ final class Progress {
     return idleMillis >= IDLE_MILLIS / 2 && idleMillis - elapsedMillis < IDLE_MILLIS / 2;
   }
 
-  /** Why the server should be opened again, or null if it should not. */
-  @Nullable String watch(long elapsedMillis, boolean leads, long applied) {
+  /**
+   * Why the server should be opened again, or null if it should not.
+   *
+   * @param applying whether it is in the middle of an entry, which a new server would only begin
+   *     again
+   */
+  @Nullable String watch(long elapsedMillis, boolean leads, long applied, boolean applying) {
     boolean busy = active.getAndSet(false) || callsUnderWay.get() > 0 || leads;
     idleMillis = busy ? 0 : idleMillis + elapsedMillis;
     long lag = heardLeader.getAndSet(false) ? lagMillis + elapsedMillis : lagMillis;
+    stuckMillis = applying ? 0 : stuckMillis + lag - lagMillis;
     lagMillis = leads || applied != lastApplied || applied >= leaderCommit ? 0 : lag;
+    stuckMillis = Math.min(stuckMillis, lagMillis);
     lastApplied = applied;
     if (idleMillis >= IDLE_MILLIS) {
       return "it neither follows a leader nor stands for election";
     }
-    if (lagMillis >= LAG_TO_REOPEN_MILLIS) {
+    if (stuckMillis >= LAG_TO_REOPEN_MILLIS) {
       return "it applies nothing after entry " + applied;
     }
     return senderFailures.get() >= SENDER_FAILURES ? "it cannot send its entries" : null;

@@ -48,6 +48,7 @@ final class RatisMachine extends BaseStateMachine {
   private final Consumer<Throwable> onBrokenEntry;
   private volatile Position snapshotPosition = Position.START;
   private volatile boolean logFailed;
+  private volatile boolean applying;
   private volatile RaftServer.@Nullable Division division;
 
   RatisMachine(
@@ -66,6 +67,10 @@ final class RatisMachine extends BaseStateMachine {
   /** Of the latest snapshot on disk. Unlike Ratis's own way of asking, it never reads a folder. */
   Position snapshotPosition() {
     return snapshotPosition;
+  }
+
+  boolean isApplying() {
+    return applying;
   }
 
   boolean logHasFailed() {
@@ -166,6 +171,15 @@ final class RatisMachine extends BaseStateMachine {
   }
 
   private void apply(Position position, byte[] entry) {
+    applying = true;
+    try {
+      applyAndCompact(position, entry);
+    } finally {
+      applying = false;
+    }
+  }
+
+  private void applyAndCompact(Position position, byte[] entry) {
     try {
       machine.apply(position, entry);
     } catch (RuntimeException e) {

@@ -247,7 +247,8 @@ final class Session {
     DivisionInfo info = division.getInfo();
     return hasFailed()
         ? "it could not write or read"
-        : progress.watch(elapsedMillis, info.isLeader(), info.getLastAppliedIndex());
+        : progress.watch(
+            elapsedMillis, info.isLeader(), info.getLastAppliedIndex(), machine.isApplying());
   }
 
   /** Keeps a slow election from being hurried, or taken for idleness. Call it at every watch. */

@@ -69,6 +69,7 @@ public final class Node {
         ColdStart.watch(machine.cores(), machine.metrics(), ready::get)::problems);
     Authenticator keys = guarded.authenticator();
     control.reportProblemsFrom(() -> keys.obstacle().map(HealthProblem::yellow).stream().toList());
+    control.reportProblemsFrom(protection::problems);
     serveStatus(config, machine, control, http);
     http.serve(MembershipApi.beforeJoining(control));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlClient;
 import quillstone.http.HttpServer;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.runtime.Loop;
 import quillstone.security.NodeCredentials;
@@ -50,6 +51,12 @@ final class Protection {
             machine.disk(machine.folder().keys()),
             config.controllers().keySet().stream().sorted().toList(),
             () -> members.get().stream().map(Member::id).sorted().toList()));
+  }
+
+  List<HealthProblem> problems() {
+    return credentials == null
+        ? List.of()
+        : credentials.certificateFault().map(HealthProblem::yellow).stream().toList();
   }
 
   /** From now on revocations can spread among the members while the controllers are away. */

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import quillstone.http.Authenticator;
 import quillstone.model.cluster.NodeId;
@@ -47,6 +49,11 @@ public final class NodeCredentials {
 
   public Supplier<SslContext> https() {
     return () -> certificate.served().https;
+  }
+
+  /** Why peers and clients would refuse a new connection, if the certificates' dates say so. */
+  public Optional<String> certificateFault() {
+    return certificate.faultAt(Instant.now());
   }
 
   /** Starts to take up renewed certificates, and to show when they expire. Call it once. */

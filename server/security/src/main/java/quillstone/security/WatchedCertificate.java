@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -31,6 +32,31 @@ final class WatchedCertificate {
     this.folder = folder;
     this.self = self;
     served = new TlsIdentity(folder, self);
+    Optional<String> fault = faultOf("node", served.certificate, Instant.now());
+    if (fault.isPresent()) {
+      throw new IOException(fault.get());
+    }
+  }
+
+  /** Open links outlast a certificate, so nothing else shows this until a node restarts. */
+  Optional<String> faultAt(Instant now) {
+    TlsIdentity latest = served;
+    return faultOf("node", latest.certificate, now)
+        .or(() -> faultOf("authority", latest.authority, now));
+  }
+
+  private Optional<String> faultOf(String which, X509Certificate certificate, Instant now) {
+    Instant start = certificate.getNotBefore().toInstant();
+    if (now.isBefore(start)) {
+      return Optional.of(
+          "the %s's certificate in %s is not valid before %s: set this machine's clock"
+              .formatted(which, folder, start));
+    }
+    return now.isAfter(expiryOf(certificate))
+        ? Optional.of(
+            "the %s's certificate in %s expired at %s, so new connections are refused: run `quillstone credentials --renew`, and copy each node's folder to it"
+                .formatted(which, folder, expiryOf(certificate)))
+        : Optional.empty();
   }
 
   TlsIdentity served() {

@@ -10,6 +10,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +57,14 @@ class WatchedCertificateTest {
     rules.setRevocationEnabled(false);
     CertPathValidator.getInstance("PKIX")
         .validate(CertificateFactory.getInstance("X.509").generateCertPath(List.of(node)), rules);
+  }
+
+  @Test
+  void aCertificateOutsideItsDatesIsNamedWithWhatToDo() {
+    assertThat(watched.faultAt(Instant.now())).isEmpty();
+    assertThat(watched.faultAt(first.getNotAfter().toInstant().plusSeconds(1)).orElseThrow())
+        .contains("node's", "expired", "--renew");
+    assertThat(watched.faultAt(Instant.EPOCH).orElseThrow()).contains("clock");
   }
 
   @Test

@@ -3,13 +3,17 @@ package quillstone.control.state;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
@@ -35,6 +39,14 @@ public final class AliasChange {
   private final Set<String> names = new TreeSet<>();
   private final Set<Integer> deleted = new TreeSet<>();
 
+  /** By id, the aliases of the collections that the actions have touched, while they are taken. */
+  private final Map<Integer, Map<String, Alias>> edited = new TreeMap<>();
+
+  // So that the work grows with the number of aliases, and not with its square.
+  private final Map<String, CollectionEntry> namedBefore = new HashMap<>();
+  private final Map<String, List<CollectionEntry>> holdersBefore;
+  private Map<String, List<CollectionEntry>> holdersAfter;
+
   /**
    * Throws an {@link IllegalArgumentException} if the actions cannot be taken.
    *
@@ -45,10 +57,16 @@ public final class AliasChange {
     before.entries().stream()
         .filter(CollectionEntry::isListed)
         .forEach(entry -> after.put(entry.id(), entry));
+    after.values().forEach(entry -> namedBefore.putIfAbsent(entry.name(), entry));
+    holdersBefore = byAlias(before.entries());
     actions.forEach(action -> take(action, revision));
+    keepEdits();
     deleted.forEach(
         id -> after.put(id, requireNonNull(after.get(id)).with(Map.of()).in(Phase.CLOSING)));
+    holdersAfter = byAlias(after.values());
     names.forEach(this::finish);
+    keepEdits();
+    holdersAfter = byAlias(after.values());
     boolean adds = actions.stream().anyMatch(Alias.Add.class::isInstance);
     if (adds
         && after.values().stream().mapToInt(entry -> entry.aliases().size()).sum()
@@ -130,7 +148,7 @@ public final class AliasChange {
     if (entry == null) {
       throw new IllegalArgumentException("an index has been deleted meanwhile");
     }
-    var aliases = new TreeMap<>(entry.aliases());
+    Map<String, Alias> aliases = editable(entry);
     switch (action) {
       case Alias.Add add -> {
         Alias old = requireNonNull(before.ownerOf(entry.id())).aliases().get(add.alias());
@@ -149,14 +167,32 @@ public final class AliasChange {
         names.addAll(aliases.keySet());
       }
     }
-    after.put(entry.id(), entry.with(aliases));
+  }
+
+  private Map<String, Alias> editable(CollectionEntry entry) {
+    return edited.computeIfAbsent(entry.id(), _ -> new TreeMap<>(entry.aliases()));
+  }
+
+  private void keepEdits() {
+    edited.forEach((id, aliases) -> after.put(id, requireNonNull(after.get(id)).with(aliases)));
+    edited.clear();
+  }
+
+  private static Map<String, List<CollectionEntry>> byAlias(Collection<CollectionEntry> entries) {
+    var holders = new HashMap<String, List<CollectionEntry>>();
+    for (CollectionEntry entry : entries) {
+      entry
+          .aliases()
+          .keySet()
+          .forEach(name -> holders.computeIfAbsent(name, _ -> new ArrayList<>()).add(entry));
+    }
+    return holders;
   }
 
   private void finish(String name) {
     List<CollectionEntry> holders = holders(name);
-    if (!holders.isEmpty()
-        && after.values().stream()
-            .anyMatch(entry -> entry.isListed() && entry.name().equals(name))) {
+    CollectionEntry own = namedBefore.get(name);
+    if (!holders.isEmpty() && own != null && !deleted.contains(own.id())) {
       throw new IllegalArgumentException(
           "[%s] is the name of an index, so it cannot be an alias".formatted(name));
     }
@@ -165,11 +201,7 @@ public final class AliasChange {
           "alias [%s] has more than one write index".formatted(name));
     }
     if (hadSpanned(name) || lineagesOf(holders).size() > 1) {
-      for (CollectionEntry entry : holders) {
-        var aliases = new TreeMap<>(entry.aliases());
-        aliases.put(name, aliasOf(entry, name).spanning());
-        after.put(entry.id(), entry.with(aliases));
-      }
+      holders.forEach(entry -> editable(entry).put(name, aliasOf(entry, name).spanning()));
     }
   }
 
@@ -182,29 +214,35 @@ public final class AliasChange {
     List<Integer> soFar = lineagesSoFar(name);
     List<Integer> come = without(to, soFar);
     // With no newcomer, it may have been added to one that stays, and now leave an older one.
-    long newest = to.stream().mapToLong(lineage -> since(name, lineage)).max().orElse(0);
+    ToLongFunction<Integer> since = sinceByLineage(name);
+    long newest = to.stream().mapToLong(since).max().orElse(0);
     List<Integer> left =
         come.isEmpty()
-            ? without(from, to).stream().filter(lineage -> since(name, lineage) < newest).toList()
+            ? without(from, to).stream()
+                .filter(lineage -> since.applyAsLong(lineage) < newest)
+                .toList()
             : without(soFar, to);
     return left.isEmpty()
         ? Optional.empty()
         : Optional.of(new Move(name, left, come.isEmpty() ? to : come, false));
   }
 
-  /** The revision at which the lineage got the alias, or the last of all if it has yet to. */
-  private long since(String name, int lineage) {
-    return before.withAlias(name).stream()
-        .filter(entry -> entry.lineage() == lineage)
-        .mapToLong(entry -> aliasOf(entry, name).since())
-        .min()
-        .orElse(Long.MAX_VALUE);
+  /** The revision at which a lineage got the alias, or the last of all if it has yet to. */
+  private ToLongFunction<Integer> sinceByLineage(String name) {
+    var first = new HashMap<Integer, Long>();
+    formerHolders(name)
+        .forEach(entry -> first.merge(entry.lineage(), aliasOf(entry, name).since(), Math::min));
+    return lineage -> first.getOrDefault(lineage, Long.MAX_VALUE);
+  }
+
+  private List<CollectionEntry> formerHolders(String name) {
+    return holdersBefore.getOrDefault(name, List.of());
   }
 
   /** What the name stands for, as an alias or an index's own, or stood for last. */
   private List<Integer> lineagesBefore(String name) {
-    CollectionEntry own = before.named(name);
-    List<CollectionEntry> holders = own == null ? before.withAlias(name) : List.of(own);
+    CollectionEntry own = namedBefore.get(name);
+    List<CollectionEntry> holders = own == null ? formerHolders(name) : List.of(own);
     return holders.isEmpty()
         ? Stream.ofNullable(before.formerNames().get(name)).toList()
         : lineagesOf(holders);
@@ -220,7 +258,7 @@ public final class AliasChange {
   }
 
   private boolean hadSpanned(String name) {
-    return before.withAlias(name).stream().anyMatch(entry -> aliasOf(entry, name).hasSpanned());
+    return formerHolders(name).stream().anyMatch(entry -> aliasOf(entry, name).hasSpanned());
   }
 
   private boolean hasAChangedName(CollectionEntry entry) {
@@ -229,7 +267,7 @@ public final class AliasChange {
 
   /** The collections, as they will be, that will have the alias. */
   List<CollectionEntry> holders(String name) {
-    return after.values().stream().filter(entry -> entry.aliases().containsKey(name)).toList();
+    return holdersAfter.getOrDefault(name, List.of());
   }
 
   private static Alias aliasOf(CollectionEntry entry, String name) {
@@ -237,7 +275,8 @@ public final class AliasChange {
   }
 
   private static List<Integer> without(List<Integer> all, List<Integer> some) {
-    return all.stream().filter(lineage -> !some.contains(lineage)).toList();
+    var left = new HashSet<>(some);
+    return all.stream().filter(lineage -> !left.contains(lineage)).toList();
   }
 
   private static List<Integer> lineagesOf(List<CollectionEntry> entries) {

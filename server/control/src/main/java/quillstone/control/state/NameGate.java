@@ -1,11 +1,15 @@
 package quillstone.control.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 import static quillstone.control.state.NameHomes.idsOf;
 import static quillstone.control.state.NameHomes.takesWrites;
+import static quillstone.control.state.NameHomes.writersOf;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,6 +69,7 @@ public final class NameGate {
   private final List<Alias.Action> actions;
   private final AliasChange change;
   private final List<Pass> passes = new ArrayList<>();
+  private final Set<List<Integer>> ways = new HashSet<>();
   private final List<Departure> departures = new ArrayList<>();
   private final List<Succession> successions = new ArrayList<>();
   private final List<Succession> replacements = new ArrayList<>();
@@ -92,6 +97,7 @@ public final class NameGate {
       }
     }
     change.names().forEach(this::follow);
+    passes.forEach(pass -> ways.add(List.of(pass.from, pass.to)));
   }
 
   /** Ends a refusal that has named the safe way on, and that the operator may overrule. */
@@ -120,7 +126,7 @@ public final class NameGate {
 
   /** Whether another name passes the other way. */
   public boolean isTraded(Pass pass) {
-    return passes.stream().anyMatch(other -> other.from == pass.to && other.to == pass.from);
+    return ways.contains(List.of(pass.to, pass.from));
   }
 
   /** Whether it is the half of a trade that counts as the swap: from an index to its copy. */
@@ -186,6 +192,7 @@ public final class NameGate {
         draft.edit(edge, Copy.Draft::unwatch);
       }
     }
+    Map<String, List<Pass>> byName = passes.stream().collect(groupingBy(Pass::name));
     for (Pass pass : passes) {
       concerned.addAll(List.of(pass.from, pass.to));
       if (!(keepsOrder && isTraded(pass) && copies.supersedes(pass.to, pass.from))) {
@@ -195,7 +202,7 @@ public final class NameGate {
       Copy edge = edgeFor(pass);
       if (edge != null && hasCaughtUp(edge, rename)) {
         openWayBack(edge, view, draft);
-        openWaysAcross(pass, view, draft);
+        openWaysAcross(pass, byName.getOrDefault(pass.name, List.of()), view, draft);
       } else if (edge != null) {
         // An earlier try of this swap may still be copying.
         draft.edit(edge, Copy.Draft::unwatch);
@@ -213,7 +220,7 @@ public final class NameGate {
         (to, all) -> all.forEach(from -> draft.begin(new CopyRecord.Handover(from, to, view))));
     homesAfter.forEach(
         (name, after) -> {
-          List<Integer> holders = idsOf(change.holders(name));
+          Set<Integer> holders = new TreeSet<>(idsOf(change.holders(name)));
           draft.setLeft(name, after.stream().filter(id -> !holders.contains(id)).toList());
           draft.setGuests(name, holders.stream().filter(id -> !after.contains(id)).toList());
         });
@@ -228,28 +235,31 @@ public final class NameGate {
     Set<Integer> have = new TreeSet<>(idsOf(after));
     Set<Integer> oldHomes = new TreeSet<>(homes.of(name));
     Set<Integer> newHomes = new TreeSet<>(oldHomes);
-    boolean writesStay =
-        have.stream().anyMatch(id -> takesWrites(id, name, before) && takesWrites(id, name, after));
+    List<Integer> wrote = writersOf(name, before);
+    List<Integer> write = writersOf(name, after);
+    boolean writesStay = !Collections.disjoint(wrote, write);
+    List<Integer> gone = oldHomes.stream().filter(home -> !have.contains(home)).toList();
+    Map<Integer, List<Integer>> families =
+        oldHomes.stream().collect(groupingBy(home -> copies.relative(home).family()));
     var strangers = new ArrayList<Integer>();
     for (int to : have) {
       List<Integer> kin =
-          oldHomes.stream()
-              .filter(home -> copies.areKin(home, to))
+          families.getOrDefault(copies.relative(to).family(), List.of()).stream()
               .filter(home -> !(writesStay && oldHomes.contains(to) && onlyShareACopy(home, to)))
               .toList();
-      boolean promoted = takesWrites(to, name, after) && !takesWrites(to, name, before);
+      boolean promoted = write.contains(to) && !wrote.contains(to);
       if (promoted) {
         lastHolders(name, have)
             .filter(from -> from != to)
             .forEach(from -> predecessors.computeIfAbsent(to, _ -> new TreeSet<>()).add(from));
       }
-      for (int from : oldHomes) {
+      for (int from : promoted ? oldHomes : gone) {
         boolean replaced = !have.contains(from) && (had.contains(from) || !had.contains(to));
         if (from != to && (promoted || replaced)) {
           boolean earlier =
-              !takesWrites(to, name, after)
+              !write.contains(to)
                   && !kin.isEmpty()
-                  && kin.stream().allMatch(home -> servedBefore(name, home, from));
+                  && kin.stream().allMatch(home -> servedBefore(home, from, wrote));
           var next = new Succession(name, from, to, !earlier);
           successions.add(next);
           boolean given =
@@ -285,18 +295,16 @@ public final class NameGate {
       }
     }
     strangers.stream()
-        .filter(id -> takesWrites(id, name, after) || !followsAny(id, strangers))
+        .filter(id -> write.contains(id) || !followsAny(id, strangers))
         .forEach(newHomes::add);
     homesAfter.put(name, newHomes);
   }
 
   /** Of two unrelated homes. Where the record is silent, the older one did. */
-  private boolean servedBefore(String name, int home, int other) {
+  private boolean servedBefore(int home, int other, List<Integer> writers) {
     return !copies.areKin(home, other)
         && !copies.trails(other, home)
-        && (copies.trails(home, other)
-            || home < other
-            || takesWrites(other, name, homes.holders(name)));
+        && (copies.trails(home, other) || home < other || writers.contains(other));
   }
 
   /** Whether both are originals, so that neither has a document of the other. */
@@ -340,8 +348,8 @@ public final class NameGate {
           .map(CollectionEntry::id)
           .stream();
     }
-    return idsOf(before).stream()
-        .filter(id -> !staying.contains(id) || takesWrites(id, name, before));
+    List<Integer> writers = writersOf(name, before);
+    return idsOf(before).stream().filter(id -> !staying.contains(id) || writers.contains(id));
   }
 
   /** Of relatives that get a new name together, one that awaits its swap is only a guest. */
@@ -384,7 +392,7 @@ public final class NameGate {
   }
 
   private List<CopyRecord.Announced> announcedOnTheWay() {
-    return successions.stream()
+    return (copies.announced().isEmpty() ? Stream.<Succession>empty() : successions.stream())
         .flatMap(next -> AnnouncedCopies.between(copies, next.from, next.to).stream())
         .toList();
   }
@@ -403,13 +411,9 @@ public final class NameGate {
     List<CollectionEntry> after = change.holders(name);
     boolean overtaken =
         !idsOf(before).contains(from)
-            && idsOf(before).stream()
-                .anyMatch(
-                    id ->
-                        copies.areKin(id, from)
-                            && takesWrites(id, name, before)
-                            && idsOf(after).contains(id))
-            && idsOf(after).stream().noneMatch(id -> takesWrites(id, name, after));
+            && writersOf(name, before).stream()
+                .anyMatch(id -> copies.areKin(id, from) && idsOf(after).contains(id))
+            && writersOf(name, after).isEmpty();
     return overtaken
         ? "[%s] has left [%s] already, and would have no write index: remove it from the index that has it now"
             .formatted(name, nameOf(from))
@@ -446,10 +450,9 @@ public final class NameGate {
   }
 
   /** Two that get a name from one home are both its homes, until it passes between them. */
-  private void openWaysAcross(Pass pass, long view, CopyRecordDraft draft) {
-    for (Pass other : passes) {
+  private void openWaysAcross(Pass pass, List<Pass> ofName, long view, CopyRecordDraft draft) {
+    for (Pass other : ofName) {
       if (keepsOrder
-          && other.name.equals(pass.name)
           && other.from == pass.from
           && other.to != pass.to
           && copies.edge(pass.to, other.to) == null

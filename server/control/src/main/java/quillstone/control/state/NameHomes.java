@@ -2,6 +2,9 @@ package quillstone.control.state;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -16,6 +19,8 @@ public final class NameHomes {
   private final CollectionCatalog catalog;
   private final CopyRecord copies;
   private final Map<String, List<CollectionEntry>> byName;
+
+  private final Map<String, List<Integer>> homes = new HashMap<>();
 
   public NameHomes(CollectionCatalog catalog) {
     this.catalog = catalog;
@@ -57,7 +62,11 @@ public final class NameHomes {
   }
 
   List<Integer> of(String name) {
-    List<Integer> guests = copies.guests().getOrDefault(name, List.of());
+    return homes.computeIfAbsent(name, this::findHomes);
+  }
+
+  private List<Integer> findHomes(String name) {
+    var guests = new HashSet<>(copies.guests().getOrDefault(name, List.of()));
     return Stream.concat(
             idsOf(holders(name)).stream().filter(id -> !guests.contains(id)),
             copies.left().getOrDefault(name, List.of()).stream())
@@ -70,14 +79,20 @@ public final class NameHomes {
 
   /** Whether writes through the name go to this one of its holders. */
   static boolean takesWrites(int id, String name, List<CollectionEntry> holders) {
+    return writersOf(name, holders).contains(id);
+  }
+
+  /** The one of its holders that writes through the name go to, if there is one. */
+  static List<Integer> writersOf(String name, List<CollectionEntry> holders) {
+    var writers = new ArrayList<Integer>();
     for (CollectionEntry holder : holders) {
-      if (holder.id() == id) {
-        Alias alias = holder.aliases().get(name);
-        Boolean chosen = alias == null ? null : alias.writeIndex();
-        return chosen == null ? holders.size() == 1 : chosen;
+      Alias alias = holder.aliases().get(name);
+      Boolean chosen = alias == null ? null : alias.writeIndex();
+      if (chosen == null ? holders.size() == 1 : chosen) {
+        writers.add(holder.id());
       }
     }
-    return false;
+    return writers;
   }
 
   static List<Integer> idsOf(List<CollectionEntry> entries) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -164,16 +165,17 @@ public final class RestoredCopies {
   private @Nullable String objectionToReturn(Rename rename) {
     var change = new AliasChange(catalog, rename.actions(), Long.MAX_VALUE);
     for (String name : change.names()) {
-      List<Integer> had = NameHomes.idsOf(homes.holders(name));
-      List<Integer> have = NameHomes.idsOf(change.holders(name));
+      Set<Integer> had = new TreeSet<>(NameHomes.idsOf(homes.holders(name)));
+      Set<Integer> have = new TreeSet<>(NameHomes.idsOf(change.holders(name)));
+      List<Integer> wrote = NameHomes.writersOf(name, homes.holders(name));
+      List<Integer> write = NameHomes.writersOf(name, change.holders(name));
+      List<Integer> losers =
+          homes.of(name).stream().filter(id -> had.contains(id) && !have.contains(id)).toList();
       for (int to : have) {
-        boolean promoted =
-            NameHomes.takesWrites(to, name, change.holders(name))
-                && !NameHomes.takesWrites(to, name, homes.holders(name));
-        for (int from : homes.of(name)) {
-          if ((promoted || (had.contains(from) && !have.contains(from)))
+        boolean promoted = write.contains(to) && !wrote.contains(to);
+        for (int from : promoted ? homes.of(name) : losers) {
+          if (copies.trails(to, from)
               && !copies.areKin(from, to)
-              && copies.trails(to, from)
               && (had.isEmpty() || had.contains(from))
               && mayBeLinkedByRestores(from, to)) {
             return NameGate.waivable(

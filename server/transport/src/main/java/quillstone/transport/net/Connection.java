@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +34,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final FirstFrame firstFrame;
   private final Sink sink;
+  private final Consumer<String> onRefusal;
   private final CompletableFuture<Channel> admitted = new CompletableFuture<>();
   private @Nullable PeerProcess peer;
 
-  Connection(FirstFrame firstFrame, Sink sink) {
+  Connection(FirstFrame firstFrame, Sink sink, Consumer<String> onRefusal) {
+    this.onRefusal = onRefusal;
     this.firstFrame = firstFrame;
     this.sink = sink;
   }
@@ -86,12 +90,22 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException) && context.channel().isActive()) {
+    if (peer == null
+        && (cause instanceof SSLException || cause.getCause() instanceof SSLException)) {
+      // The handshake's failure has closed the channel by now.
+      onRefusal.accept(
+          "the TLS handshake with %s failed: %s"
+              .formatted(context.channel().remoteAddress(), rootOf(cause)));
+    } else if (!(cause instanceof IOException) && context.channel().isActive()) {
       log.warn(
           "Closing the connection with {}: {}",
           context.channel().remoteAddress(),
           RedactedFailure.describe(cause));
     }
     var _ = context.close();
+  }
+
+  private static Throwable rootOf(Throwable failure) {
+    return failure.getCause() == null ? failure : rootOf(failure.getCause());
   }
 }

@@ -118,6 +118,10 @@ final class Handshakes {
     return holder;
   }
 
+  void noteFailure(String reason) {
+    refusals.note(reason);
+  }
+
   private void requireCertificate(Channel channel, Introduction peer) {
     if (!security.vouchesFor(channel, peer.name())) {
       throw new MalformedException("the peer lacks the certificate of " + peer.name());

@@ -53,7 +53,10 @@ final class Sockets {
     ChannelFuture bound =
         threads
             .server()
-            .childHandler(pipeline(true, () -> new Connection(handshakes::readHello, sink)))
+            .childHandler(
+                pipeline(
+                    true,
+                    () -> new Connection(handshakes::readHello, sink, handshakes::noteFailure)))
             .bind(address.resolve())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -89,7 +92,7 @@ final class Sockets {
     if (address.isUnresolved()) {
       return CompletableFuture.failedFuture(new IOException("unknown host " + address));
     }
-    var connection = new Connection(handshakes::readAnswer, sink);
+    var connection = new Connection(handshakes::readAnswer, sink, handshakes::noteFailure);
     ChannelFuture connecting =
         threads
             .client()
