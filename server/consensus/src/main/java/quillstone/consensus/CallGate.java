@@ -11,15 +11,20 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.admission.Readmission;
 import quillstone.control.log.Position;
+import quillstone.model.cluster.NodeId;
 
 /**
  * Takes other controllers' calls to one Ratis server. It lets in those that the floor allows, and
@@ -72,6 +77,20 @@ final class CallGate implements Calls.Handler {
   void consentToNextEra(Readmission.Log log, long clockMillis) {
     consent =
         new Consent(Position.eraOf(Position.nextEra(log.term(), clockMillis)), log.end().index());
+  }
+
+  /** The call by which a leader whose log ends there has a follower stand at once. */
+  static byte[] handOver(NodeId leader, NodeId follower, Position end) {
+    return StartLeaderElectionRequestProto.newBuilder()
+        .setServerRequest(
+            RaftRpcRequestProto.newBuilder()
+                .setRequestorId(ByteString.copyFromUtf8(leader.name()))
+                .setReplyId(ByteString.copyFromUtf8(follower.name()))
+                .setRaftGroupId(
+                    ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(LogFolder.GROUP))))
+        .setLeaderLastEntry(TermIndex.valueOf(end.term(), end.index()).toProto())
+        .build()
+        .toByteArray();
   }
 
   /** No answer is given from now on, not even to a call under way. Any thread may call it. */

@@ -22,7 +22,7 @@ final class ElectionPace {
   private static final long LONGEST_WRITE_NANOS = SECONDS.toNanos(10);
 
   private static final long LONGEST_PATIENCE_NANOS = SECONDS.toNanos(60);
-  private static final int WRITES_PER_ELECTION = 4;
+  static final int WRITES_PER_ELECTION = 4;
 
   /** A controller that is held back measures its disk this often, since it may have recovered. */
   private static final long MEASURE_NANOS = MILLISECONDS.toNanos(500);

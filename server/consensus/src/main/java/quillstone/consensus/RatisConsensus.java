@@ -42,6 +42,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private final List<NodeId> controllers;
   private final Readmission readmission;
   private final Calls calls;
+  private final LeaderWatch leaderWatch;
   private final ScheduledExecutorService steward =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("consensus").daemon().factory());
@@ -72,6 +73,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     this.controllers = List.copyOf(controllers);
     this.readmission = new Readmission(loop, network, controllers, () -> leader() != null);
     this.calls = new Calls(network, wire, folder::cluster);
+    this.leaderWatch = new LeaderWatch(wire, network, new Candidacy());
   }
 
   /**
@@ -102,11 +104,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   @Override
   public void propose(byte[] entry) {
     if (proposal.getAndSet(entry) == null) {
-      try {
-        steward.execute(this::append);
-      } catch (RejectedExecutionException _) {
-        // Closed.
-      }
+      onSteward(this::append);
     }
   }
 
@@ -127,6 +125,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   @Override
   public @Nullable NodeId leader() {
     return opened == null || !readmission.admitted() || opened.lags() ? null : opened.leader();
+  }
+
+  @Override
+  public void doubtLeader() {
+    leaderWatch.doubt();
   }
 
   @Override
@@ -173,6 +176,14 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       Thread.currentThread().interrupt();
     }
     calls.close();
+  }
+
+  private void onSteward(Runnable task) {
+    try {
+      steward.execute(task);
+    } catch (RejectedExecutionException _) {
+      // Closed.
+    }
   }
 
   private void append() {
@@ -274,5 +285,37 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         () -> {
           throw new IllegalStateException("the controller cannot go on: " + cause, cause);
         });
+  }
+
+  /** A controller that may not vote yet is refused as any candidate is, by its own floor. */
+  private final class Candidacy implements LeaderWatch.Follower {
+    @Override
+    public LeaderWatch.@Nullable View view() {
+      Session open = session;
+      Readmission.Log log = open == null ? null : open.sample();
+      NodeId leader = open == null ? null : open.leader();
+      return log == null || leader == null || leader.equals(self) || readmission.floor() == null
+          ? null
+          : new LeaderWatch.View(leader, log.term(), log.end(), controllers);
+    }
+
+    @Override
+    public long electionNanos() {
+      return ElectionPace.WRITES_PER_ELECTION * folder.writeNanos();
+    }
+
+    @Override
+    public void standAgainst(LeaderWatch.View view) {
+      LOG.info("{} stands for election, since {} does not answer", self, view.leader());
+      byte[] request = CallGate.handOver(view.leader(), self, view.end());
+      onSteward(
+          () -> {
+            try {
+              calls.call(self, Calls.Method.START_ELECTION, request, () -> {});
+            } catch (IOException e) {
+              LOG.warn("No election was started: {}", e.toString());
+            }
+          });
+    }
   }
 }

@@ -6,6 +6,7 @@ import static quillstone.consensus.LiveCluster.CONTROLLERS;
 import static quillstone.consensus.LiveCluster.COORDINATOR;
 import static quillstone.consensus.LiveCluster.eventually;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.control.Controllers.MarksRead;
+import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
@@ -102,6 +104,22 @@ class LeadershipTest {
     cluster.drop((_, to) -> to.equals(old));
 
     changeUnderTheSuccessorOf(old);
+  }
+
+  @Test
+  void ratisTakesAFollowersOwnHandOverForTheLeaders() throws IOException {
+    NodeId old = cluster.pinLeader();
+    NodeId heir = LiveCluster.allBut(old).getFirst();
+    cluster.change();
+    Standing before = cluster.node(heir).standing();
+    LiveCluster.Node caller = cluster.node(COORDINATOR);
+    try (var calls = new Calls(caller, caller.wire, () -> 0)) {
+      byte[] request = CallGate.handOver(old, heir, new Position(before.term(), before.bound()));
+      calls.call(heir, Calls.Method.START_ELECTION, request, () -> {});
+    }
+
+    // No request for a vote gets through, so only a forced election can raise the term.
+    eventually("it stands", () -> cluster.node(heir).standing().term() > before.term());
   }
 
   @Test

@@ -231,6 +231,7 @@ public final class Controller {
     } else if (firstHand && leader != null && !leader.equals(self)) {
       // The node may be cut off from the leader alone.
       forwards.send(leader, submit);
+      consensus.doubtLeader();
     }
   }
 

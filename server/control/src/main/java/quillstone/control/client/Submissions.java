@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlSettings;
 import quillstone.control.Controllers.Receipt;
 import quillstone.control.log.Position;
+import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Command;
 import quillstone.control.wire.Order;
@@ -29,6 +30,7 @@ public final class Submissions {
   private final Link link;
   private final LocalCopy copy;
   private final Backoff backoff;
+  private final long marksNanos;
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
   private long boot;
 
@@ -37,6 +39,7 @@ public final class Submissions {
     this.link = link;
     this.copy = copy;
     this.backoff = new Backoff(loop, settings.retryNanos(), settings.longestRetryNanos());
+    this.marksNanos = settings.retryNanos() / 4;
   }
 
   public void begin(
@@ -64,6 +67,10 @@ public final class Submissions {
       loop.schedule(bytes * SPLIT_NANOS_PER_BYTE, () -> resendUntilAnswered(submission));
     } else {
       resendUntilAnswered(submission);
+    }
+    if (command instanceof Command.OnShards(ShardCommand.AddMarks _)) {
+      // A client's write waits for it, and the followers look into a leader that keeps one waiting.
+      loop.schedule(marksNanos, () -> sendToAll(submission));
     }
   }
 
@@ -113,7 +120,16 @@ public final class Submissions {
   }
 
   private void send(Pending submission) {
-    link.toLeader(
-        new Request.Submit(submission.order, copy.memory().cluster(), copy.memory().position()));
+    link.toLeader(requestFor(submission));
+  }
+
+  private void sendToAll(Pending submission) {
+    if (!submission.result.isDone()) {
+      link.toAll(requestFor(submission));
+    }
+  }
+
+  private Request requestFor(Pending submission) {
+    return new Request.Submit(submission.order, copy.memory().cluster(), copy.memory().position());
   }
 }

@@ -39,6 +39,9 @@ public interface Consensus {
     return null;
   }
 
+  /** Tells that a command has had to wait for the leader, which may have stopped. */
+  default void doubtLeader() {}
+
   /** Names the cluster that the log turned out to be of. */
   default void belongTo(long cluster) {}
 
