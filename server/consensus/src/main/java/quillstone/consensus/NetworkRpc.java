@@ -98,6 +98,8 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
       return askForVote(request);
     } catch (InterruptedIOException timeout) {
       pace.cutShort(System.nanoTime() - began);
+      // After a hand-over, Ratis stands again and again without asking first.
+      pace.prepareToStand();
       throw timeout;
     } finally {
       pace.voted();
