@@ -1,9 +1,12 @@
 package quillstone.index.format;
 
+import java.lang.foreign.MemorySegment;
+import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.PostingBatch;
 import quillstone.index.segment.ScoreSums;
+import quillstone.index.segment.Stretches;
 
 /** A bit for each document, the rank at each 64th document, and an impact for each posting. */
 final class BitmapPostings extends ImpactArrayPostings {
@@ -66,15 +69,28 @@ final class BitmapPostings extends ImpactArrayPostings {
 
   @Override
   public void addTo(ScoreSums sums) {
-    int first = sums.from() / Long.SIZE;
-    int rank = rankOfWord(first);
-    int count = seek(sums.to()) - rank;
-    long offset = bitmap + (long) first * Long.BYTES;
-    sums.addBitmap(
-        section.memoryAt(offset, (int) (impacts + rank + count - offset)),
-        offset,
-        impacts + rank,
-        count);
+    Stretches stretches = sums.stretches();
+    if (stretches.count() > 1) {
+      touch(stretches);
+    }
+    for (int i = 0; i < stretches.count(); i++) {
+      int first = stretches.from(i) / Long.SIZE;
+      int rank = rankOfWord(first);
+      int count = seek(stretches.to(i)) - rank;
+      long offset = bitmap + (long) first * Long.BYTES;
+      MemorySegment memory = section.memoryAt(offset, (int) (impacts + rank + count - offset));
+      sums.addBitmap(i, memory, offset, impacts + rank, count);
+    }
+  }
+
+  /** In so short a loop the cache misses overlap. */
+  private void touch(Stretches stretches) {
+    int loaded = 0;
+    for (int i = 0; i < stretches.count(); i++) {
+      int first = stretches.from(i) / Long.SIZE;
+      loaded += (int) word(first) + impact(rankOfWord(first));
+    }
+    Prefetcher.keep(loaded);
   }
 
   @Override

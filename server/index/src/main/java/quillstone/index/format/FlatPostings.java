@@ -8,12 +8,14 @@ import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
+import org.jspecify.annotations.Nullable;
 import quillstone.index.io.BitPacker;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.PostingBatch;
 import quillstone.index.segment.ScoreSums;
+import quillstone.index.segment.Stretches;
 
 /**
  * A list that needs no decoding: each posting has the <em>low</em> 16 bits of its document.
@@ -31,6 +33,16 @@ final class FlatPostings extends ImpactArrayPostings {
 
   /** So many lows are compared at once. A group seldom has more. */
   private static final int GROUP_LOWS = 32;
+
+  /** Going to another stretch costs about as much as reading so many postings on the way. */
+  private static final int STRETCH_COST = 48;
+
+  /**
+   * Takes the postings from one rank up to another, whose documents have this beside their lows.
+   */
+  private interface Run {
+    void take(int from, int to, int base);
+  }
 
   private final int documents;
   private final int shift;
@@ -114,16 +126,59 @@ final class FlatPostings extends ImpactArrayPostings {
 
   @Override
   public void collect(DocWindow among, int minImpact, DocWindow found) {
-    int end = seek(found.to());
-    for (int rank = seek(found.from()), base = found.from() & -BLOCK_DOCS;
-        rank < end;
-        base += BLOCK_DOCS) {
-      int stop = Math.min(end, endOfBlock(base));
-      if (minImpact <= ImpactScale.MIN) {
-        collectAll(rank, stop, (base >> 6) - found.firstWord(), found.bits());
-      } else {
-        collectBest(rank, stop, minImpact, (base >> 6) - found.firstWord(), found.bits());
-      }
+    long[] bits = found.bits();
+    int firstWord = found.firstWord();
+    boolean isLong = (long) size() * found.words() > 4L * STRETCH_COST * (documents / Long.SIZE);
+    forEachRun(
+        found.from(),
+        found.to(),
+        isLong ? among.stretches() : null,
+        (from, to, base) -> {
+          if (minImpact <= ImpactScale.MIN) {
+            collectAll(from, to, (base >> 6) - firstWord, bits);
+          } else {
+            collectBest(from, to, minImpact, (base >> 6) - firstWord, bits);
+          }
+        });
+  }
+
+  @Override
+  public void addAllTo(DocWindow found) {
+    forEachRun(
+        found.from(),
+        found.to(),
+        null,
+        (from, to, base) -> collectAll(from, to, (base >> 6) - found.firstWord(), found.bits()));
+  }
+
+  /** Gives the postings from one document up to another, but perhaps only those in stretches. */
+  private void forEachRun(int from, int to, @Nullable Stretches stretches, Run run) {
+    int rank = seek(from);
+    int end = seek(to);
+    if (stretches == null
+        || end - rank < STRETCH_COST * stretches.count()
+        || (stretches.count() == 1 && stretches.to(0) - stretches.from(0) == to - from)) {
+      forEachBlock(rank, end, from, run);
+      return;
+    }
+    int loaded = 0;
+    for (int i = 0; i < stretches.count(); i++) {
+      int first = start(stretches.from(i) >> shift >> 6);
+      loaded += low(first) + impact(first);
+    }
+    Prefetcher.keep(loaded);
+    for (int i = 0; i < stretches.count(); i++) {
+      int first = Math.max(rank, start(stretches.from(i) >> shift >> 6));
+      rank = Math.min(end, start(Math.min(groups, groupCount(shift, stretches.to(i)))));
+      forEachBlock(first, rank, stretches.from(i), run);
+    }
+  }
+
+  /** The first of the postings is in the block of this document, or in a later one. */
+  private void forEachBlock(int from, int to, int doc, Run run) {
+    for (int rank = from, base = doc & -BLOCK_DOCS; rank < to; base += BLOCK_DOCS) {
+      int stop = Math.min(to, endOfBlock(base));
+      run.take(rank, stop, base);
       rank = stop;
     }
   }
@@ -194,16 +249,15 @@ final class FlatPostings extends ImpactArrayPostings {
 
   @Override
   public void addTo(ScoreSums sums) {
-    int end = seek(sums.to());
-    for (int rank = seek(sums.from()), base = sums.from() & -BLOCK_DOCS;
-        rank < end;
-        base += BLOCK_DOCS) {
-      int count = Math.min(end, endOfBlock(base)) - rank;
-      long offset = lows + (long) rank * Character.BYTES;
-      MemorySegment memory = section.memoryAt(offset, (int) (impacts + rank + count - offset));
-      sums.addList(memory, base, offset, impacts + rank, count);
-      rank += count;
-    }
+    forEachRun(
+        sums.from(),
+        sums.to(),
+        sums.stretches(),
+        (from, to, base) -> {
+          long offset = lows + (long) from * Character.BYTES;
+          MemorySegment memory = section.memoryAt(offset, (int) (impacts + to - offset));
+          sums.addList(memory, base, offset, impacts + from, to - from);
+        });
   }
 
   @Override

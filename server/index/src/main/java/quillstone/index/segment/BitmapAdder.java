@@ -41,17 +41,17 @@ final class BitmapAdder {
   private final byte[] table = new byte[BYTES.length()];
   private final byte[] bounds = new byte[DocWindow.MAX_DOCS + 2 * Long.SIZE];
 
-  /** Takes so many impacts. */
-  void bound(MemorySegment memory, long impacts, int count, IntUnaryOperator unitsOf) {
+  /** Takes what each impact adds. */
+  void tabulate(IntUnaryOperator unitsOf) {
     for (int i = 0; i < table.length; i++) {
       int impact =
           i == table.length - 1 ? ImpactScale.MAX : FIRST_IMPACT + (i + 1) * IMPACTS_PER_ENTRY - 1;
       table[i] = (byte) Math.min(ScoreSums.MAX, unitsOf.applyAsInt(impact));
     }
-    lookUp(memory, impacts, count);
   }
 
-  private void lookUp(MemorySegment memory, long impacts, int count) {
+  /** Takes so many impacts. */
+  void lookUp(MemorySegment memory, long impacts, int count) {
     var entries = ByteVector.fromArray(BYTES, table, 0);
     for (int i = 0; i < count; i += BYTES.length()) {
       // Bits that a shift of shorts moves between bytes are above those that choose an entry.
@@ -66,17 +66,18 @@ final class BitmapAdder {
     }
   }
 
-  /** Adds the bounds for so many words of a bitmap to the sums. */
-  void add(MemorySegment memory, long bitmap, int words, byte[] sums) {
+  /** Adds the bounds for some words of a bitmap, the first at this offset, to those of the sums. */
+  void add(MemorySegment memory, long bitmap, int firstWord, int endWord, byte[] sums) {
+    long origin = bitmap - (long) firstWord * Long.BYTES;
     if (Vectors.EXPAND_BYTES) {
-      addByExpanding(memory, bitmap, words, sums);
+      addByExpanding(memory, origin, firstWord, endWord, sums);
     } else {
-      addByShuffling(memory, bitmap, words, sums);
+      addByShuffling(memory, origin, firstWord, endWord, sums);
     }
   }
 
-  private void addByExpanding(MemorySegment memory, long bitmap, int words, byte[] sums) {
-    for (int word = 0, next = 0; word < words; word++) {
+  private void addByExpanding(MemorySegment memory, long bitmap, int from, int to, byte[] sums) {
+    for (int word = from, next = 0; word < to; word++) {
       long holders = memory.get(Section.LONG, bitmap + (long) word * Long.BYTES);
       ByteVector.fromArray(BYTES, bounds, next)
           .expand(VectorMask.fromLong(BYTES, holders))
@@ -86,9 +87,9 @@ final class BitmapAdder {
     }
   }
 
-  private void addByShuffling(MemorySegment memory, long bitmap, int words, byte[] sums) {
-    int parts = words * Long.BYTES / Character.BYTES;
-    for (int part = 0, next = 0; part < parts; part++) {
+  private void addByShuffling(MemorySegment memory, long bitmap, int from, int to, byte[] sums) {
+    int parts = to * Long.BYTES / Character.BYTES;
+    for (int part = from * Long.BYTES / Character.BYTES, next = 0; part < parts; part++) {
       int holders = memory.get(Section.CHAR, bitmap + (long) part * Character.BYTES);
       ByteVector shuffle =
           ByteVector.fromArray(SHUFFLED, LOW_SHUFFLES, (holders << 4) & 0xFF0)

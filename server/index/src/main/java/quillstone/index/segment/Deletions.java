@@ -1,7 +1,11 @@
 package quillstone.index.segment;
 
+import static jdk.incubator.vector.VectorOperators.AND_NOT;
+import static quillstone.index.segment.Vectors.LONGS;
+
 import java.util.Arrays;
 import java.util.BitSet;
+import jdk.incubator.vector.LongVector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,17 +75,22 @@ public final class Deletions {
     if (count == 0) {
       return;
     }
-    DocWindow dead = window.emptySpare();
+    long[] bits = window.bits();
     for (int done = 0; done < window.words(); ) {
       int word = window.firstWord() + done;
       int words = Math.min(PAGE_WORDS - word % PAGE_WORDS, window.words() - done);
       long[] page = page(word / PAGE_WORDS);
-      if (page != null) {
-        System.arraycopy(page, word % PAGE_WORDS, dead.bits(), done, words);
+      int i = 0;
+      for (; page != null && i + LONGS.length() <= words; i += LONGS.length()) {
+        LongVector.fromArray(LONGS, bits, done + i)
+            .lanewise(AND_NOT, LongVector.fromArray(LONGS, page, word % PAGE_WORDS + i))
+            .intoArray(bits, done + i);
+      }
+      for (; page != null && i < words; i++) {
+        bits[done + i] &= ~page[word % PAGE_WORDS + i];
       }
       done += words;
     }
-    window.removeAll(dead);
   }
 
   private long @Nullable [] page(int index) {

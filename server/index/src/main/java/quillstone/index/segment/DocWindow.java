@@ -24,6 +24,7 @@ public final class DocWindow {
   private int firstWord;
   private int words;
   private @Nullable DocWindow spare;
+  private @Nullable Stretches stretches;
 
   /** An empty window over the stretch that holds these documents. It can never be longer. */
   public DocWindow(int from, int to) {
@@ -224,6 +225,15 @@ public final class DocWindow {
       occupied |= (bits[first + i] | -bits[first + i]) >>> 63 << i;
     }
     return occupied;
+  }
+
+  /** Where its documents are. They are good until the next call. */
+  public Stretches stretches() {
+    if (stretches == null) {
+      stretches = new Stretches();
+    }
+    stretches.find(this);
+    return stretches;
   }
 
   public void forEach(IntConsumer action) {

@@ -54,21 +54,27 @@ public final class ScoreSums {
   /** What each impact adds, once a list is long enough to have that worked out. */
   private final int[] units = new int[ImpactScale.MAX + 1];
 
+  private final Stretches stretches = new Stretches();
   private int from;
   private int to;
 
   // The term whose postings are being added.
   private int weight;
   private int[] curve = new int[0];
+  private boolean isTabulated;
 
   private ScoreSums() {}
 
-  /** The thread's sums, set to 0 over the window's stretch. */
+  /** The thread's sums, set to 0 for the window's documents. Those of others mean nothing. */
   public static ScoreSums over(DocWindow window) {
     ScoreSums own = SUMS.get();
     own.from = window.from();
     own.to = window.to();
-    Arrays.fill(own.sums, 0, own.to - own.from, (byte) 0);
+    own.stretches.find(window);
+    for (int i = 0; i < own.stretches.count(); i++) {
+      int start = own.stretches.from(i) - own.from;
+      Arrays.fill(own.sums, start, own.stretches.to(i) - own.from, (byte) 0);
+    }
     return own;
   }
 
@@ -78,6 +84,11 @@ public final class ScoreSums {
 
   public int to() {
     return to;
+  }
+
+  /** Only the postings in these need be added. */
+  public Stretches stretches() {
+    return stretches;
   }
 
   public int get(int doc) {
@@ -92,8 +103,10 @@ public final class ScoreSums {
   public void addUnits(DocWindow holders, int units) {
     long[] bits = holders.bits();
     int each = Math.min(MAX, units);
-    for (int word = 0, words = words(); word < words; word++) {
-      addWord(sums, word, bits[word], each);
+    for (int i = 0; i < stretches.count(); i++) {
+      for (int word = stretches.firstWord(i), end = stretches.endWord(i); word < end; word++) {
+        addWord(sums, word, bits[word], each);
+      }
     }
   }
 
@@ -101,6 +114,7 @@ public final class ScoreSums {
   public void weigh(double termWeight, int[] termCurve) {
     weight = (int) Math.ceil(termWeight * (1 << WEIGHT_BITS));
     curve = termCurve;
+    isTabulated = false;
   }
 
   /** What a posting of that term adds. */
@@ -130,7 +144,7 @@ public final class ScoreSums {
    * @param base what their documents have beside their lows
    */
   public void addList(MemorySegment memory, int base, long lows, long impacts, int count) {
-    if (count < MIN_TABULATED) {
+    if (count < MIN_TABULATED && !isTabulated) {
       for (int i = 0; i < count; i++) {
         add(
             base + memory.get(Section.CHAR, lows + 2L * i),
@@ -159,14 +173,17 @@ public final class ScoreSums {
   }
 
   /**
-   * Adds that term's bitmap.
+   * Adds that term's bitmap in one of the stretches, which must be taken in order.
    *
-   * @param bitmap the offset of the word for the window's first documents
-   * @param impacts the offset of the first of so many impacts in the window
+   * @param bitmap the offset of the word for its first documents
+   * @param impacts the offset of the first of so many impacts in it
    */
-  public void addBitmap(MemorySegment memory, long bitmap, long impacts, int count) {
-    bitmaps.bound(memory, impacts, count, this::unitsOf);
-    bitmaps.add(memory, bitmap, words(), sums);
+  public void addBitmap(int stretch, MemorySegment memory, long bitmap, long impacts, int count) {
+    if (stretch == 0) {
+      bitmaps.tabulate(this::unitsOf);
+    }
+    bitmaps.lookUp(memory, impacts, count);
+    bitmaps.add(memory, bitmap, stretches.firstWord(stretch), stretches.endWord(stretch), sums);
   }
 
   /**
@@ -174,9 +191,16 @@ public final class ScoreSums {
    */
   public int retainFrom(int least, DocWindow window) {
     byte wanted = (byte) Math.clamp(least, 0, MAX);
-    long[] bits = window.bits();
     int count = 0;
-    for (int word = 0, words = window.words(); word < words; word++) {
+    for (int i = 0; i < stretches.count(); i++) {
+      count += retainFrom(wanted, window.bits(), stretches.firstWord(i), stretches.endWord(i));
+    }
+    return count;
+  }
+
+  private int retainFrom(byte wanted, long[] bits, int firstWord, int endWord) {
+    int count = 0;
+    for (int word = firstWord; word < endWord; word++) {
       long passing = 0;
       for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
         var some = ByteVector.fromArray(BYTES, sums, word * Long.SIZE + lane);
@@ -190,13 +214,16 @@ public final class ScoreSums {
   }
 
   private int[] tabulate() {
-    for (int impact = 0; impact < units.length; impact += INTS.length()) {
+    for (int impact = isTabulated ? units.length : 0;
+        impact < units.length;
+        impact += INTS.length()) {
       IntVector.fromArray(INTS, curve, impact)
           .mul(weight)
           .add(ROUNDING)
           .lanewise(ASHR, PRODUCT_BITS)
           .intoArray(units, impact);
     }
+    isTabulated = true;
     return units;
   }
 
@@ -230,9 +257,5 @@ public final class ScoreSums {
           .lanewise(SUADD, ByteVector.fromArray(BYTES, sums, place))
           .intoArray(sums, place);
     }
-  }
-
-  private int words() {
-    return (to - from) / Long.SIZE;
   }
 }

@@ -19,6 +19,7 @@ import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
 import quillstone.index.segment.PostingBatch;
 import quillstone.index.segment.Postings;
+import quillstone.index.segment.ScoreSums;
 import quillstone.index.segment.Segment;
 
 /**
@@ -62,6 +63,7 @@ class PostingsLayoutTest {
         checkRead(tier, own, from, to, minImpact);
         checkCollect(tier, own, from, to, minImpact);
         checkFind(tier, own, documents);
+        checkStretches(tier, own, documents, minImpact);
       }
     }
   }
@@ -85,6 +87,36 @@ class PostingsLayoutTest {
     var kept = IntStream.builder();
     window.forEach(kept);
     assertThat(kept.build().toArray()).isEqualTo(docsOf(between(entries, from, to, minImpact)));
+  }
+
+  /** A window with a few short stretches, as a filter on dates leaves it. */
+  private void checkStretches(Postings list, int[] entries, int documents, int minImpact) {
+    int near = ListPostings.docOf(entries[random.nextInt(entries.length)]);
+    int from = Math.max(0, near - random.nextInt(DocWindow.MAX_DOCS / 2)) & -Long.SIZE;
+    int to = Math.min(documents, from + DocWindow.MAX_DOCS);
+    var window = new DocWindow(from, to);
+    for (int left = 1 << random.nextInt(7); left > 0; left--) {
+      int start = left == 1 ? near : random.nextInt(from, to);
+      window.addRange(start, Math.min(to, start + 1 + random.nextInt(400)));
+    }
+    int[] held = docsOf(between(entries, from, to, ImpactScale.MIN));
+    var sums = ScoreSums.over(window);
+    int[] flat = new int[ImpactScale.MAX + 1];
+    Arrays.fill(flat, ScoreSums.CURVE_PARTS);
+    sums.weigh(3, flat);
+    list.addTo(sums);
+    var summed = IntStream.builder();
+    var expected = IntStream.builder();
+    window.forEach(doc -> summed.add(sums.get(doc)));
+    window.forEach(doc -> expected.add(Arrays.binarySearch(held, doc) < 0 ? 0 : 3));
+    assertThat(summed.build().toArray()).isEqualTo(expected.build().toArray());
+
+    int[] best = docsOf(between(entries, from, to, minImpact));
+    best = Arrays.stream(best).filter(window::contains).toArray();
+    list.retain(window, minImpact);
+    var kept = IntStream.builder();
+    window.forEach(kept);
+    assertThat(kept.build().toArray()).isEqualTo(best);
   }
 
   /** It asks for holders, their neighbours, and documents with the same low bits. */

@@ -38,13 +38,14 @@ class ScoreSumsTest {
 
     check(docs, impacts, 0, sums -> sums.addList(memory, 65_536, 0, 2L * DOCS, docs.length));
     check(docs, impacts, 0, sums -> sums.addEntries(memory, 4L * DOCS, docs.length));
-    check(docs, impacts, 7, sums -> sums.addBitmap(memory, 8L * DOCS, 2L * DOCS, docs.length));
+    check(docs, impacts, 7, sums -> sums.addBitmap(0, memory, 8L * DOCS, 2L * DOCS, docs.length));
     Arrays.fill(impacts, 130);
     check(docs, impacts, 0, sums -> sums.addUnits(holders, 130));
   }
 
   private static void check(int[] docs, int[] units, int excess, Consumer<ScoreSums> adding) {
     var window = new DocWindow(FROM, FROM + DOCS);
+    window.addRange(FROM, FROM + DOCS);
     var sums = ScoreSums.over(window);
     sums.weigh(256, CURVE);
     for (int times = 1; times <= 4; times++) {
@@ -54,7 +55,6 @@ class ScoreSumsTest {
             .isBetween(Math.min(ScoreSums.MAX, times * units[i]), times * (units[i] + excess));
       }
     }
-    window.addRange(FROM, FROM + DOCS);
     assertThat(sums.retainFrom(1, window)).isEqualTo(docs.length);
     assertThat(sums.retainFrom(1000, window)).isEqualTo(docs.length);
   }

@@ -9,6 +9,7 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 import org.apache.lucene.util.VectorUtil;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.Bisection;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.PostingBatch;
@@ -176,7 +177,8 @@ final class DocBatch extends PostingBatch {
   /** Keeps, with their impacts, the documents in some ranges. None is after the last range. */
   void retainRanges(int[] ranges) {
     int kept = 0;
-    for (int i = 0, edge = 0; i < size; i++) {
+    int edge = size == 0 ? 0 : Bisection.first(0, ranges.length, each -> ranges[each] > docs[0]);
+    for (int i = 0; i < size; i++) {
       while (ranges[edge] <= docs[i]) {
         edge++;
       }

@@ -15,6 +15,10 @@ final class IdLimit {
   /** With fewer documents in all, their ranks and those ids cost less than a binary search. */
   private static final int FEW_DOCS = 64;
 
+  // Looking up a rank costs as much as clearing so many bits of a bitmap, or setting so many.
+  private static final int DOCS_PER_RANK = 2048;
+  private static final int LISTED_PER_RANK = 3;
+
   private static final byte[] NO_ID = new byte[0];
 
   private final Segment segment;
@@ -56,9 +60,15 @@ final class IdLimit {
     return rank < low;
   }
 
-  void retain(DocWindow window, @Nullable LowestIds lowest) {
-    if (lowest != null && !admits(requireNonNull(order).doc(lowest.count()))) {
-      window.retainAll(window.spareCopyOf(lowest.docs()));
+  void retain(DocWindow window, Scope scope, Workspace space) {
+    LowestIds lowest = scope.lowestIds;
+    boolean narrows = lowest != null && !admits(requireNonNull(order).doc(lowest.count()));
+    if (!narrows && order != null && paysToList(window, scope)) {
+      lowest = scope.listLowestIds(count(), space);
+      narrows = true;
+    }
+    if (narrows) {
+      window.retainAll(window.spareCopyOf(requireNonNull(lowest).docs()));
     }
     asked += low < high ? window.count() : 0;
     if (order == null || (low < high && asked < FEW_DOCS)) {
@@ -66,6 +76,15 @@ final class IdLimit {
     } else {
       order.retain(window, 0, count());
     }
+  }
+
+  /** Whether a bitmap of them costs less than the ranks of this window's like in all the scope. */
+  private boolean paysToList(DocWindow window, Scope scope) {
+    long windows = Math.max(1, (scope.to() - window.from()) / (window.to() - window.from()));
+    long ties = window.count() * windows;
+    return windows > 1
+        && ties > segment.size() / DOCS_PER_RANK
+        && count() < Math.min(LISTED_PER_RANK * ties, segment.size() - 1);
   }
 
   /** How many it admits. The segment must have an order of ids. */

@@ -3,7 +3,6 @@ package quillstone.search.match;
 import com.carrotsearch.hppc.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Prefetcher;
-import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.IdOrder;
 import quillstone.index.segment.ListPostings;
 import quillstone.index.segment.PostingBatch;
@@ -172,9 +171,7 @@ final class Pass {
     if (order == null || count > searched.docs / LOWEST_ONE_IN) {
       return;
     }
-    space.chargeMatchers(DocWindow.bytesOf(segment.size()));
-    var lowest = LowestIds.of(order, count, segment.size());
-    searched.lowestIds = lowest;
+    LowestIds lowest = searched.listLowestIds(count, space);
     double need = root.needOf(top.barScore());
     var winners = new IntArrayList();
     for (range = 0, nextDoc = 0; range < searched.ranges.length; ) {
@@ -224,7 +221,7 @@ final class Pass {
     } else if (range == 0 && readsAcrossGaps(tier, minImpact, ranges)) {
       nextDoc = source.read(nextDoc, searched.to(), minImpact, batch);
       range = nextDoc < searched.to() ? 0 : ranges.length;
-      batch.retainRanges(ranges);
+      searched.retain(batch);
     } else {
       while (range < ranges.length && batch.hasRoom()) {
         int to = ranges[range + 1];

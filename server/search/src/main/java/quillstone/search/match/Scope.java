@@ -1,8 +1,11 @@
 package quillstone.search.match;
 
+import static java.util.Objects.requireNonNull;
+
 import com.carrotsearch.hppc.IntHashSet;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
 
@@ -29,6 +32,8 @@ final class Scope extends Binding {
 
   /** Whether filters have narrowed the ranges, so that their matches crowd there. */
   final boolean isFiltered;
+
+  private @Nullable RangeMap map;
 
   Scope(SegmentView view, int[] ranges) {
     this(view, ranges, false);
@@ -60,6 +65,25 @@ final class Scope extends Binding {
   boolean contains(int doc) {
     int edge = Arrays.binarySearch(ranges, doc);
     return (edge < 0 ? ~edge : edge + 1) % 2 == 1;
+  }
+
+  /** Lists so many, which must be fewer than all, of a segment that has an order of ids. */
+  LowestIds listLowestIds(int count, Workspace space) {
+    if (lowestIds == null) {
+      space.chargeMatchers(DocWindow.bytesOf(segment().size()));
+    }
+    lowestIds = LowestIds.of(requireNonNull(segment().idOrder()), count, segment().size());
+    return lowestIds;
+  }
+
+  /** Keeps, with their impacts, the documents that it covers. None is after its end. */
+  void retain(DocBatch batch) {
+    if (ranges.length < RangeMap.MIN_EDGES) {
+      batch.retainRanges(ranges);
+    } else {
+      map = map == null ? new RangeMap(ranges) : map;
+      map.retain(batch);
+    }
   }
 
   /** Whether the gaps between its ranges are far longer than those. */

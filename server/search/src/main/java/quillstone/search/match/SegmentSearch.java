@@ -21,7 +21,7 @@ import quillstone.model.cluster.ShardSet;
 public final class SegmentSearch {
 
   /** A gap between ranges that costs more to carry along than a new window does. */
-  private static final int MAX_GAP_DOCS = 2048;
+  private static final int MAX_GAP_DOCS = 24_576;
 
   private static final ThreadLocal<DocWindow> WINDOWS =
       ThreadLocal.withInitial(() -> new DocWindow(0, DocWindow.MAX_DOCS));
@@ -231,7 +231,7 @@ public final class SegmentSearch {
 
   private WindowRanker ranker() {
     if (ranker == null) {
-      ranker = new WindowRanker(requireNonNull(matcher), scope, shards);
+      ranker = new WindowRanker(requireNonNull(matcher), scope, shards, plan.space);
     }
     return ranker;
   }

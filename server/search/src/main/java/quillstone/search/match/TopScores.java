@@ -105,7 +105,7 @@ public final class TopScores {
   }
 
   /** Keeps the window's documents that would be wanted with exactly the bar's score. */
-  void retainTieWinners(Scope scope, DocWindow window) {
+  void retainTieWinners(Scope scope, DocWindow window, Workspace space) {
     Segment segment = scope.segment();
     enter(segment);
     if (waiting.size() - limit >= Math.max(0, (limit - PROMPT_HITS) / 4)) {
@@ -113,7 +113,7 @@ public final class TopScores {
     }
     IdLimit winners = tieWinners(segment);
     if (winners != null) {
-      winners.retain(window, scope.lowestIds);
+      winners.retain(window, scope, space);
     }
   }
 

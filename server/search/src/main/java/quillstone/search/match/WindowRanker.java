@@ -26,6 +26,7 @@ final class WindowRanker {
 
   private final Matcher root;
   private final Scope scope;
+  private final Workspace space;
   private final Segment segment;
   private final ShardSet shards;
   private final CandidateScorer scorer;
@@ -36,7 +37,8 @@ final class WindowRanker {
   /** What those were given. */
   private @Nullable Bar lastBar;
 
-  WindowRanker(Matcher root, Scope scope, ShardSet shards) {
+  WindowRanker(Matcher root, Scope scope, ShardSet shards, Workspace space) {
+    this.space = space;
     this.root = root;
     this.scope = scope;
     this.shards = shards;
@@ -162,7 +164,7 @@ final class WindowRanker {
 
     @Override
     public void retainWinners(DocWindow window) {
-      top.retainTieWinners(scope, window);
+      top.retainTieWinners(scope, window, space);
     }
 
     @Override

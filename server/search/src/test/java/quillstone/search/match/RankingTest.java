@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.search.TestSegments.describe;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -175,6 +176,38 @@ class RankingTest {
             default -> new Query.Phrase("body", List.of("notice", "appeal"), List.of(0, 2), 0);
           };
       check(query, segments.views(), documents);
+    }
+  }
+
+  /** Dates leave a little of each shard, and the copies of a form tie in every window. */
+  @Test
+  void filtersAndTiesInManyLargeShards() {
+    shardCount = 30;
+    start(Integer.getInteger("seed", 8), Mapping.DEFAULT);
+    var documents = new ArrayList<Change>();
+    for (int i = 0; i < 140_000; i++) {
+      String body =
+          random.nextInt(9) == 0
+              ? "notice of appeal"
+              : String.join(" ", letters(random.nextInt(1, 4))) + " w" + random.nextInt(40);
+      byte[] source =
+          "{\"body\":\"%s\",\"published\":\"%s\"}"
+              .formatted(body, LocalDate.ofEpochDay(random.nextInt(-700, 700)))
+              .getBytes(UTF_8);
+      documents.add(new Change(Key.of("d" + i, shardCount), Version.NONE, source));
+    }
+    segments.apply(documents);
+    segments.flush(0);
+    segments.apply(documents.subList(1000, 1300));
+    assertThat(segments.views().getFirst().segment().hasZones()).isTrue();
+    for (int i = 0; i < Integer.getInteger("queries", 12); i++) {
+      Stream<String> others = random.ints(i % 2 == 0 ? 30 : 0, 0, 40).mapToObj(n -> "w" + n);
+      List<Query> words =
+          Stream.concat(Stream.of("notice", "a", "of").skip(i % 2), others)
+              .<Query>map(word -> new Query.Term("body", word))
+              .toList();
+      List<Query> filters = i % 3 == 0 ? List.of() : List.of(someDays());
+      check(new Query.Bool(List.of(), words, filters, List.of(), 1), segments.views(), documents);
     }
   }
 
