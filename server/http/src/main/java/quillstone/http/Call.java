@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,6 @@ final class Call {
   private final Channel channel;
   private final Sender sender;
   private final Resources resources;
-  private final PacedLoop loop;
   private final ThreadPoolExecutor workers;
   private final Runnable onAnswer;
 
@@ -38,6 +38,9 @@ final class Call {
   private volatile boolean parsed;
   private @Nullable Future<?> timer;
   private boolean answered;
+
+  /** 0 for a large request, which gains nothing from a beat. */
+  private long numberInBeat;
 
   /** Runs {@code onAnswer} once, on the channel's event loop, and perhaps within {@link #start}. */
   Call(
@@ -54,7 +57,6 @@ final class Call {
     this.channel = channel;
     this.sender = new Sender(channel, exchange, arrival.silentSinceNanos(), resources.clock);
     this.resources = resources;
-    this.loop = resources.paced(channel.eventLoop());
     this.workers = resources.workers(upload.lane());
     this.onAnswer = onAnswer;
   }
@@ -65,7 +67,7 @@ final class Call {
 
   void start() {
     resources.running.incrementAndGet();
-    loop.noteRequest();
+    numberInBeat = upload.isLarge() ? 0 : resources.beat.noteRequest();
     if (upload.hidesTimeout()) {
       // Its time so far may be past the default, and yet well within what its body asks for.
       limitParsing(resources.clock.nanos());
@@ -273,6 +275,9 @@ final class Call {
     onAnswer.run();
     long tookNanos = resources.clock.nanos() - arrivalNanos;
     pass.endpoint().record(status, tookNanos);
-    loop.noteAnswer(tookNanos);
+    // A refusal is over at once, however much company it has.
+    if (numberInBeat != 0 && status != HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
+      resources.beat.noteAnswer(numberInBeat);
+    }
   }
 }

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.time.Duration;
@@ -88,6 +89,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** Only then is it worth reading ahead, so that its next write inherits no wait. */
   private boolean hasWritten;
 
+  private boolean handshaking;
+
+  /** Whether it must be served between beats, lest a long exchange take a beat for each step. */
+  private boolean transferring;
+
   private boolean closing;
   private boolean advancing;
   private boolean advanceAgain;
@@ -104,6 +110,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     this.holdups = holdups;
     this.kept = new ReadAhead(Limits.READ_AHEAD_BYTES, resources.readAheadRoom);
     this.discarded = new ReadAhead(Limits.DISCARD_BYTES, resources.discardRoom);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    handshaking = context.pipeline().get(SslHandler.class) != null;
+    noteTransfer();
   }
 
   @Override
@@ -150,6 +162,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent) {
+      handshaking = false;
+      noteTransfer();
+    }
     if (event instanceof IdleStateEvent idle) {
       stalls = idle.isFirst() ? 1 : stalls + 1;
       if (isStalled()) {
@@ -185,6 +201,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     while (!unanswered.isEmpty()) {
       removeFirst().end();
     }
+    noteTransfer();
   }
 
   private Exchange removeFirst() {
@@ -197,7 +214,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** Nothing has moved for a stall. Whether that is the client's doing. */
   private boolean isStalled() {
     long nowNanos = resources.clock.nanos();
-    if (resources.paced(channel.eventLoop()).pauses.wasBehindSince(nowNanos, nowNanos)) {
+    if (resources.pausesOf(channel.eventLoop()).wasBehindSince(nowNanos, nowNanos)) {
       return false; // After a pause, timers run before the sockets have been read.
     }
     if (!sending.isEmpty()) {
@@ -213,7 +230,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void review() {
     long nowNanos = resources.clock.nanos();
-    PauseWatch pauses = resources.paced(channel.eventLoop()).pauses;
+    PauseWatch pauses = resources.pausesOf(channel.eventLoop());
     if (pauses.wasBehindSince(leastRate.lastReviewNanos(), nowNanos)) {
       leastRate.excuse();
     }
@@ -384,6 +401,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     holdups.noteReading(reads);
     holdups.noteOwingAnswer(!unanswered.isEmpty());
     channel.config().setAutoRead(reads);
+    noteTransfer();
+  }
+
+  private void noteTransfer() {
+    boolean receiving = !closing && (handshaking || incoming != null);
+    if (transferring != (receiving || !sending.isEmpty())) {
+      transferring = !transferring;
+      resources.beat.noteTransfer(transferring);
+    }
   }
 
   private boolean isDeep() {
@@ -466,6 +492,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             _ -> {
               sending.remove(first);
               first.end();
+              noteTransfer();
             });
     if (last) {
       closing = true;

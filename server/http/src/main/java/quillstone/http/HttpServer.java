@@ -84,10 +84,10 @@ public final class HttpServer implements AutoCloseable {
     InetAddress host = settings.address().resolve().getAddress();
     boolean guardedByLoopback = settings.tls() == null && host != null && host.isLoopbackAddress();
     this.headCheck = new HeadCheck(routeTable, settings.authenticator(), guardedByLoopback);
-    this.resources = new Resources(settings.bytesInFlight(), threads.group(), meters);
+    this.resources = new Resources(settings.bytesInFlight(), threads, meters);
     this.connections = new DefaultChannelGroup(threads.group().next(), true);
     meters.gauge("quillstone.http.connections", connections, ChannelGroup::size);
-    meters.gauge("quillstone.http.round.seconds", this, server -> server.spacingNanos() / 1e9);
+    meters.gauge("quillstone.http.round.seconds", threads.beat(), beat -> beat.periodNanos() / 1e9);
     ChannelFuture bound =
         threads
             .server()
@@ -110,20 +110,6 @@ public final class HttpServer implements AutoCloseable {
                 stallNanos,
                 stallNanos,
                 TimeUnit.NANOSECONDS);
-  }
-
-  /** Tells it what share of the machine's cores is in use. Any thread may call it. */
-  public void noteMachineLoad(double load) {
-    resources.pacedLoops().forEach(loop -> loop.noteMachineLoad(load));
-  }
-
-  /** The time between its rounds of requests, or 0 while it serves each as it comes. */
-  public long spacingNanos() {
-    long longest = 0;
-    for (PacedLoop loop : resources.pacedLoops()) {
-      longest = Math.max(longest, loop.spacingNanos());
-    }
-    return longest;
   }
 
   public int port() {
@@ -188,7 +174,7 @@ public final class HttpServer implements AutoCloseable {
       connections.add(channel);
       var holdups =
           new Holdups(
-              resources.paced(channel.eventLoop()).pauses,
+              resources.pausesOf(channel.eventLoop()),
               resources.clock::nanos,
               new ArrivalClock(channel, resources.clock)::nanos);
       channel

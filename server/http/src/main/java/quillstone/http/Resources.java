@@ -6,9 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.SingleThreadEventLoop;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +18,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import quillstone.model.runtime.IdleThreads;
+import quillstone.transport.thread.SocketBeat;
+import quillstone.transport.thread.SocketThreads;
 
 /** What a server's connections share. Thread-safe. */
 final class Resources implements AutoCloseable {
@@ -32,6 +32,7 @@ final class Resources implements AutoCloseable {
   final Counter turnedAway;
 
   final ServerClock clock;
+  final SocketBeat beat;
   final TreeBudget trees;
 
   /** The bytes that are left for the {@link ReadAhead} of all connections. */
@@ -43,14 +44,16 @@ final class Resources implements AutoCloseable {
   /** For gzipped searches, whose timeouts must be known before they wait for a worker. */
   final ThreadPoolExecutor inflaters = pool("http-inflaters-");
 
-  private final Map<SingleThreadEventLoop, PacedLoop> loops = new ConcurrentHashMap<>();
+  private final Map<EventLoop, PauseWatch> pauses = new ConcurrentHashMap<>();
   private final Map<Lane, UploadBudget> uploads = new EnumMap<>(Lane.class);
   private final Map<Lane, ThreadPoolExecutor> workers = new EnumMap<>(Lane.class);
   private final AnswerBudget searchAnswers;
   private final AnswerBudget otherAnswers;
   private final List<Future<?>> ticks = new ArrayList<>();
 
-  Resources(long bytesInFlight, EventLoopGroup group, MeterRegistry meters) {
+  Resources(long bytesInFlight, SocketThreads threads, MeterRegistry meters) {
+    EventLoopGroup group = threads.group();
+    beat = threads.beat();
     clock = new ServerClock(group.next().ticker());
     // Every loop from the start: a connection's first request may have waited through a pause.
     group.forEach(loop -> watchForPauses((EventLoop) loop));
@@ -67,19 +70,15 @@ final class Resources implements AutoCloseable {
     meters.gauge("quillstone.http.running", running);
   }
 
-  PacedLoop paced(EventLoop loop) {
-    return loops.computeIfAbsent((SingleThreadEventLoop) loop, each -> new PacedLoop(each, clock));
-  }
-
-  Collection<PacedLoop> pacedLoops() {
-    return loops.values();
+  PauseWatch pausesOf(EventLoop loop) {
+    return pauses.computeIfAbsent(loop, _ -> new PauseWatch(clock.nanos()));
   }
 
   private void watchForPauses(EventLoop loop) {
-    PauseWatch pauses = paced(loop).pauses;
+    PauseWatch watch = pausesOf(loop);
     ticks.add(
         loop.scheduleWithFixedDelay(
-            () -> pauses.tick(clock.nanos()), 0, PauseWatch.TICK_NANOS, TimeUnit.NANOSECONDS));
+            () -> watch.tick(clock.nanos()), 0, PauseWatch.TICK_NANOS, TimeUnit.NANOSECONDS));
   }
 
   UploadBudget uploads(Lane lane) {

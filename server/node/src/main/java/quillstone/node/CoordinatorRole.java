@@ -103,7 +103,8 @@ final class CoordinatorRole {
     Loop writes = machine.newLoop("writes");
     SigningKeyMaker.start(writes, controllers);
     controllers.watch(writes, new AnalyzerBuilder()::update);
-    var coordinator = Coordinator.start(writes, network, controllers, settings, metrics);
+    var coordinator =
+        Coordinator.start(writes, scatter.beat(), network, controllers, settings, metrics);
 
     var searches =
         SearchCoordinator.start(

@@ -51,7 +51,8 @@ public final class Node {
     HttpServer.Settings guarded = protection.guardHttp(machine, controlLoop);
     // Clients have threads of their own, so that a flood of them delays no message between nodes.
     var clients =
-        new SocketThreads("clients", clientThreads(machine.cores(), config.self().has(Role.DATA)));
+        SocketThreads.withBeat(
+            "clients", clientThreads(machine.cores(), config.self().has(Role.DATA)));
     var http = new HttpServer(guarded, clients, machine.metrics());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http, machine), "shutdown"));
     DataFolder.clusterOf(config.data()).ifPresent(http::belongTo);
@@ -114,8 +115,8 @@ public final class Node {
           machine.metrics());
     }
     if (config.self().has(Role.COORDINATOR)) {
-      MachineLoad.reportTo(http::noteMachineLoad);
-      var scatter = config.scatter().withRounds(http::spacingNanos);
+      MachineLoad.reportTo(clients.beat()::noteMachineLoad);
+      var scatter = config.scatter().withBeat(clients.beat());
       http.serve(Console.routes(config.faults()));
       http.serve(MembershipApi.afterJoining(new Operator(control)));
       http.serve(

@@ -5,16 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import quillstone.model.runtime.Loop;
 
 /**
- * Says when a batch of writes leaves. Most of a single write's cost is that of its messages, its
- * fsyncs and the threads that they wake, which a batch pays once. So writes that overlap wait for
- * the next beat, and for a slower one while searches need the processors. A lone write never waits.
- *
- * <p>Beats fall on multiples of the clock, so the nodes of one machine share them. Owned by the
- * loop.
+ * Says when a log takes its next frame. Most of a single write's cost is that of its fsync and the
+ * threads that it wakes, which a frame pays once. So while searches need the processors, writes
+ * that overlap wait a little for those of other coordinators. A lone write never waits. Owned by
+ * the loop.
  */
 public final class BatchTimer {
   /** Searches further apart than this leave the processors idle. */
-  private static final long SEARCHED_NANOS = MILLISECONDS.toNanos(20);
+  private static final long SEARCHED_NANOS = MILLISECONDS.toNanos(50);
 
   /**
    * After writes have overlapped, one that seems alone is expected to get company for this long.
@@ -22,27 +20,19 @@ public final class BatchTimer {
   private static final long CROWDED_NANOS = MILLISECONDS.toNanos(200);
 
   private final Loop loop;
-  private final long plainNanos;
-  private final long searchedNanos;
-  private volatile long lastSearchNanos;
+  private final long lingerNanos;
+  private long lastSearchNanos;
   private long lastOverlapNanos;
 
-  /** Takes the period without searches, and beside them. Either may be 0. */
-  public BatchTimer(Loop loop, long plainNanos, long searchedNanos) {
+  public BatchTimer(Loop loop, long lingerNanos) {
     this.loop = loop;
-    this.plainNanos = plainNanos;
-    this.searchedNanos = searchedNanos;
+    this.lingerNanos = lingerNanos;
     lastSearchNanos = loop.nanos() - SEARCHED_NANOS;
     lastOverlapNanos = loop.nanos() - CROWDED_NANOS;
   }
 
-  /** Any thread may call it. */
   public void noteSearch() {
-    long now = loop.nanos();
-    // A write for each search would have the threads fight over the line.
-    if (now - lastSearchNanos > SEARCHED_NANOS / 8) {
-      lastSearchNanos = now;
-    }
+    lastSearchNanos = loop.nanos();
   }
 
   /** Notes that a write has come while another was waiting or under way. */
@@ -50,21 +40,11 @@ public final class BatchTimer {
     lastOverlapNanos = loop.nanos();
   }
 
-  /**
-   * How much longer a batch should wait whose first write came at this time.
-   *
-   * @param overlaps whether an earlier one is still under way
-   */
-  public long nanosUntilNext(long cameNanos, boolean overlaps) {
-    if (overlaps) {
-      noteOverlap();
-    }
+  /** How much longer a frame should wait whose first write came at this time. */
+  public long nanosUntilNext(long cameNanos) {
     long now = loop.nanos();
-    boolean slower =
+    boolean waits =
         now - lastSearchNanos < SEARCHED_NANOS && now - lastOverlapNanos < CROWDED_NANOS;
-    long periodNanos = slower ? searchedNanos : overlaps ? plainNanos : 0;
-    return periodNanos == 0
-        ? 0
-        : Math.max(0, cameNanos + periodNanos - Math.floorMod(cameNanos, periodNanos) - now);
+    return waits ? Math.max(0, cameNanos + lingerNanos - now) : 0;
   }
 }

@@ -10,8 +10,7 @@ import quillstone.model.runtime.HeapShare;
  *
  * @param batchBytes the bodies in one message, unless a single one is larger
  * @param pageSize the ids in one message
- * @param lingerNanos the {@link BatchTimer} of a busy coordinator. While searches come it is twice
- *     as long, and a log has this one.
+ * @param lingerNanos how long a log's {@link BatchTimer} lets a frame wait for company
  * @param graceNanos how long the third replica gets, beyond the time that the first two took
  * @param coordinatorBytes the calls with puts that a coordinator holds before it refuses more.
  *     Calls with only deletes and takedowns have as much again.
@@ -55,7 +54,7 @@ public record ReplicationSettings(
       new ReplicationSettings(
           /* batchBytes= */ MIB,
           /* pageSize= */ 2048,
-          /* lingerNanos= */ MILLISECONDS.toNanos(4),
+          /* lingerNanos= */ MILLISECONDS.toNanos(2),
           /* graceNanos= */ MILLISECONDS.toNanos(10),
           /* coordinatorBytes= */ 256L * MIB,
           /* windowBytes= */ MIB,

@@ -15,16 +15,20 @@ import org.junit.jupiter.api.Test;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Outcome;
 import quillstone.model.freshness.LogPosition;
+import quillstone.model.runtime.Beat;
 import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
+import quillstone.testkit.world.FixedBeat;
 
 /** Which writes wait for company, in simulated time. */
 class BatchTimerTest {
   private static final int WRITES = 800;
+  private static final Beat BEAT = new FixedBeat(8 * MILLIS);
 
   private final Trio trio = new Trio();
-  private final List<Trio.Front> coordinators = List.of(trio.documents, trio.coordinator("y"));
+  private final List<Trio.Front> coordinators =
+      List.of(trio.coordinator("y", BEAT), trio.coordinator("z", BEAT));
   private final Set<LogPosition> frames = new HashSet<>();
   private final List<Long> latencies = new ArrayList<>();
   private int stores;
@@ -85,7 +89,6 @@ class BatchTimerTest {
   }
 
   private void searchEachMillisecond() {
-    coordinators.forEach(coordinator -> coordinator.noteSearch(/* slow= */ false));
     for (NodeId node : List.of(A, B, C)) {
       var _ = trio.prove(node);
     }

@@ -29,6 +29,7 @@ import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.Prover;
+import quillstone.model.runtime.Beat;
 import quillstone.model.runtime.Disk;
 import quillstone.model.store.ShardStore;
 import quillstone.replication.FakeControllers.Release;
@@ -170,9 +171,13 @@ final class Trio {
   }
 
   Front coordinator(String name) {
+    return coordinator(name, Beat.NONE);
+  }
+
+  Front coordinator(String name, Beat beat) {
     Boot boot = world.machine(name).start();
     var coordinator =
-        Coordinator.start(boot.loop(), boot.network(), controllers, settings, meters());
+        Coordinator.start(boot.loop(), beat, boot.network(), controllers, settings, meters());
     return new Front(
         coordinator, coordinator.documentsOf(controllers.state().catalog().entries().getFirst()));
   }

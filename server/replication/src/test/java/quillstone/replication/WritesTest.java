@@ -27,6 +27,7 @@ import quillstone.model.document.Version;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Protocol.Traffic;
+import quillstone.testkit.world.FixedBeat;
 
 /** What a client is told, and what then holds. */
 class WritesTest {
@@ -191,8 +192,9 @@ class WritesTest {
               }
             });
 
+    Trio.Front onBeat = trio.coordinator("y", new FixedBeat(4 * MILLIS));
     for (Write write : puts("d", 3_000)) {
-      var _ = trio.documents.write(List.of(write), TIMEOUT_NANOS);
+      var _ = onBeat.write(List.of(write), TIMEOUT_NANOS);
       trio.world.runFor(MILLIS / 6);
     }
     trio.world.runFor(SECONDS);

@@ -2,7 +2,7 @@ package quillstone.scatter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.function.LongSupplier;
+import quillstone.model.runtime.Beat;
 
 /**
  * The settings of the query path. None affects what an answer may contain.
@@ -19,11 +19,9 @@ import java.util.function.LongSupplier;
  * @param tickNanos the time between a busy node's messages to one copyset, or {@link #AUTOMATIC}
  * @param cellLeaves the most data nodes that one relay should send a query to
  * @param pilotLeaves a query that reaches this many data nodes first guesses a floor from a sample
- * @param roundNanos the present time between the rounds in which this node takes its clients'
- *     requests. An automatic tick is no shorter. See journal/pace-of-a-full-machine.md.
+ * @param beat on which this node takes its clients' requests
  */
-public record ScatterSettings(
-    long tickNanos, int cellLeaves, int pilotLeaves, LongSupplier roundNanos) {
+public record ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves, Beat beat) {
   /** A tick that grows with the cluster, from 1 to 20 ms. */
   public static final long AUTOMATIC = 0;
 
@@ -48,13 +46,11 @@ public record ScatterSettings(
   }
 
   public ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves) {
-    this(tickNanos, cellLeaves, pilotLeaves, () -> 0);
+    this(tickNanos, cellLeaves, pilotLeaves, Beat.NONE);
   }
 
-  public ScatterSettings withRounds(LongSupplier roundNanos) {
-    return tickNanos == AUTOMATIC
-        ? new ScatterSettings(tickNanos, cellLeaves, pilotLeaves, roundNanos)
-        : this;
+  public ScatterSettings withBeat(Beat beat) {
+    return new ScatterSettings(tickNanos, cellLeaves, pilotLeaves, beat);
   }
 
   /** The relays that so many data nodes need: none while they are one cell. */

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import quillstone.control.Controllers;
@@ -20,25 +19,21 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.Beat;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.schema.CollectionEntry;
-import quillstone.replication.BatchTimer;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.message.Request.Intent;
 
 /** Admits clients' writes and reads, up to a limit, and hands them to the loop. */
 public final class Coordinator {
-  /** A call with less time than this spends none of it waiting for company. */
-  private static final long LEAST_NANOS_FOR_A_BEAT = TimeUnit.MILLISECONDS.toNanos(100);
-
   private final Loop loop;
 
   private final Controllers controllers;
   private final long largeCallBytes;
   private final LoadPacer pacer;
-  private final BatchTimer beat;
-  private final CallBatcher smallCalls;
+  private final Executor smallCalls;
 
   /** One for each kind of call, so that no load leaves a takedown or a read without room. */
   private final Map<Intent, Allowance> allowances = new EnumMap<>(Intent.class);
@@ -47,6 +42,7 @@ public final class Coordinator {
 
   private Coordinator(
       Loop loop,
+      Beat beat,
       Controllers controllers,
       ReplicationSettings settings,
       Function<LoadPacer, Quorums> onLoop) {
@@ -62,14 +58,27 @@ public final class Coordinator {
               intent == Intent.READ ? settings.readBytes() : settings.coordinatorBytes()));
     }
     this.quorums = new CompletableFuture<>();
-    this.beat = new BatchTimer(loop, settings.lingerNanos(), 2 * settings.lingerNanos());
-    this.smallCalls = new CallBatcher(loop, beat, () -> quorums.resultNow().isIdle());
+    this.smallCalls = beat.to(loop, () -> {});
     loop.execute(() -> quorums.complete(onLoop.apply(pacer)));
   }
 
-  /** Any thread may call it, once the node has joined the cluster. */
+  /** With no beat. */
   public static Coordinator start(
       Loop loop,
+      Network network,
+      Controllers controllers,
+      ReplicationSettings settings,
+      MeterRegistry meters) {
+    return start(loop, Beat.NONE, network, controllers, settings, meters);
+  }
+
+  /**
+   * Any thread may call it, once the node has joined the cluster. The small calls of one beat start
+   * together, and so share their messages and fsyncs.
+   */
+  public static Coordinator start(
+      Loop loop,
+      Beat beat,
       Network network,
       Controllers controllers,
       ReplicationSettings settings,
@@ -77,6 +86,7 @@ public final class Coordinator {
     var coordinator =
         new Coordinator(
             loop,
+            beat,
             controllers,
             settings,
             pacer -> new Quorums(loop, network, controllers, settings, pacer, meters));
@@ -87,7 +97,6 @@ public final class Coordinator {
   /** Hears of the end of each client's search, on any thread. Slow ones slow bulks down. */
   public void noteSearch(boolean slow) {
     pacer.noteSearch(slow, loop.nanos());
-    beat.noteSearch();
   }
 
   /**
@@ -172,8 +181,7 @@ public final class Coordinator {
   }
 
   private CompletableFuture<List<Outcome>> admitSmall(DocumentCall documentCall) {
-    boolean hurried = documentCall.deadline().nanosUntil(1) < LEAST_NANOS_FOR_A_BEAT;
-    return admit(documentCall, hurried ? loop : smallCalls::add, Quorums::readVersions);
+    return admit(documentCall, smallCalls, Quorums::readVersions);
   }
 
   private CompletableFuture<List<Outcome>> admit(

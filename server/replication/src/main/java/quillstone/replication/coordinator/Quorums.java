@@ -95,11 +95,6 @@ final class Quorums {
     return controllers.state().featureVersion() >= version;
   }
 
-  /** Whether no operation awaits a replica. */
-  boolean isIdle() {
-    return exchanges.openCount() == probes.openCount();
-  }
-
   /** Starts an operation of a large call, once its turn has come. */
   void enqueue(Operation operation) {
     windows.enqueue(operation);

@@ -103,7 +103,7 @@ public final class Intake {
     this.written = opened.end();
     this.durable = opened.end();
     this.end = opened.end();
-    this.beat = new BatchTimer(loop, 0, settings.lingerNanos());
+    this.beat = new BatchTimer(loop, settings.lingerNanos());
     this.boot = boot;
     this.holdings = holdings;
     this.history = history;
@@ -322,7 +322,7 @@ public final class Intake {
     }
     Draft draft = unwritten.getFirst();
     boolean ample = unwritten.size() > 1 || draft.hasBulk;
-    long nanos = ample ? 0 : beat.nanosUntilNext(draft.openedNanos, /* overlaps= */ false);
+    long nanos = ample ? 0 : beat.nanosUntilNext(draft.openedNanos);
     if (nanos == 0) {
       writeNext();
     } else {

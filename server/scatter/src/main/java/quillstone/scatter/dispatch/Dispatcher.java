@@ -69,7 +69,7 @@ public final class Dispatcher {
     this.loop = loop;
     leaves = network.port(Level.LEAF.requests());
     relays = network.port(Level.RELAY.requests());
-    ticker = new Ticker(loop, () -> beforeTick.accept(this::tick));
+    ticker = new Ticker(loop, settings.beat(), () -> beforeTick.accept(this::tick));
     express = new Express(loop, this::sendPressing);
     router = new ShardRouter(network.self(), level, loop, maps, settings);
     asked = new AskedShards(level, meters);
@@ -110,6 +110,16 @@ public final class Dispatcher {
   public void requestTick(long remainingNanos) {
     worked = true;
     ticker.request(remainingNanos / 4);
+  }
+
+  /** Notes that a beat's queries have all come. They have waited for their turn already. */
+  public void tickForBeat() {
+    ticker.requestForBeat();
+  }
+
+  /** For how long the action before a tick may put it off. */
+  public long holdNanos() {
+    return ticker.holdNanos();
   }
 
   /** Sends the gather at the next tick, through relays if there are any. */
@@ -266,7 +276,7 @@ public final class Dispatcher {
     if (busy && hasLongTicks()) {
       express.schedule();
     }
-    ticker.finish(worked || calls > 0, busy ? ticker.intervalNanos() : IDLE_NANOS);
+    ticker.finish(worked || calls > 0, busy ? ticker.reviewNanos() : IDLE_NANOS);
     worked = false;
   }
 

@@ -2,12 +2,14 @@ package quillstone.scatter.dispatch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import quillstone.model.runtime.Beat;
 import quillstone.model.runtime.Loop;
 
 /**
- * Decides when an asker sends: at once while it is idle, and once an interval while it is busy. It
- * also keeps the clock by which peers are judged, which stands still while this node is held up.
- * Owned by the asker's loop.
+ * Decides when an asker sends: at once while it is idle, and at most once an interval while it is
+ * busy. The queries of a {@link Beat} never wait for that pace, and what follows them gets the
+ * rest. It also keeps the clock by which peers are judged, which stands still while this node is
+ * held up. Owned by the asker's loop.
  */
 final class Ticker {
   /** An idle asker may tick this many times without a wait, which is enough for any one query. */
@@ -17,6 +19,7 @@ final class Ticker {
   private static final long SLACK_NANOS = MILLISECONDS.toNanos(2);
 
   private final Loop loop;
+  private final Beat beat;
   private final Runnable onTick;
   private Loop.Timer timer = () -> {};
   private long intervalNanos;
@@ -31,7 +34,8 @@ final class Ticker {
   private long requestedWithinNanos = Long.MAX_VALUE;
 
   /** Each call of {@code onTick} must be followed by {@link #finish}, then or soon after. */
-  Ticker(Loop loop, Runnable onTick) {
+  Ticker(Loop loop, Beat beat, Runnable onTick) {
+    this.beat = beat;
     this.loop = loop;
     this.onTick = onTick;
     dueNanos = loop.nanos();
@@ -41,6 +45,23 @@ final class Ticker {
 
   long intervalNanos() {
     return intervalNanos;
+  }
+
+  /** The time between two looks at the work that is under way, unless a reply asks for one. */
+  long reviewNanos() {
+    return Math.max(intervalNanos, beat.periodNanos() / 2);
+  }
+
+  /** A tick that waits this long for its queries' evidence and pilots spares them the next. */
+  long holdNanos() {
+    return Math.max(intervalNanos / 2, beat.periodNanos() * 3 / 4);
+  }
+
+  /** Ticks at once, unless beats come faster than the pace allows. */
+  void requestForBeat() {
+    if (beat.periodNanos() >= intervalNanos) {
+      request(0);
+    }
   }
 
   void setInterval(long nanos) {
@@ -96,7 +117,9 @@ final class Ticker {
   }
 
   private long overrun(long nowNanos) {
-    return Math.max(0, nowNanos - dueNanos - SLACK_NANOS - (ticking ? intervalNanos : 0));
+    return Math.max(
+        0,
+        nowNanos - dueNanos - SLACK_NANOS - (ticking ? Math.max(intervalNanos, holdNanos()) : 0));
   }
 
   private void tickAfter(long waitNanos, long nowNanos) {

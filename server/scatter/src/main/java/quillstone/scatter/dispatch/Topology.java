@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -62,7 +61,6 @@ final class Topology {
   private final Map<ShardSet, ShardSampler> samplers = new HashMap<>();
   private final int leaves;
   private final long tickNanos;
-  private final LongSupplier roundNanos;
 
   /** Queues that hold each shard at most once. */
   private record Tier(List<ShardQueue> queues, ShardIndex index) {
@@ -99,8 +97,6 @@ final class Topology {
         settings.tickNanos() != ScatterSettings.AUTOMATIC
             ? settings.tickNanos()
             : automaticTickNanos(asked, askedAtOnce, coordinators.size());
-
-    roundNanos = settings.roundNanos();
 
     int allRelays = withRole(map, Role.RELAY).size();
     int askers =
@@ -152,7 +148,7 @@ final class Topology {
   }
 
   long tickNanos() {
-    return Math.max(tickNanos, roundNanos.getAsLong());
+    return tickNanos;
   }
 
   boolean hasRelays() {

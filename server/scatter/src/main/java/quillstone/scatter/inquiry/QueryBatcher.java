@@ -7,12 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.Beat;
 import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Answer;
@@ -33,10 +35,15 @@ public final class QueryBatcher {
   /** Queries with less time than this give up on the marks apart from the others. */
   private static final long HURRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A query's wait for its beat takes at most one of so many parts of its time. */
+  private static final int BEATS_IN_TIMEOUT = 6;
+
   private final Loop loop;
   private final Dispatcher dispatcher;
   private final EvidenceReader reader;
   private final Admission admission;
+  private final Beat beat;
+  private final Executor onBeat;
   private final ArrivalQueue arrivals;
   private final StallMargin margin;
   private final Map<ShardSet, Surveyor> surveyors = new HashMap<>();
@@ -54,7 +61,9 @@ public final class QueryBatcher {
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.reader = new EvidenceReader(loop, evidenceSource);
+    this.beat = settings.beat();
     this.arrivals = new ArrivalQueue(loop);
+    this.onBeat = beat.to(loop, dispatcher::tickForBeat);
     this.margin = new StallMargin(loop.nanos());
     var outcomes = new Outcomes(meters);
     this.admission = new Admission(loop, dispatcher::queueNanos, dispatcher::leaves, outcomes);
@@ -92,7 +101,7 @@ public final class QueryBatcher {
     admission.submit(
         deadlineNanos,
         // A query with little time may need a tick sooner than the one that is coming.
-        deadlineNanos - loop.nanos() < HURRY_NANOS ? loop : arrivals,
+        beat.periodNanos() > 0 || deadlineNanos - loop.nanos() < HURRY_NANOS ? onBeat : arrivals,
         ticket -> {
           batch.add(new QueryRun(context, collection, search, freshStatistics, ticket, answer));
           dispatcher.requestTick(deadlineNanos - loop.nanos());
@@ -122,7 +131,9 @@ public final class QueryBatcher {
     // evidence could lack the mark of a write that was acknowledged before one of them.
     EvidenceReader.Read read = reader.read();
     var ticking = new Once<Boolean>(_ -> tick.run());
-    ticking.orAfter(loop, Math.min(dispatcher.tickNanos(), leastTimeLeft(queries)) / 2, false);
+    long leftNanos = leastTimeLeft(queries);
+    ticking.orAfter(loop, Math.min(dispatcher.holdNanos(), leftNanos / 2), false);
+    beat.suggest(dispatcher.tickNanos(), leftNanos / BEATS_IN_TIMEOUT);
     long nowNanos = loop.nanos();
     var hurried = new ArrayList<QueryRun>();
     queries.removeIf(query -> query.deadlineNanos() - nowNanos < HURRY_NANOS && hurried.add(query));

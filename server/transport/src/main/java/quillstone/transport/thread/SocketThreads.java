@@ -37,6 +37,7 @@ public final class SocketThreads implements AutoCloseable {
   private final EventLoopGroup acceptor;
 
   private final EventLoopGroup group;
+  private final SocketBeat beat;
 
   public SocketThreads(String name, int threads) {
     this(name, threads, Epoll.isAvailable());
@@ -50,13 +51,34 @@ public final class SocketThreads implements AutoCloseable {
   /** With loops that the caller makes, and that may so have a clock of their own. */
   public SocketThreads(
       String name, boolean epoll, Function<IoHandlerFactory, EventLoopGroup> newLoops) {
+    this(name, epoll, new SocketBeat(), newLoops);
+  }
+
+  private SocketThreads(
+      String name,
+      boolean epoll,
+      SocketBeat beat,
+      Function<IoHandlerFactory, EventLoopGroup> newLoops) {
     this.epoll = epoll;
+    this.beat = beat;
     IoHandlerFactory handlers =
         epoll
             ? EpollIoHandler.newFactory(SOCKETS_PER_ROUND, DefaultSelectStrategyFactory.INSTANCE)
             : NioIoHandler.newFactory();
     group = newLoops.apply(handlers);
     acceptor = loops(name, 1, handlers);
+  }
+
+  /** Threads that read their sockets on a {@link #beat} while many requests overlap. */
+  public static SocketThreads withBeat(String name, int threads) {
+    var beat = new SocketBeat();
+    return new SocketThreads(
+        name, Epoll.isAvailable(), beat, handlers -> loops(name, threads, beat.keptBy(handlers)));
+  }
+
+  /** It never starts, unless the threads were made {@link #withBeat}. */
+  public SocketBeat beat() {
+    return beat;
   }
 
   private static EventLoopGroup loops(String name, int threads, IoHandlerFactory handlers) {

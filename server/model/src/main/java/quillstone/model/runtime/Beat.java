@@ -1,0 +1,44 @@
+package quillstone.model.runtime;
+
+import java.util.concurrent.Executor;
+
+/**
+ * The pace at which a busy node takes its clients' requests. Those of one beat reach a loop as one
+ * task, and so share each later message, wake-up and fsync without another timer. It bears on no
+ * answer. Any thread may call it. See journal/beat.md.
+ */
+public interface Beat {
+  /** For a node that takes each request as it comes. */
+  Beat NONE =
+      new Beat() {
+        @Override
+        public long periodNanos() {
+          return 0;
+        }
+
+        @Override
+        public Executor to(Loop loop, Runnable afterBatch) {
+          return loop;
+        }
+
+        @Override
+        public void suggest(long leastNanos, long mostNanos) {}
+      };
+
+  /** The longest that a request now waits for its beat. It is 0 while few requests overlap. */
+  long periodNanos();
+
+  /**
+   * Runs tasks on the loop, in order. One that a request gives as it is read waits for the rest of
+   * its beat, and {@code afterBatch} then follows the last. Any other goes at once.
+   */
+  Executor to(Loop loop, Runnable afterBatch);
+
+  /**
+   * Holds for a moment.
+   *
+   * @param leastNanos the time between two batches that the network can afford
+   * @param mostNanos the wait that the requests' deadlines can afford
+   */
+  void suggest(long leastNanos, long mostNanos);
+}

@@ -1,0 +1,101 @@
+package quillstone.transport.thread;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Chooses the period of a node's beat. A longer one makes each request cheaper, and slows a client
+ * that waits for each answer. So it grows only with the load of the machine, which falls again as
+ * soon as such clients leave cores idle, and only as far as requests have company. It reads no
+ * clock. Not thread-safe.
+ */
+final class BeatPacer {
+  /** Twice as long saved another tenth, and would leave a slow shard too few hedges. */
+  static final long LONGEST_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Periods are halves of the longest, so that nodes on one machine keep in step. */
+  private static final long SHORTEST_NANOS = LONGEST_NANOS / 8;
+
+  // The period grows from the shortest to the longest between these loads.
+  private static final double BUSY_LOAD = 0.3;
+  private static final double FULL_LOAD = 0.7;
+
+  /** A request may wait this long for each other that begins before it is answered. */
+  private static final long NANOS_PER_COMPANION = MICROSECONDS.toNanos(2_000);
+
+  /** Or a few requests that wait for minutes would speak for all. */
+  private static final long MOST_COMPANIONS = 32;
+
+  /** With fewer requests in a beat than this, nothing is gained. */
+  private static final double LEAST_BATCH = 1.5;
+
+  static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
+
+  private long periodNanos;
+  private double load;
+  private double company;
+  private long begun;
+
+  // Of the present window.
+  private long windowNanos;
+  private long begunBefore;
+  private long answers;
+  private long companions;
+  private long leastNanos;
+  private long mostNanos;
+
+  BeatPacer(long nowNanos) {
+    windowNanos = nowNanos;
+  }
+
+  /** Takes the share of the machine's cores that is in use. */
+  void noteLoad(double share) {
+    load = share;
+  }
+
+  /** Gives the request's number. */
+  long noteRequest() {
+    return ++begun;
+  }
+
+  void noteAnswer(long request) {
+    answers++;
+    companions += Math.min(begun - request, MOST_COMPANIONS);
+  }
+
+  /** See {@link quillstone.model.runtime.Beat#suggest}. The most patient batch sets the limit. */
+  void suggest(long least, long most) {
+    leastNanos = Math.max(leastNanos, least);
+    mostNanos = Math.max(mostNanos, Math.max(1, most));
+  }
+
+  long periodNanos(long nowNanos) {
+    long passedNanos = nowNanos - windowNanos;
+    if (passedNanos >= WINDOW_NANOS) {
+      company = answers == 0 ? company : (double) companions / answers;
+      periodNanos = choose((double) (begun - begunBefore) / passedNanos);
+      windowNanos = nowNanos;
+      begunBefore = begun;
+      answers = 0;
+      companions = 0;
+      leastNanos = 0;
+      mostNanos = 0;
+    }
+    return periodNanos;
+  }
+
+  private long choose(double requestsPerNano) {
+    double fullness = Math.clamp((load - BUSY_LOAD) / (FULL_LOAD - BUSY_LOAD), 0, 1);
+    double wantedNanos =
+        SHORTEST_NANOS * Math.pow((double) LONGEST_NANOS / SHORTEST_NANOS, fullness);
+    double allowedNanos =
+        Math.min(
+            company * NANOS_PER_COMPANION, (double) (mostNanos == 0 ? LONGEST_NANOS : mostNanos));
+    long nanos = LONGEST_NANOS;
+    while (nanos >= SHORTEST_NANOS
+        && (nanos > allowedNanos || (nanos > wantedNanos && nanos / 2 >= leastNanos))) {
+      nanos /= 2;
+    }
+    return nanos >= SHORTEST_NANOS && requestsPerNano * nanos >= LEAST_BATCH ? nanos : 0;
+  }
+}

@@ -1,0 +1,182 @@
+package quillstone.transport.thread;
+
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.netty.util.concurrent.ThreadAwareExecutor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has one event loop read its sockets on a {@link SocketBeat}. Between beats it rests: tasks and
+ * timers wake it, so answers leave at once, but packets do not. Owned by that loop.
+ */
+final class BeatReader implements IoHandler {
+  private static final FastThreadLocal<BeatReader> CURRENT = new FastThreadLocal<>();
+
+  /** A look that served this many may have left some. The loop's own two files take places too. */
+  private static final int FULL_LOOK = SocketThreads.SOCKETS_PER_ROUND - 2;
+
+  private static final IoHandlerContext WITHOUT_WAITING =
+      new IoHandlerContext() {
+        @Override
+        public boolean canBlock() {
+          return false;
+        }
+
+        @Override
+        public long delayNanos(long nowNanos) {
+          return 0;
+        }
+
+        @Override
+        public long deadlineNanos() {
+          return -1;
+        }
+      };
+
+  private final SocketBeat beat;
+  private final EventExecutor loop;
+  private final IoHandler sockets;
+  private volatile @Nullable Thread resting;
+
+  /** Null while there is no beat. */
+  private @Nullable Future<?> nextBeat;
+
+  private long beatNanos;
+  private boolean readingForBeat;
+  private boolean inSockets;
+  private int transfers;
+
+  BeatReader(SocketBeat beat, ThreadAwareExecutor loop, IoHandler sockets) {
+    this.beat = beat;
+    this.loop = (EventExecutor) loop;
+    this.sockets = sockets;
+  }
+
+  /** That of the calling thread, if any. */
+  static @Nullable BeatReader current() {
+    return CURRENT.getIfExists();
+  }
+
+  /** Whether it is reading sockets, and will see to it that what they bring is handed over. */
+  boolean isCollecting() {
+    return inSockets && nextBeat != null;
+  }
+
+  void noteTransfer(boolean begun) {
+    transfers += begun ? 1 : -1;
+  }
+
+  /** Any thread may call it. */
+  void adoptPeriod() {
+    try {
+      loop.execute(this::planBeat);
+    } catch (RejectedExecutionException _) {
+      // The node is stopping.
+    }
+  }
+
+  @Override
+  public int run(IoHandlerContext context) {
+    if (readingForBeat) {
+      int served = serve(WITHOUT_WAITING);
+      if (served < FULL_LOOK) {
+        finishReading();
+      }
+      return served;
+    }
+    if (nextBeat == null || transfers > 0) {
+      return serve(context);
+    }
+    // Set first, so that either this sees a new task, or its giver sees whom to wake.
+    resting = Thread.currentThread();
+    if (context.canBlock()) {
+      LockSupport.parkNanos(context.delayNanos(System.nanoTime()));
+    }
+    resting = null;
+    return 0;
+  }
+
+  @Override
+  public void wakeup() {
+    Thread thread = resting;
+    if (thread != null) {
+      LockSupport.unpark(thread);
+    } else {
+      sockets.wakeup();
+    }
+  }
+
+  private int serve(IoHandlerContext context) {
+    inSockets = true;
+    try {
+      return sockets.run(context);
+    } finally {
+      inSockets = false;
+    }
+  }
+
+  private void planBeat() {
+    if (nextBeat != null) {
+      nextBeat.cancel(false);
+    }
+    long periodNanos = beat.periodNanos();
+    if (periodNanos == 0) {
+      nextBeat = null;
+      beat.handOver();
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    long waitNanos = periodNanos - Math.floorMod(nowNanos, periodNanos);
+    nextBeat =
+        loop.schedule(() -> beginReading(nowNanos + waitNanos), waitNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void beginReading(long dueNanos) {
+    if (readingForBeat) {
+      finishReading(); // A flood must not keep its first requests waiting without end.
+    }
+    readingForBeat = true;
+    beatNanos = dueNanos;
+    nextBeat = null;
+    planBeat();
+  }
+
+  private void finishReading() {
+    readingForBeat = false;
+    beat.noteRead(beatNanos);
+  }
+
+  @Override
+  public void initialize() {
+    CURRENT.set(this);
+    sockets.initialize();
+  }
+
+  @Override
+  public void prepareToDestroy() {
+    sockets.prepareToDestroy();
+  }
+
+  @Override
+  public void destroy() {
+    sockets.destroy();
+  }
+
+  @Override
+  public IoRegistration register(IoHandle handle) throws Exception {
+    return sockets.register(handle);
+  }
+
+  @Override
+  public boolean isCompatible(Class<? extends IoHandle> type) {
+    return sockets.isCompatible(type);
+  }
+}

@@ -1,0 +1,143 @@
+package quillstone.transport.thread;
+
+import io.netty.channel.IoHandlerFactory;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import quillstone.model.runtime.Beat;
+import quillstone.model.runtime.Loop;
+
+/**
+ * The beat of the threads that serve clients. Each reads its sockets at every multiple of the
+ * period, and the last to finish hands over what all have read. Thread-safe.
+ */
+public final class SocketBeat implements Beat {
+  private final List<BeatReader> readers = new CopyOnWriteArrayList<>();
+  private final List<Batch> batches = new CopyOnWriteArrayList<>();
+  private volatile long periodNanos;
+
+  // Guarded by this object's lock.
+  private final BeatPacer pacer = new BeatPacer(System.nanoTime());
+  private long latestBeatNanos = System.nanoTime();
+  private int unfinished;
+
+  SocketBeat() {}
+
+  /** The threads of these handlers keep this beat. */
+  IoHandlerFactory keptBy(IoHandlerFactory handlers) {
+    return loop -> {
+      var reader = new BeatReader(this, loop, handlers.newHandler(loop));
+      readers.add(reader);
+      return reader;
+    };
+  }
+
+  @Override
+  public long periodNanos() {
+    return periodNanos;
+  }
+
+  @Override
+  public Executor to(Loop loop, Runnable afterBatch) {
+    var batch = new Batch(loop, afterBatch);
+    batches.add(batch);
+    return batch;
+  }
+
+  @Override
+  public synchronized void suggest(long leastNanos, long mostNanos) {
+    pacer.suggest(leastNanos, mostNanos);
+  }
+
+  /** Takes the share of the machine's cores that is in use. */
+  public synchronized void noteMachineLoad(double load) {
+    pacer.noteLoad(load);
+  }
+
+  /** Notes that a small request begins, and gives its number for {@link #noteAnswer}. */
+  public synchronized long noteRequest() {
+    return pacer.noteRequest();
+  }
+
+  public synchronized void noteAnswer(long request) {
+    pacer.noteAnswer(request);
+    review();
+  }
+
+  /**
+   * Notes that one of the calling thread's connections has begun, or ceased, to need more than one
+   * look at its socket for a request or a response. Meanwhile that thread does not rest.
+   */
+  public void noteTransfer(boolean begun) {
+    BeatReader reader = BeatReader.current();
+    if (reader != null) {
+      reader.noteTransfer(begun);
+    }
+  }
+
+  /** A thread has read all that it had at this beat. One that is late holds the others up once. */
+  synchronized void noteRead(long beatNanos) {
+    boolean overdue = unfinished > 0 && beatNanos != latestBeatNanos;
+    if (beatNanos - latestBeatNanos > 0) {
+      latestBeatNanos = beatNanos;
+      unfinished = readers.size();
+    }
+    unfinished -= beatNanos == latestBeatNanos ? 1 : 0;
+    review();
+    if (unfinished <= 0 || overdue) {
+      handOver();
+    }
+  }
+
+  void handOver() {
+    batches.forEach(Batch::handOver);
+  }
+
+  private void review() {
+    long before = periodNanos;
+    long now = readers.isEmpty() ? 0 : pacer.periodNanos(System.nanoTime());
+    if (now != before) {
+      periodNanos = now;
+      readers.forEach(BeatReader::adoptPeriod);
+    }
+  }
+
+  /** What waits for one loop. */
+  private static final class Batch implements Executor {
+    private final Loop loop;
+    private final Runnable afterBatch;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+    Batch(Loop loop, Runnable afterBatch) {
+      this.loop = loop;
+      this.afterBatch = afterBatch;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+      BeatReader reader = BeatReader.current();
+      if (reader == null || !reader.isCollecting()) {
+        loop.execute(this::runAll);
+      }
+    }
+
+    void handOver() {
+      if (!tasks.isEmpty()) {
+        loop.execute(
+            () -> {
+              runAll();
+              afterBatch.run();
+            });
+      }
+    }
+
+    private void runAll() {
+      for (Runnable task; (task = tasks.poll()) != null; ) {
+        task.run();
+      }
+    }
+  }
+}
