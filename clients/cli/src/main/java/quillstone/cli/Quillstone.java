@@ -17,6 +17,8 @@ import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 import quillstone.bench.BenchCommand;
 import quillstone.cli.client.DrainCommand;
+import quillstone.cli.client.HoldCommand;
+import quillstone.cli.client.MayStopCommand;
 import quillstone.cli.client.OverrideCommand;
 import quillstone.cli.client.SearchCommand;
 import quillstone.cli.client.StatusCommand;
@@ -58,6 +60,8 @@ import quillstone.client.NoAnswerException;
       RestoreCommand.class,
       StatusCommand.class,
       DrainCommand.class,
+      HoldCommand.class,
+      MayStopCommand.class,
       OverrideCommand.class,
       BenchCommand.class
     })

@@ -32,6 +32,7 @@ import quillstone.control.state.Delta;
 import quillstone.control.state.KeptState;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.Fitness;
+import quillstone.control.status.Vitals;
 import quillstone.control.wire.Order;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
@@ -75,6 +76,7 @@ public final class ControlClient implements Controllers {
   private final List<Supplier<List<HealthProblem>>> problemSources = new CopyOnWriteArrayList<>();
   private volatile Supplier<List<String>> waits = List::of;
   private volatile Supplier<? extends @Nullable Fitness> fitness = () -> null;
+  private volatile Supplier<? extends @Nullable Vitals> vitals = () -> null;
   private volatile List<NodeId> unreached = List.of();
   private volatile LogPosition logEnd = LogPosition.START;
   private volatile long folder;
@@ -217,6 +219,11 @@ public final class ControlClient implements Controllers {
     fitness = source;
   }
 
+  /** It is asked on this client's loop before each heartbeat, and must not block. */
+  public void reportVitalsFrom(Supplier<Vitals> source) {
+    vitals = source;
+  }
+
   @Override
   public void reportUnreached(List<NodeId> replicas) {
     unreached = replicas;
@@ -264,6 +271,10 @@ public final class ControlClient implements Controllers {
     var suspect = new Command.OnShards(new ShardCommand.Suspect(self.id()));
     loop.when(
         orderOnce(suspect, Requester.INSIDE, Operator.PATIENCE_NANOS), _ -> {}, _ -> later.run());
+  }
+
+  List<NodeId> controllers() {
+    return link.controllers();
   }
 
   boolean isController(NodeId node) {
@@ -374,7 +385,8 @@ public final class ControlClient implements Controllers {
             fitness.get(),
             unreached,
             heapBytes,
-            kept == null ? null : kept.stamp()));
+            kept == null ? null : kept.stamp(),
+            vitals.get()));
     keepCatalog();
     memory.keep(copy.memory(), this::joinIfListed);
     beats++;

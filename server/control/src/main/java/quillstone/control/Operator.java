@@ -57,6 +57,13 @@ public record Operator(ControlClient client, Requester requester) {
         .thenCompose(receipt -> duties(accepted(receipt).state(), node));
   }
 
+  /** The same for all of several nodes, so that none is given replicas of another, or for none. */
+  public CompletableFuture<Void> drain(List<NodeId> nodes, boolean draining) {
+    return client
+        .orderOnce(new Command.DrainAll(nodes, draining), requester, PATIENCE_NANOS)
+        .thenAccept(Operator::accepted);
+  }
+
   /** Changes the cluster's settings. Other nodes learn of it at their next heartbeat. */
   public CompletableFuture<Void> configure(Map<String, String> values, List<String> reset) {
     return client

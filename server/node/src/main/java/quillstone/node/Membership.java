@@ -16,6 +16,7 @@ import quillstone.control.ControlClient;
 import quillstone.control.ControlSettings;
 import quillstone.control.Controller;
 import quillstone.control.Founding;
+import quillstone.control.log.Standing;
 import quillstone.control.state.ClusterState;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
@@ -35,7 +36,8 @@ final class Membership {
 
   private Membership() {}
 
-  static ControlClient start(NodeConfig config, Machine machine, Loop loop) throws IOException {
+  static ControlClient start(NodeConfig config, Machine machine, Loop loop, VitalsProbe vitals)
+      throws IOException {
     List<NodeId> controllers = config.controllers().keySet().stream().sorted().toList();
     var settings = ControlSettings.DEFAULT.withRepairAfter(config.repairAfter());
     if (config.self().has(Role.CONTROLLER)) {
@@ -47,6 +49,7 @@ final class Membership {
               machine.newLoop("raft"),
               controllers,
               machine.diskGate());
+      vitals.requireForReadiness(() -> raft.standing().rank() != Standing.Rank.UNSURE);
       var founding =
           new Founding(
               config.collection(),

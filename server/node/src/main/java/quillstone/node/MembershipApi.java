@@ -53,16 +53,8 @@ final class MembershipApi {
   /** For a coordinator that has joined. */
   static List<Route> afterJoining(Operator operator) {
     return List.of(
-        Route.of(
-            "PUT",
-            DRAIN,
-            Access.ADMIN,
-            asked -> duties(operator.onBehalfOf(requester(asked)).drain(node(asked), true))),
-        Route.of(
-            "DELETE",
-            DRAIN,
-            Access.ADMIN,
-            asked -> duties(operator.onBehalfOf(requester(asked)).drain(node(asked), false))),
+        Route.of("PUT", DRAIN, Access.ADMIN, asked -> drain(operator, asked, true)),
+        Route.of("DELETE", DRAIN, Access.ADMIN, asked -> drain(operator, asked, false)),
         Route.of("GET", DRAIN, Access.ADMIN, asked -> duties(operator.dutiesOf(node(asked)))),
         Route.of(
                 "POST",
@@ -81,6 +73,19 @@ final class MembershipApi {
             asked -> shards(operator.onBehalfOf(requester(asked)).declareWiped(node(asked)))));
   }
 
+  private static CompletableFuture<Response> drain(
+      Operator operator, Request asked, boolean draining) {
+    Operator waiting = operator.onBehalfOf(requester(asked));
+    List<NodeId> nodes = asked.parameters().list("node").stream().map(MembershipApi::node).toList();
+    return nodes.size() > 1
+        ? answer(waiting.drain(nodes, draining), _ -> acknowledged())
+        : duties(waiting.drain(node(asked), draining));
+  }
+
+  static Response acknowledged() {
+    return Response.json(200, json -> json.writeBooleanField("acknowledged", true));
+  }
+
   private static CompletableFuture<Response> shards(CompletableFuture<ShardSet> result) {
     return answer(
         result,
@@ -93,7 +98,10 @@ final class MembershipApi {
   }
 
   private static NodeId node(Request request) {
-    String name = request.parameters().text("node", "");
+    return node(request.parameters().text("node", ""));
+  }
+
+  static NodeId node(String name) {
     if (name.isEmpty()) {
       throw ApiException.badRequest("the path must end with a node's name");
     }

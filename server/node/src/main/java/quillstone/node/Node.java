@@ -59,15 +59,18 @@ public final class Node {
     http.serve(StatusApi.metrics(machine.metrics()::scrape));
     http.serve(FaultsApi.routes(config.faults() ? machine.faults() : null));
 
-    ControlClient control = Membership.start(config, machine, controlLoop);
+    var vitals = new VitalsProbe(machine.folder().device());
+    ControlClient control = Membership.start(config, machine, controlLoop, vitals);
     // Without this, its heartbeat would make health green while it takes no requests.
     var starting =
         new AtomicBoolean(config.self().has(Role.COORDINATOR) || config.self().has(Role.RELAY));
     var refusal = HealthProblem.yellow("it is starting, and takes no requests yet");
     control.reportProblemsFrom(() -> starting.get() ? List.of(refusal) : List.of());
     var ready = new AtomicBoolean();
-    control.reportProblemsFrom(
-        ColdStart.watch(machine.cores(), machine.metrics(), ready::get)::problems);
+    var coldStart = ColdStart.watch(machine.cores(), machine.metrics(), ready::get);
+    control.reportProblemsFrom(coldStart::problems);
+    vitals.requireForReadiness(() -> ready.get() && coldStart.problems().isEmpty());
+    control.reportVitalsFrom(vitals::sample);
     Authenticator keys = guarded.authenticator();
     control.reportProblemsFrom(() -> keys.obstacle().map(HealthProblem::yellow).stream().toList());
     control.reportProblemsFrom(protection::problems);
@@ -91,6 +94,7 @@ public final class Node {
       DataRole.Started data =
           DataRole.start(machine, control, config.eraseWithin(), priorities, warmUp);
       usages.answerOn(machine.network(), data.index()::sizes);
+      vitals.measure(data.index()::sizes);
       catchUp = data.catchUp();
       http.serve(
           List.of(
@@ -119,6 +123,7 @@ public final class Node {
       var scatter = config.scatter().withBeat(clients.beat());
       http.serve(Console.routes(config.faults()));
       http.serve(MembershipApi.afterJoining(new Operator(control)));
+      http.serve(new RolloutApi(control).routes());
       http.serve(
           CoordinatorRole.start(
               machine, control, keys, catchUp, usages, collection, config.eraseWithin(), scatter));

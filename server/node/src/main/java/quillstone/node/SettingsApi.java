@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,7 +15,9 @@ import java.util.stream.Stream;
 import quillstone.api.index.AutoCreation;
 import quillstone.api.input.Options;
 import quillstone.api.search.SearchDefaults;
+import quillstone.control.ControlSettings;
 import quillstone.control.Operator;
+import quillstone.control.placement.PlacementSettings;
 import quillstone.http.Access;
 import quillstone.http.AllowedOrigins;
 import quillstone.http.ApiException;
@@ -26,9 +29,11 @@ import quillstone.http.Route;
 record SettingsApi(Operator operator) {
   private static final String PATH = "/_cluster/settings";
   private static final List<String> NAMES =
-      Stream.concat(
-              SearchDefaults.NAMES.stream(),
-              Stream.of(AutoCreation.SETTING, AllowedOrigins.SETTING))
+      Stream.of(
+              SearchDefaults.NAMES,
+              List.of(AutoCreation.SETTING, AllowedOrigins.SETTING),
+              PlacementSettings.NAMES)
+          .flatMap(Collection::stream)
           .toList();
 
   List<Route> routes() {
@@ -66,6 +71,11 @@ record SettingsApi(Operator operator) {
     }
     var _ = SearchDefaults.of(given);
     var _ = AllowedOrigins.of(given);
+    try {
+      var _ = PlacementSettings.of(values, ControlSettings.DEFAULT);
+    } catch (IllegalArgumentException bad) {
+      throw ApiException.badRequest(String.valueOf(bad.getMessage()));
+    }
     return MembershipApi.answer(
         operator.onBehalfOf(MembershipApi.requester(request)).configure(values, reset),
         _ ->

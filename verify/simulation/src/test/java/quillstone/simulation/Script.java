@@ -154,7 +154,8 @@ final class Script {
                     beat.fitness(),
                     beat.unreached(),
                     beat.heapBytes(),
-                    beat.kept())
+                    beat.kept(),
+                    beat.vitals())
                 : message);
   }
 

@@ -4,8 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -13,11 +16,11 @@ import quillstone.client.Client;
 import quillstone.client.Request;
 import quillstone.client.Response;
 
-/** Empties a node, and follows the progress. */
+/** Empties nodes, and follows the progress. */
 @Command(
     name = "drain",
     description =
-        "Moves all replicas off a node, and returns once it can be stopped for good. The moves go"
+        "Moves all replicas off some nodes, and returns once they can be stopped for good. The moves go"
             + " on if this command is interrupted. A controller can never be stopped for good, and is refused.")
 public final class DrainCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(500);
@@ -26,8 +29,8 @@ public final class DrainCommand implements Callable<Integer> {
 
   @Mixin final Connection connection = new Connection();
 
-  @Parameters(paramLabel = "NODE")
-  String node = "";
+  @Parameters(paramLabel = "NODE", arity = "1..*", showDefaultValue = Visibility.NEVER)
+  List<String> nodes = new ArrayList<>();
 
   @Option(names = "--cancel", description = "Let the node take its share again.")
   boolean cancel;
@@ -39,41 +42,54 @@ public final class DrainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    String path = "/_cluster/drain/" + Request.escape(node);
     try (var client = connection.open()) {
-      boolean controller = !cancel && isController(client, path);
-      if (controller && !replicasOnly) {
-        throw new IOException(
-            node
-                + " is a controller, so it cannot be stopped for good. "
-                + REPLACEMENT
-                + " To move just its replicas, add --replicas-only.");
-      }
-      JsonNode duties =
-          Connection.expectOk(
-              client.send(Request.write(cancel ? "DELETE" : "PUT", path, new byte[0])).join());
-      if (cancel) {
-        System.out.println(node + " takes replicas again.");
-        return 0;
-      }
-      for (int shown = 0; replicas(duties) > 0; duties = poll(client, path)) {
-        int left = replicas(duties);
-        if (left != shown) {
-          System.out.println(node + " has " + left + " replicas left.");
-          shown = left;
+      for (String node : nodes) {
+        if (!cancel && !replicasOnly && isController(client, pathOf(node))) {
+          throw new IOException(
+              node
+                  + " is a controller, so it cannot be stopped for good. "
+                  + REPLACEMENT
+                  + " To move just its replicas, add --replicas-only.");
         }
-        Thread.sleep(POLL);
       }
-      System.out.println(node + " holds no replicas.");
-      if (duties.path("unpurged").asBoolean()) {
-        System.out.println(
-            "It is away, so its disk still has text, and receipts wait for it. Start it once, or wipe the disk and run `quillstone override wiped %s`. After an `override trust`, wiping gives up any writes that only it has."
-                .formatted(node));
-      }
-      if (controller) {
-        System.out.println("It is still a controller, and must keep running. " + REPLACEMENT);
+      String all = pathOf(String.join(",", nodes));
+      JsonNode answer =
+          Connection.expectOk(
+              client.send(Request.write(cancel ? "DELETE" : "PUT", all, new byte[0])).join());
+      for (String node : nodes) {
+        if (cancel) {
+          System.out.println(node + " takes replicas again.");
+        } else {
+          follow(client, node, nodes.size() == 1 ? answer : poll(client, node));
+        }
       }
       return 0;
+    }
+  }
+
+  private static String pathOf(String node) {
+    return "/_cluster/drain/" + Request.escape(node);
+  }
+
+  private static void follow(Client client, String node, JsonNode first)
+      throws IOException, InterruptedException {
+    JsonNode duties = first;
+    for (int shown = 0; replicas(duties) > 0; duties = poll(client, node)) {
+      int left = replicas(duties);
+      if (left != shown) {
+        System.out.println(node + " has " + left + " replicas left.");
+        shown = left;
+      }
+      Thread.sleep(POLL);
+    }
+    System.out.println(node + " holds no replicas.");
+    if (duties.path("unpurged").asBoolean()) {
+      System.out.println(
+          "It is away, so its disk still has text, and receipts wait for it. Start it once, or wipe the disk and run `quillstone override wiped %s`. After an `override trust`, wiping gives up any writes that only it has."
+              .formatted(node));
+    }
+    if (duties.path("controller").asBoolean()) {
+      System.out.println("It is still a controller, and must keep running. " + REPLACEMENT);
     }
   }
 
@@ -92,10 +108,11 @@ public final class DrainCommand implements Callable<Integer> {
   }
 
   /** Asks again after any other answer, such as that of a listed node which is no coordinator. */
-  private JsonNode poll(Client client, String path) throws IOException, InterruptedException {
+  private static JsonNode poll(Client client, String node)
+      throws IOException, InterruptedException {
     var patience = new Patience();
     while (true) {
-      Response response = Patience.ask(client, path);
+      Response response = Patience.ask(client, pathOf(node));
       if (response.ok()) {
         return response.json();
       }

@@ -258,6 +258,7 @@ public final class Inspections {
                 best.summary().problems().stream(), ofUnsure.stream().map(HealthProblem::yellow))
             .distinct()
             .toList();
-    return new ClusterStatus(best.summary().leader(), best.nodes(), waits, problems);
+    return new ClusterStatus(
+        best.summary().leader(), best.nodes(), waits, problems, best.summary().holds());
   }
 }

@@ -29,16 +29,19 @@ final class NodeQuotas {
   private final Map<NodeId, Integer> shares;
   private final List<NodeId> targets;
   private final int racks;
+  private final Absentees absentees;
 
   NodeQuotas(
       Ledger ledger,
       ToLongFunction<NodeId> silentNanos,
       ToLongBiFunction<NodeId, NodeId> unansweredNanos,
-      ControlSettings settings) {
+      ControlSettings settings,
+      PlacementSettings placement) {
     this.unansweredNanos = unansweredNanos;
     this.roster = ledger.roster();
     this.silentNanos = silentNanos;
     this.settings = settings;
+    absentees = new Absentees(ledger, silentNanos, this::isAlive, placement);
     List<Member> holders =
         roster.values().stream().map(Enrolment::member).filter(m -> shouldHold(m.id())).toList();
     shares =
@@ -59,7 +62,11 @@ final class NodeQuotas {
   }
 
   boolean isLost(NodeId node) {
-    return isSilentFor(node, settings.repairAfterNanos());
+    return absentees.isLost(node);
+  }
+
+  Absentees absentees() {
+    return absentees;
   }
 
   boolean isSilentFor(NodeId node, long nanos) {

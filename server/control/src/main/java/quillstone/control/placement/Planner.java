@@ -6,10 +6,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import quillstone.control.ControlSettings;
@@ -18,6 +22,7 @@ import quillstone.control.shards.ShardCommand.BeginMove;
 import quillstone.control.shards.ShardCommand.CancelMove;
 import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
+import quillstone.control.status.Vitals;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -27,16 +32,25 @@ import quillstone.model.schema.CollectionEntry;
 /**
  * Chooses the next moves. It keeps nothing between rounds, so any leader carries on from the ledger
  * alone. In order of urgency, it moves replicas off lost nodes, off draining nodes, out of racks
- * that hold a shard twice, and from nodes above their share to nodes below it. It only proposes:
- * the ledger's rules, and the nodes, make each move safe.
+ * that hold a shard twice, and from nodes above their share to nodes below it. {@link Absentees}
+ * and {@link DiskRoom} hold some of that back. It only proposes: the ledger's rules, and the nodes,
+ * make each move safe.
  */
 public final class Planner {
   /**
    * One round's decisions.
    *
    * @param stranded nodes whose replicas should move, and have nowhere to go
+   * @param lackingBytes by node, the size of those of its replicas for which only room is lacking
+   * @param awaited the nodes that would be rebuilt by now, if their rack were not absent
+   * @param bytesLeft about how much all the moves that are due have yet to copy
    */
-  public record Plan(List<Command> commands, SortedSet<NodeId> stranded) {}
+  public record Plan(
+      List<Command> commands,
+      SortedSet<NodeId> stranded,
+      Map<NodeId, Long> lackingBytes,
+      List<NodeId> awaited,
+      long bytesLeft) {}
 
   /** One replica of a group, as a thing to give to a node that is below its share. */
   private record Offer(Group group, NodeId donor, List<NodeId> members) {}
@@ -48,17 +62,23 @@ public final class Planner {
   private static final int CANDIDATES_PER_ROUND = 20_000;
 
   private final Ledger ledger;
-  private final ControlSettings settings;
+  private final PlacementSettings settings;
+  private final Absentees absentees;
+  private final DiskRoom disks;
   private final NodeQuotas census;
   private final PlannedPlacement picture;
-  private final Plan plan = new Plan(new ArrayList<>(), new TreeSet<>());
+  private final List<Command> commands = new ArrayList<>();
+  private final SortedSet<NodeId> stranded = new TreeSet<>();
+  private final Map<NodeId, Long> lackingBytes = new TreeMap<>();
 
   /** The groups from which a move has begun in this round, by their first shard. */
   private final Set<Integer> taken = new HashSet<>();
 
   private int candidatesWeighed;
 
-  private Planner(Ledger ledger, NodeQuotas census, ControlSettings settings) {
+  private Planner(Ledger ledger, NodeQuotas census, DiskRoom disks, PlacementSettings settings) {
+    this.disks = disks;
+    this.absentees = census.absentees();
     this.ledger = ledger;
     this.settings = settings;
     this.census = census;
@@ -74,18 +94,40 @@ public final class Planner {
       Ledger ledger,
       ToLongFunction<NodeId> silentNanos,
       ToLongBiFunction<NodeId, NodeId> unansweredNanos,
+      Function<NodeId, Vitals> vitals,
       ControlSettings settings) {
-    var planner =
-        new Planner(
-            ledger, new NodeQuotas(ledger, silentNanos, unansweredNanos, settings), settings);
     List<Group> groups = ledger.groups().list();
+    var placement = PlacementSettings.of(ledger.settings(), settings);
+    var census = new NodeQuotas(ledger, silentNanos, unansweredNanos, settings, placement);
+    var planner = new Planner(ledger, census, new DiskRoom(groups, vitals), placement);
     groups.forEach(planner::cancelIfHopeless);
     groups.forEach(planner::rebuild);
     groups.forEach(planner::drain);
     groups.forEach(planner::spreadOverRacks);
     planner.balance();
     planner.forgetTheDeparted();
-    return planner.plan;
+    return new Plan(
+        planner.commands,
+        planner.stranded,
+        planner.lackingBytes,
+        planner.absentees.awaitedWithTheirRacks(),
+        planner.bytesLeft());
+  }
+
+  /** Of each node's replicas, those above its share, or those that are moving if they are more. */
+  private long bytesLeft() {
+    double bytes = 0;
+    for (Group group : ledger.groups().list()) {
+      for (NodeId member : group.members()) {
+        int above = disks.seatsOf(member) - census.share(member);
+        double part =
+            group.move() != null && group.move().from().equals(member)
+                ? 1
+                : above > census.slack(member) ? (double) above / disks.seatsOf(member) : 0;
+        bytes += part * group.shards().size() * disks.bytesPerReplica(group);
+      }
+    }
+    return (long) bytes;
   }
 
   private void cancelIfHopeless(Group group) {
@@ -95,10 +137,14 @@ public final class Planner {
     }
     boolean targetIsGone =
         !census.shouldHold(move.to()) || census.isSilentFor(move.to(), CANCEL_AFTER_NANOS);
-    boolean holdsUpARepair =
-        !needsRebuilding(move.from()) && group.members().stream().anyMatch(this::needsRebuilding);
-    if (targetIsGone || holdsUpARepair || census.isCutOff(move.to(), group, move.from())) {
-      plan.commands.add(new Command.OnShards(new CancelMove(group.shards())));
+    boolean holdsUpARepair = !toRebuild(group).isEmpty() && !toRebuild(group).contains(move.from());
+    boolean isWaitedForAgain =
+        absentees.isOverdue(move.from()) && census.shouldHold(move.from()) && !isLastCopy(group);
+    if (targetIsGone
+        || holdsUpARepair
+        || isWaitedForAgain
+        || census.isCutOff(move.to(), group, move.from())) {
+      commands.add(new Command.OnShards(new CancelMove(group.shards())));
     }
   }
 
@@ -107,12 +153,24 @@ public final class Planner {
     return !census.shouldHold(node) && !census.runsReplicas(node);
   }
 
+  /** Nothing holds back the repair of a last copy, though only one member goes for its sake. */
+  private List<NodeId> toRebuild(Group group) {
+    List<NodeId> gone = group.members().stream().filter(this::needsRebuilding).toList();
+    if (!isLastCopy(group)) {
+      return absentees.holdsAllMoves() ? List.of() : gone;
+    }
+    return gone.isEmpty() ? group.members().stream().filter(absentees::isOverdue).toList() : gone;
+  }
+
+  private boolean isLastCopy(Group group) {
+    return group.seats().stream().filter(census::serves).count() < Group.MAJORITY;
+  }
+
   /** Unlike other moves, a repair makes do with one good copy. */
   private void rebuild(Group group) {
-    for (NodeId member : group.members()) {
+    for (NodeId member : toRebuild(group)) {
       boolean seatMayChange = group.leaving() == null || group.leaving().successor().equals(member);
-      if (needsRebuilding(member)
-          && group.move() == null
+      if (group.move() == null
           && seatMayChange
           && group.seats().stream().anyMatch(census::serves)) {
         evacuate(group, member, 0);
@@ -153,13 +211,21 @@ public final class Planner {
             .thenComparing(to -> room(to) > 0 && makesNoCopyset(members, from, to))
             .thenComparing(picture::canReceive)
             .thenComparingInt(this::room);
-    NodeId to =
+    List<NodeId> reached =
         census.targets().stream()
             .filter(n -> !members.contains(n) && !census.isCutOff(n, group, from))
+            .toList();
+    NodeId to =
+        reached.stream()
+            .filter(n -> disks.replicasThatFit(group, n) > 0)
             .max(preference)
+            // The figures for room may be wrong, and a last copy cannot wait for better ones.
+            .or(() -> isLastCopy(group) ? reached.stream().max(preference) : Optional.empty())
             .orElse(null);
-    if (to == null) {
-      plan.stranded.add(from);
+    if (reached.isEmpty()) {
+      stranded.add(from);
+    } else if (to == null) {
+      lackingBytes.merge(from, group.shards().size() * disks.bytesPerReplica(group), Long::sum);
     } else if (picture.canReceive(to)
         && census.countRacks(PlannedPlacement.replaced(members, from, to)) >= leastRacks) {
       begin(group, from, to, room(to) > 0 ? room(to) : settings.shardsPerMove());
@@ -181,7 +247,7 @@ public final class Planner {
       }
     }
     targets.stream()
-        .filter(node -> excess(node) < 0 && picture.canReceive(node))
+        .filter(node -> excess(node) < 0 && picture.canReceive(node) && !absentees.isHeld(node))
         .sorted(comparingInt(this::excess))
         .takeWhile(_ -> mayWeigh(offers.size()))
         .forEach(receiver -> fill(receiver, offers));
@@ -201,6 +267,7 @@ public final class Planner {
     offers.stream()
         .filter(offer -> worthMoving(offer, to) > 0 && keepsItsRacks(offer, to))
         .filter(offer -> !census.isCutOff(to, offer.group, offer.donor))
+        .filter(offer -> disks.replicasThatFit(offer.group, to) > 0)
         .max(preference)
         .filter(offer -> isWhole(offer.group) && isFree(offer.group) && picture.canReceive(to))
         .ifPresent(offer -> begin(offer.group, offer.donor, to, worthMoving(offer, to)));
@@ -244,18 +311,20 @@ public final class Planner {
                   && (enrolment.draining() || outdated)
                   && !enrolment.member().has(Role.CONTROLLER)
                   && ledger.groups().list().stream().noneMatch(group -> group.concerns(node))) {
-                plan.commands.add(new Command.Forget(node));
+                commands.add(new Command.Forget(node));
               }
             });
   }
 
   private void begin(Group group, NodeId from, NodeId to, int wanted) {
-    int count = Math.min(wanted, settings.shardsPerMove());
+    int count =
+        Math.clamp(disks.replicasThatFit(group, to), 1, Math.min(wanted, settings.shardsPerMove()));
     ShardSet shards = inProportion(group.shards(), count);
     var move = new BeginMove(shards, from, to);
     taken.add(group.shards().next(0));
     picture.begin(group.members(), move);
-    plan.commands.add(new Command.OnShards(move));
+    disks.promise(group, to, shards.size());
+    commands.add(new Command.OnShards(move));
   }
 
   /**
@@ -282,9 +351,11 @@ public final class Planner {
     return true;
   }
 
-  /** A move that is not a repair waits until it puts no majority at risk. */
+  /** A move that is not a repair waits until it puts no majority at risk, and for any hold. */
   private boolean isWhole(Group group) {
-    return !group.moving() && group.seats().stream().allMatch(census::serves);
+    return !group.moving()
+        && group.seats().stream()
+            .allMatch(seat -> census.serves(seat) && !absentees.isHeld(seat.node()));
   }
 
   private boolean isFree(Group group) {

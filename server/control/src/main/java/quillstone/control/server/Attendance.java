@@ -12,6 +12,7 @@ import quillstone.control.shards.ShardLedger;
 import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
 import quillstone.control.status.Fitness;
+import quillstone.control.status.Vitals;
 import quillstone.control.wire.Order;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.HealthProblem;
@@ -39,6 +40,7 @@ public final class Attendance {
 
     final List<NodeId> unreached;
     final long heapBytes;
+    final Vitals vitals;
     final long heardAtRoll;
     Position known;
 
@@ -64,6 +66,7 @@ public final class Attendance {
       }
       unreached = heartbeat.unreached();
       heapBytes = heartbeat.heapBytes();
+      vitals = requireNonNullElse(heartbeat.vitals(), Vitals.UNKNOWN);
       known = heartbeat.known();
       heardAtRoll = roll;
     }
@@ -142,6 +145,24 @@ public final class Attendance {
     Attendee attendee = attendees.get(node);
     long since = attendee == null ? roll : attendee.silentSinceRoll.getOrDefault(peer, roll);
     return (roll - since) * settings.heartbeatNanos();
+  }
+
+  /** As the node last gave them, though it may be away since. */
+  Vitals vitalsOf(NodeId node) {
+    Attendee attendee = attendees.get(node);
+    return attendee == null ? Vitals.UNKNOWN : attendee.vitals;
+  }
+
+  /** The time of day by the middle one of the live nodes' clocks, or 0 if none has told it. */
+  long clockMillis() {
+    long[] clocks =
+        attendees.values().stream()
+            .filter(this::isAlive)
+            .mapToLong(a -> a.vitals.clockMillis())
+            .filter(millis -> millis != 0)
+            .sorted()
+            .toArray();
+    return clocks.length == 0 ? 0 : clocks[(clocks.length - 1) / 2];
   }
 
   @Nullable Attendee of(NodeId node) {

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +20,7 @@ import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardLedger;
 import quillstone.control.state.Command;
+import quillstone.control.state.Hold;
 import quillstone.control.state.Ledger;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
@@ -49,7 +52,8 @@ public final class Caretaker {
   private @Nullable String objection;
   private long ticksLed;
   private boolean busy;
-  private List<NodeId> stranded = List.of();
+  private final MoveProgress progress = new MoveProgress();
+  private List<String> obstacles = List.of();
   private Map<NodeId, ShardSet> moves = Map.of();
 
   public Caretaker(
@@ -103,20 +107,27 @@ public final class Caretaker {
       foundIfReady();
     } else if (leading && ledger != null) {
       keepRecords(ledger.shards());
+      endHolds(ledger);
     }
     // A new leader may itself have been cut off, so every node first gets time to be heard.
     boolean knowsWhoIsAlive = ticksLed * settings.heartbeatNanos() > settings.silenceNanos();
     if (ledger == null || !knowsWhoIsAlive) {
-      stranded = List.of();
+      obstacles = List.of();
       moves = Map.of();
+      progress.note(0, loop.nanos());
     } else if (busy || ticksLed % IDLE_TICKS == 0) {
       Planner.Plan plan =
-          Planner.plan(ledger, attendance::silentNanos, attendance::unansweredNanos, settings);
+          Planner.plan(
+              ledger,
+              attendance::silentNanos,
+              attendance::unansweredNanos,
+              attendance::vitalsOf,
+              settings);
       for (Command command : plan.commands()) {
         LOG.info("Planned: {}", command);
         propose.accept(command);
       }
-      stranded = List.copyOf(plan.stranded());
+      obstacles = obstaclesTo(plan);
       moves = movesIn(ledger.groups());
       for (Command command : plan.commands()) {
         if (command instanceof Command.OnShards(ShardCommand.BeginMove move)) {
@@ -124,7 +135,56 @@ public final class Caretaker {
         }
       }
       busy = !plan.commands().isEmpty() || !moves.isEmpty();
+      progress.note(moves.isEmpty() ? 0 : plan.bytesLeft(), loop.nanos());
     }
+  }
+
+  private static List<String> obstaclesTo(Planner.Plan plan) {
+    var sentences = new ArrayList<String>();
+    plan.stranded()
+        .forEach(
+            node ->
+                sentences.add("the replicas of " + node + " have nowhere to go: add a data node"));
+    plan.lackingBytes()
+        .forEach(
+            (node, bytes) ->
+                sentences.add(
+                    "no node has room for %s of the replicas of %s: add disk or a data node"
+                        .formatted(MoveProgress.sizeOf(bytes), node)));
+    if (!plan.awaited().isEmpty()) {
+      sentences.add(
+          "a rack is away, and is waited for. To rebuild it in the others, run `quillstone drain %s`"
+              .formatted(
+                  plan.awaited().stream().map(NodeId::name).collect(Collectors.joining(" "))));
+    }
+    return sentences;
+  }
+
+  private void endHolds(Ledger ledger) {
+    long nowMillis = ledger.holds().isEmpty() ? 0 : attendance.clockMillis();
+    List<Hold> left =
+        ledger.holds().stream()
+            .filter(hold -> nowMillis < hold.untilMillis() && !isBack(hold, ledger))
+            .toList();
+    if (!left.equals(ledger.holds())) {
+      propose.accept(new Command.ChangeHolds(ledger.holds(), left));
+    }
+  }
+
+  /** Whether it is a leave, and the node's next process does all that the last one did. */
+  private boolean isBack(Hold hold, Ledger ledger) {
+    if (hold.kind() != Hold.Kind.LEAVE) {
+      return false;
+    }
+    var node = new NodeId(hold.name());
+    Attendance.Attendee attendee = attendance.of(node);
+    return attendee != null
+        && attendance.isAlive(node)
+        && attendee.vitals.ready()
+        && attendee.vitals.process() != hold.process()
+        && ledger.groups().list().stream()
+            .flatMap(group -> Stream.ofNullable(group.seatOf(node)))
+            .allMatch(seat -> seat.serving() && seat.boot() == attendee.boot);
   }
 
   /**
@@ -164,9 +224,7 @@ public final class Caretaker {
       }
       return waits;
     }
-    return stranded.stream()
-        .map(node -> "the replicas of " + node + " have nowhere to go: add a data node")
-        .toList();
+    return Stream.concat(obstacles.stream(), progress.describe().stream()).toList();
   }
 
   private void keepRecords(ShardLedger shards) {

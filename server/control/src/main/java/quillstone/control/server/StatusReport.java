@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.control.server.Attendance.Attendee;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
+import quillstone.control.state.Hold;
 import quillstone.control.state.Ledger;
 import quillstone.control.state.Ledger.Enrolment;
 import quillstone.control.state.Restore;
@@ -107,7 +108,7 @@ public final class StatusReport {
           .limit(MAX_OF_A_KIND)
           .forEach(node -> advice.add(describeAbsence(node, ledger)));
     }
-    return PackedStatus.of(new ClusterStatus(leader, nodes, all, problems), advice);
+    return PackedStatus.of(new ClusterStatus(leader, nodes, all, problems, ledger.holds()), advice);
   }
 
   /** The worst come first, so that the limit cannot change the colour. */
@@ -287,6 +288,7 @@ public final class StatusReport {
     ledger.roster().values().stream()
         .filter(Enrolment::draining)
         .forEach(node -> sentences.add(node.member().id() + " is marked for draining"));
+    ledger.holds().stream().limit(MAX_OF_A_KIND).map(Hold::describe).forEach(sentences::add);
     int moving = moves.values().stream().mapToInt(ShardSet::size).sum();
     if (moving > 0) {
       sentences.add(moving + " replicas are moving");
@@ -314,7 +316,9 @@ public final class StatusReport {
         enrolment.draining(),
         replicas,
         unexamined,
-        leaving);
+        leaving,
+        attendance.vitalsOf(node).process(),
+        !attendance.vitalsOf(node).ready());
   }
 
   private Map<NodeId, ReplicaReport> replicas(Ledger ledger) {

@@ -33,7 +33,8 @@ final class Adoption {
         kept.catalog().equals(old.catalog()) ? old.changedCatalog() : kept.catalog(),
         Collections.unmodifiableMap(restores),
         old.signingKey(),
-        null);
+        null,
+        List.of());
   }
 
   private static Map<NodeId, Enrolment> roster(KeptState kept) {

@@ -91,6 +91,14 @@ public sealed interface Command {
   @Tag(6468)
   record Drain(NodeId node, boolean draining) implements Command {}
 
+  /** A {@link Drain} of each, or of none if one is refused. */
+  @Tag(70)
+  record DrainAll(List<NodeId> nodes, boolean draining) implements Command {}
+
+  /** Replaces the holds, if they are still those that its sender went by. */
+  @Tag(71)
+  record ChangeHolds(List<Hold> seen, List<Hold> holds) implements Command {}
+
   /** Removes a node that holds nothing. If it returns, the leader drains it again. */
   @Tag(5005)
   record Forget(NodeId node) implements Command {}

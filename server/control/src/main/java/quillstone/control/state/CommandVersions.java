@@ -35,6 +35,7 @@ public final class CommandVersions {
           place.descent().alsoCopyOf().isEmpty()
               ? FeatureVersion.PROVENANCE
               : FeatureVersion.LATE_JOIN;
+      case Command.DrainAll _, Command.ChangeHolds _ -> FeatureVersion.ROLLOUTS;
       case Command.Adopt _ -> FeatureVersion.KEPT_CATALOG;
       case Command.OnCollections on -> firstFor(on.command());
     };

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import quillstone.control.log.Position;
+import quillstone.control.placement.PlacementSettings;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Placement;
 import quillstone.model.cluster.Member;
@@ -80,7 +81,7 @@ public record KeptState(
 
   /**
    * A new field must not delay its put, and the stores have it too. A bundle that is forgotten is
-   * sent again.
+   * sent again, and a hold is soon over.
    */
   public static Need needOf(Command command) {
     return switch (command) {
@@ -88,8 +89,16 @@ public record KeptState(
           when on.command() instanceof CollectionCommand.Remap
               || on.command() instanceof CollectionCommand.RemapAll ->
           Need.NONE;
-      case Command.OnShards _, Command.SettleBundle _, Command.AdoptSigningKey _ -> Need.NONE;
-      case Command.Drain _ -> Need.IF_POSSIBLE;
+      case Command.OnShards _,
+          Command.SettleBundle _,
+          Command.AdoptSigningKey _,
+          Command.ChangeHolds _ ->
+          Need.NONE;
+      case Command.Drain _, Command.DrainAll _ -> Need.IF_POSSIBLE;
+      case Command.Configure change
+          when PlacementSettings.NAMES.containsAll(change.values().keySet())
+              && PlacementSettings.NAMES.containsAll(change.reset()) ->
+          Need.IF_POSSIBLE;
       default -> Need.ALWAYS;
     };
   }

@@ -42,6 +42,7 @@ import quillstone.model.wire.Added;
  * @param signingKey null until the first coordinator has started
  * @param lostAfter where the log had got to before an accepted loss, until the next view. Only the
  *     leader goes by it, since an earlier release's snapshot lacks it
+ * @param holds what keeps replicas where they are
  */
 public record Ledger(
     long cluster,
@@ -54,7 +55,8 @@ public record Ledger(
     @Added(41) @Nullable CollectionCatalog changedCatalog,
     @Added(42) Map<Integer, Restoration> laterRestores,
     @Added(43) @Nullable SigningKey signingKey,
-    @Added(44) KeptState.@Nullable Stamp lostAfter) {
+    @Added(44) KeptState.@Nullable Stamp lostAfter,
+    @Added(45) List<Hold> holds) {
   /** The outcome of a command that succeeds and touches no shard. */
   public static final ShardOutcome DONE = new ShardOutcome.Changed(ShardSet.EMPTY);
 
@@ -92,7 +94,8 @@ public record Ledger(
             firstCatalog(found),
             Map.of(),
             null,
-            null);
+            null,
+            List.of());
     return empty.withRoster(
         roster -> found.members().forEach(m -> roster.put(m.id(), new Enrolment(m, false))));
   }
@@ -151,6 +154,8 @@ public record Ledger(
       case Command.Adopt adopt -> adopt(adopt);
       case Command.Register(Member member) -> register(member);
       case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
+      case Command.DrainAll all -> drainAll(all);
+      case Command.ChangeHolds change -> changeHolds(change);
       case Command.Forget(NodeId node) -> forget(node);
       case Command.OnShards(ShardCommand onShards) -> applyToShards(onShards);
       case Command.OnCollections change -> applyWithinHeap(change, era);
@@ -405,6 +410,26 @@ public record Ledger(
     return enrol(new Enrolment(known.member(), draining));
   }
 
+  private Applied drainAll(Command.DrainAll all) {
+    Applied applied = new Applied(this, DONE);
+    for (NodeId node : all.nodes()) {
+      applied = applied.ledger.drain(node, all.draining());
+      if (applied.outcome instanceof ShardOutcome.Rejected) {
+        return new Applied(this, applied.outcome);
+      }
+    }
+    return applied;
+  }
+
+  private Applied changeHolds(Command.ChangeHolds change) {
+    if (!change.seen().equals(holds)) {
+      return rejected("another hold or leave came in between: ask again");
+    }
+    var copy = new Draft(this);
+    copy.holds = change.holds();
+    return new Applied(copy.build(), DONE);
+  }
+
   private Applied enrol(Enrolment enrolment) {
     NodeId node = enrolment.member().id();
     boolean same = enrolment.equals(roster.get(node));
@@ -462,6 +487,7 @@ public record Ledger(
     Map<Integer, Restoration> laterRestores;
     @Nullable SigningKey signingKey;
     KeptState.@Nullable Stamp lostAfter;
+    List<Hold> holds;
     final long revision;
 
     Draft(Ledger original) {
@@ -476,6 +502,7 @@ public record Ledger(
       laterRestores = original.laterRestores;
       signingKey = original.signingKey;
       lostAfter = original.lostAfter;
+      holds = original.holds;
       revision = original.groups().revision();
     }
 
@@ -491,7 +518,8 @@ public record Ledger(
           changedCatalog,
           laterRestores,
           signingKey,
-          shards.groups().revision() == revision ? lostAfter : null);
+          shards.groups().revision() == revision ? lostAfter : null,
+          holds);
     }
   }
 }

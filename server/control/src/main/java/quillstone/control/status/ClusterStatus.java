@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.state.Hold;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -26,7 +27,17 @@ public record ClusterStatus(
     @Nullable NodeId leader,
     List<NodeStatus> nodes,
     List<String> waits,
-    List<HealthProblem> problems) {
+    List<HealthProblem> problems,
+    @Added(1) List<Hold> holds) {
+  /** One with no holds. */
+  public ClusterStatus(
+      @Nullable NodeId leader,
+      List<NodeStatus> nodes,
+      List<String> waits,
+      List<HealthProblem> problems) {
+    this(leader, nodes, waits, problems, List.of());
+  }
+
   /**
    * One node.
    *
@@ -35,6 +46,8 @@ public record ClusterStatus(
    * @param unexamined null unless it is a data node that is up and has yet to say what its disk
    *     has. Then the shards that it once purged, since that disk may be an old one
    * @param leaving the shards whose replicas are moving off it, or null if there are none
+   * @param process see {@link Vitals}
+   * @param unready whether it has yet to do the whole part of one of its roles
    */
   public record NodeStatus(
       Member member,
@@ -43,7 +56,9 @@ public record ClusterStatus(
       boolean draining,
       ReplicaReport replicas,
       @Added(1) @Nullable ShardSet unexamined,
-      @Added(2) @Nullable ShardSet leaving) {}
+      @Added(2) @Nullable ShardSet leaving,
+      @Added(3) long process,
+      @Added(4) boolean unready) {}
 
   /** The shards whose text a starting node may have, though it is no former holder of them yet. */
   public ShardSet unexamined() {

@@ -21,7 +21,8 @@ public record PackedStatus(
 
   public static PackedStatus of(ClusterStatus status, List<Advice> advice) {
     return new PackedStatus(
-        new ClusterStatus(status.leader(), List.of(), status.waits(), status.problems()),
+        new ClusterStatus(
+            status.leader(), List.of(), status.waits(), status.problems(), status.holds()),
         advice,
         status.nodes().size(),
         NODES.encode(new Nodes(status.nodes())));

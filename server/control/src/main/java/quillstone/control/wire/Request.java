@@ -6,6 +6,7 @@ import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
 import quillstone.control.state.KeptState;
 import quillstone.control.status.Fitness;
+import quillstone.control.status.Vitals;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -46,7 +47,8 @@ public sealed interface Request {
       @Added(1) @Nullable Fitness fitness,
       @Added(2) List<NodeId> unreached,
       @Added(3) long heapBytes,
-      @Added(10) KeptState.@Nullable Stamp kept)
+      @Added(10) KeptState.@Nullable Stamp kept,
+      @Added(11) @Nullable Vitals vitals)
       implements Request {}
 
   /** Asks how far the log may be committed. */

@@ -119,7 +119,15 @@ class InspectionsTest {
     boolean alive = silentMillis < 2_000;
     var seen =
         new NodeStatus(
-            member(7, 1, Role.DATA), alive, silentMillis, false, ReplicaReport.NONE, null, null);
+            member(7, 1, Role.DATA),
+            alive,
+            silentMillis,
+            false,
+            ReplicaReport.NONE,
+            null,
+            null,
+            0,
+            false);
     var advice = new Advice("n7 is away", ": override", List.of(node(7)));
     answer(
         controller,

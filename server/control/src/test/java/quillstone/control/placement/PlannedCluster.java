@@ -2,6 +2,7 @@ package quillstone.control.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,9 @@ import quillstone.control.shards.Seat;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Command;
+import quillstone.control.state.Hold;
 import quillstone.control.state.Ledger;
+import quillstone.control.status.Vitals;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -21,11 +24,13 @@ import quillstone.model.schema.Mapping;
 
 /** A ledger, its planner, and live nodes that take each step of a move in one round. */
 final class PlannedCluster {
+  static final long REPLICA_BYTES = 1 << 20;
   static final ControlSettings SETTINGS = ControlSettings.DEFAULT;
 
   private final Map<NodeId, Long> silentNanos = new HashMap<>();
   private final Map<NodeId, Long> boots = new HashMap<>();
   private final Map<NodeId, Long> cutOffNanos = new HashMap<>();
+  private final Map<NodeId, Integer> capacities = new HashMap<>();
   private Ledger ledger;
   private int replicasMoved;
 
@@ -61,6 +66,32 @@ final class PlannedCluster {
     cutOffNanos.put(node, nanos);
   }
 
+  void setHeard(NodeId node) {
+    silentNanos.remove(node);
+  }
+
+  /** Its disk then takes so many replicas in all. */
+  void setCapacity(NodeId node, int replicas) {
+    capacities.put(node, replicas);
+  }
+
+  void hold(Hold.Kind kind, String name) {
+    var holds = new ArrayList<>(ledger.holds());
+    holds.add(new Hold(kind, name, Long.MAX_VALUE, 0));
+    apply(new Command.ChangeHolds(ledger.holds(), holds));
+  }
+
+  private Vitals vitalsOf(NodeId node) {
+    return capacities.isEmpty()
+        ? Vitals.UNKNOWN
+        : new Vitals(
+            1,
+            true,
+            0,
+            (capacities.getOrDefault(node, 1 << 20) - load(node)) * REPLICA_BYTES,
+            load(node) * REPLICA_BYTES);
+  }
+
   void lose(NodeId node) {
     setSilent(node, SETTINGS.repairAfterNanos());
   }
@@ -82,6 +113,7 @@ final class PlannedCluster {
         ledger,
         node -> silentNanos.getOrDefault(node, 0L),
         (node, _) -> cutOffNanos.getOrDefault(node, 0L),
+        this::vitalsOf,
         SETTINGS);
   }
 

@@ -8,6 +8,7 @@ import static quillstone.control.placement.PlannedCluster.SETTINGS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -172,6 +173,8 @@ class PlannerTest {
   @Test
   void shardsRebuiltInTwoRacksSpreadAgainWhenAThirdComes() {
     var cluster = new PlannedCluster(100, dataNodes(6, 3));
+    cluster.apply(
+        new Command.Configure(Map.of("placement.repair_racks_after_seconds", "600"), List.of()));
     List.of(node(3), node(6)).forEach(cluster::lose);
     cluster.settle();
     assertThat(cluster.fewestRacks()).isEqualTo(2);

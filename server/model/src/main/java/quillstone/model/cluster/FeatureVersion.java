@@ -54,6 +54,9 @@ public final class FeatureVersion {
   /** From here on a mapping records which of its fields came after documents could store them. */
   public static final int LATE_FIELDS = 8;
 
+  /** From here on placement can be held, and several nodes drained by one command. */
+  public static final int ROLLOUTS = 8;
+
   private FeatureVersion() {}
 
   /**

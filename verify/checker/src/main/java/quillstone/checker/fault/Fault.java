@@ -87,5 +87,9 @@ public enum Fault {
   /** Renames and removals fail. */
   FAILED_RENAMES,
   /** A node hears nothing from the controllers, and still reaches the other replicas. */
-  CUT_FROM_CONTROLLERS
+  CUT_FROM_CONTROLLERS,
+  /** A rack of several nodes is away past the time of repair, and no replica may move. */
+  RACK_AWAY,
+  /** The trio get empty disks one after another, as soon as {@code may-stop} allows. */
+  ROLLOUT_ONTO_EMPTY_DISKS
 }

@@ -236,6 +236,11 @@ public final class LocalCluster implements AutoCloseable {
     quillstone(List.of("cluster", "add-node"), List.of("--rack", rack));
   }
 
+  /** Runs one of the operator's commands to its end. */
+  void operate(String... words) throws IOException, InterruptedException {
+    quillstone(List.of(words), List.of());
+  }
+
   /** Starts or cancels a drain, without waiting for it. */
   void setDraining(String via, String name, boolean draining)
       throws IOException, InterruptedException {

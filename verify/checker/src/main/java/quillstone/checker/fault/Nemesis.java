@@ -217,6 +217,15 @@ public final class Nemesis {
       case FAILED_READS -> failEverywhere("read,pread64", /* onlyData= */ true);
       case FAILED_WRITES -> failEverywhere("write,writev,pwrite64", /* onlyData= */ true);
       case FAILED_RENAMES -> failEverywhere("/^(rename|unlink)", /* onlyData= */ false);
+      case RACK_AWAY -> {
+        if (rack.size() > 1) {
+          new PlannedWork(cluster, status, strikes).keepAway(rack);
+        }
+      }
+      case ROLLOUT_ONTO_EMPTY_DISKS -> {
+        new PlannedWork(cluster, status, strikes).rollOntoEmptyDisks(trio, disks);
+        emptied.addAll(trio);
+      }
       case COSTLY_SEARCHES -> {
         strikes.announce(List.of());
         workload.overload(Pressure.COSTLY_SEARCHES);

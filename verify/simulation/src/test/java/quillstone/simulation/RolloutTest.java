@@ -1,0 +1,122 @@
+package quillstone.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.simulation.Script.A;
+import static quillstone.simulation.Script.B;
+import static quillstone.simulation.Script.C;
+import static quillstone.simulation.Script.D;
+import static quillstone.simulation.Script.E;
+import static quillstone.simulation.Script.X;
+import static quillstone.simulation.Script.Y;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.Rollouts;
+import quillstone.control.state.Hold;
+import quillstone.control.status.Vitals;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Requester;
+import quillstone.testkit.world.Fabric;
+
+/** Leaves to stop, asked of the real cores by operators who do not know of each other. */
+class RolloutTest {
+  private static final List<NodeId> DATA = List.of(A, B, C, D, E);
+
+  private final Script script = new Script();
+  private long processes;
+
+  RolloutTest() {
+    DATA.forEach(this::reportVitals);
+    script.world.runFor(3 * SECONDS);
+  }
+
+  @Test
+  void ofTwoWhoAskAtOnceOneGetsLeave() {
+    var first = ask(X, A);
+    var second = ask(Y, B);
+    assertThat(List.of(script.world.await(first), script.world.await(second)))
+        .filteredOn(Optional::isEmpty)
+        .hasSize(1);
+  }
+
+  @Test
+  void noneIsGivenWhileAnotherReplicaLacksAWrite() {
+    Fabric.Rule lag = script.acknowledgeWithout(C, script.put());
+    assertThat(script.world.await(ask(X, A)).orElseThrow()).contains("every write");
+    lag.lift();
+    script.await(() -> script.group().seatOf(C).mark() == null);
+    assertThat(script.world.await(ask(X, A))).isEmpty();
+  }
+
+  @Test
+  void aHoldEndsByTheClockOfMostNodes() {
+    script.world.await(rollouts(X).hold(Hold.Kind.NODE, A.name(), clockMillis() + 5000));
+    script
+        .cluster
+        .node(E)
+        .control()
+        .reportVitalsFrom(() -> new Vitals(1, true, Long.MAX_VALUE, 0, 0));
+    script.world.runFor(3 * SECONDS);
+    assertThat(script.world.await(rollouts(Y).holds())).hasSize(1);
+    script.world.runFor(4 * SECONDS);
+    assertThat(script.world.await(rollouts(Y).holds())).isEmpty();
+  }
+
+  /** Whoever has leave stops some time later, and returns with or without its disk. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void noWriteFailsAndNoAnswerIsPartialWhileNodesStopOnlyWithLeave(int seed) {
+    var random = new Random(seed);
+    var onLeave = new TreeSet<NodeId>();
+    var stopped = new TreeSet<NodeId>();
+    int restarts = 0;
+    for (int step = 0; step < 150; step++) {
+      NodeId node = DATA.get(random.nextInt(DATA.size()));
+      if (stopped.remove(node)) {
+        script.cluster.start(node);
+        reportVitals(node);
+        restarts++;
+      } else if (onLeave.remove(node)) {
+        script.crash(node);
+        stopped.add(node);
+        if (random.nextBoolean()) {
+          script.drive(node).wipe();
+        }
+      } else if (script.world.await(ask(random.nextBoolean() ? X : Y, node)).isEmpty()) {
+        onLeave.add(node);
+      }
+      script.acknowledge(script.put());
+      assertThat(script.search().coverage().partial()).isFalse();
+    }
+    assertThat(restarts).isGreaterThan(3);
+  }
+
+  private CompletableFuture<Optional<String>> ask(NodeId coordinator, NodeId node) {
+    return rollouts(coordinator).askLeave(node, Long.MAX_VALUE);
+  }
+
+  private Rollouts rollouts(NodeId coordinator) {
+    return new Rollouts(script.cluster.node(coordinator).control(), Requester.INSIDE);
+  }
+
+  private void reportVitals(NodeId node) {
+    long process = ++processes;
+    script
+        .cluster
+        .node(node)
+        .control()
+        .reportVitalsFrom(() -> new Vitals(process, true, clockMillis(), Long.MAX_VALUE, 0));
+  }
+
+  private long clockMillis() {
+    return 1 + script.world.nanos() / MILLIS;
+  }
+}
