@@ -15,21 +15,35 @@ import quillstone.model.store.SoleCollection;
 
 /** A {@link Served} index with one field, {@code f}. JSON is written with single quotes. */
 final class MappedIndex implements AutoCloseable {
+  final MemoryArchive archive;
   private final Served served;
 
   /** Each text is a document, whose id is its place. */
   MappedIndex(String analysis, String field, String... texts) throws IOException {
-    String json =
+    this(
         "{'settings':{'analysis':{%s}},'mappings':{'properties':{'f':{%s}}}}"
-            .formatted(analysis, field);
-    Mapping mapping = MappingJson.parse(json.replace('\'', '"').getBytes(UTF_8));
-    var spec = new CollectionSpec("archive", 1, mapping);
-    var archive = new MemoryArchive(spec);
-    served = Served.through(_ -> new SoleCollection(spec, archive, archive));
+            .formatted(analysis, field),
+        1);
     for (int id = 0; id < texts.length; id++) {
       Reply reply = served.client.call("PUT /archive/_doc/" + id, "{'f':'" + texts[id] + "'}");
       assertThat(reply.status()).as(reply.body()).isEqualTo(201);
     }
+  }
+
+  private MappedIndex(String json, int shards) throws IOException {
+    Mapping mapping = MappingJson.parse(json.replace('\'', '"').getBytes(UTF_8));
+    var spec = new CollectionSpec("archive", shards, mapping);
+    archive = new MemoryArchive(spec);
+    served = Served.through(_ -> new SoleCollection(spec, archive, archive));
+  }
+
+  /** An empty one of three shards, with any fields. */
+  static MappedIndex of(String definition) throws IOException {
+    return new MappedIndex(definition, 3);
+  }
+
+  Reply call(String line, String body) throws IOException {
+    return served.client.call(line, body);
   }
 
   /** The members of {@code analysis} in the mapping that ships for legal text. */

@@ -28,7 +28,6 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
-import quillstone.model.schema.SourceFilter;
 
 /** {@code GET _doc} and {@code _mget}. */
 public final class GetApi {
@@ -299,8 +298,8 @@ public final class GetApi {
     }
     json.writeBooleanField("found", live);
     if (live && wanted.source.wanted()) {
-      var filter = new SourceFilter(wanted.source.includes(), wanted.source.excludes());
-      Response.writeRawField(json, "_source", filter.apply(change.body()));
+      Response.writeRawField(
+          json, "_source", wanted.source.shownOf(change.body(), wanted.index.spec().mapping()));
     }
   }
 }

@@ -17,7 +17,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Condition;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
-import quillstone.model.schema.SourceFilter;
+import quillstone.model.schema.Mapping;
 
 /**
  * A client's request to change part of a document.
@@ -134,10 +134,8 @@ record Update(
   }
 
   /** What the answer shows of the resulting source, which is empty for nothing. */
-  byte[] shownOf(byte[] source) {
-    return shown.wanted()
-        ? new SourceFilter(shown.includes(), shown.excludes()).apply(source)
-        : new byte[0];
+  byte[] shownOf(byte[] source, Mapping mapping) {
+    return shown.wanted() ? shown.shownOf(source, mapping) : new byte[0];
   }
 
   private Write put(Change read, byte[] source, @Nullable Condition demanded) {

@@ -223,7 +223,7 @@ final class UpdateRounds {
               ? merged
               : TimedAnalysis.run(
                   terms.requester(), this::nanosToAnalyze, () -> new Writes(index).checked(merged));
-      byte[] shown = update.shownOf(put.body());
+      byte[] shown = update.shownOf(put.body(), index.spec().mapping());
       if (!room.tryShow(shown.length)) {
         throw ApiException.overloaded("the answer has no room for more sources: send this again");
       }

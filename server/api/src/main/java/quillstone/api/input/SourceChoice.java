@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.SourceFilter;
 
 /** The part of each source that a client wants. */
 public record SourceChoice(boolean wanted, List<String> includes, List<String> excludes) {
@@ -19,7 +21,8 @@ public record SourceChoice(boolean wanted, List<String> includes, List<String> e
   /** The paths are compiled for each job of a search, and for each document of an _mget. */
   private static final int MAX_CHARS = 65_536;
 
-  public SourceChoice {
+  /** Throws for paths that are too many, or at odds. */
+  public static SourceChoice of(List<String> includes, List<String> excludes) {
     if (charsOf(includes) + charsOf(excludes) > MAX_CHARS) {
       throw ApiException.badRequest(
           "the paths of [_source] may have at most " + MAX_CHARS + " characters in all");
@@ -30,6 +33,21 @@ public record SourceChoice(boolean wanted, List<String> includes, List<String> e
     if (!Collections.disjoint(includes, excludes)) {
       throw ApiException.badRequest("[_source] cannot both include and exclude one path");
     }
+    return new SourceChoice(true, includes, excludes);
+  }
+
+  /** This choice, less what the mapping hides. */
+  public SourceChoice in(Mapping mapping) {
+    List<String> hidden = mapping.rules().hidden();
+    return wanted && !hidden.isEmpty()
+        ? new SourceChoice(
+            true, includes, Stream.concat(excludes.stream(), hidden.stream()).toList())
+        : this;
+  }
+
+  /** What it keeps of a source of this mapping. */
+  public byte[] shownOf(byte[] source, Mapping mapping) {
+    return new SourceFilter(includes, in(mapping).excludes).apply(source);
   }
 
   /** What the URL asks for, or this choice if it is silent. */
@@ -37,14 +55,10 @@ public record SourceChoice(boolean wanted, List<String> includes, List<String> e
     List<String> includes = url.list("_source_includes");
     List<String> excludes = url.list("_source_excludes");
     return switch (url.text("_source")) {
-      case null ->
-          includes.isEmpty() && excludes.isEmpty()
-              ? this
-              : new SourceChoice(true, includes, excludes);
+      case null -> includes.isEmpty() && excludes.isEmpty() ? this : of(includes, excludes);
       case "false" -> NONE;
-      case "true" -> new SourceChoice(true, includes, excludes);
-      default ->
-          new SourceChoice(true, includes.isEmpty() ? url.list("_source") : includes, excludes);
+      case "true" -> of(includes, excludes);
+      default -> of(includes.isEmpty() ? url.list("_source") : includes, excludes);
     };
   }
 
@@ -58,10 +72,10 @@ public record SourceChoice(boolean wanted, List<String> includes, List<String> e
       return node.booleanValue() ? ALL : NONE;
     }
     if (!node.isObject()) {
-      return new SourceChoice(true, body.texts("_source"), List.of());
+      return of(body.texts("_source"), List.of());
     }
     Options filter = body.object("_source");
-    var choice = new SourceChoice(true, paths(filter, "include"), paths(filter, "exclude"));
+    var choice = of(paths(filter, "include"), paths(filter, "exclude"));
     filter.finish();
     return choice;
   }

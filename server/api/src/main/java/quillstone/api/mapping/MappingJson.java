@@ -206,6 +206,9 @@ public final class MappingJson {
   public static byte[] format(Mapping mapping) {
     ObjectNode root = JsonNodeFactory.instance.objectNode().put("dynamic", "false");
     root.setAll(FieldJson.objectOf(mapping.rules().options()));
+    for (String path : mapping.rules().hidden()) {
+      root.withObjectProperty("_source").withArrayProperty("excludes").add(path);
+    }
     Set<String> paths = mapping.declared().stream().map(Field::path).collect(toSet());
     var leaves = new HashSet<>(paths);
     leaves.addAll(mapping.disabled());

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
+import quillstone.api.input.SourceChoice;
 import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.FieldRules.Dynamic;
 import quillstone.model.schema.Json;
@@ -86,10 +87,13 @@ final class MappingReader {
   private final Options settings;
   private final AnalysisSettings analysis;
   private final boolean ignoresMalformed;
+  private final boolean isAddition;
+  private List<String> hidden = List.of();
   private long nameChars;
 
   MappingReader(Options root, Reading reading) {
     this.root = root;
+    isAddition = false;
     settings =
         faults.orElse(
             Options.empty("settings"),
@@ -100,6 +104,8 @@ final class MappingReader {
 
   private MappingReader(Options addition, Mapping base) {
     root = addition;
+    isAddition = true;
+    hidden = base.rules().hidden();
     settings = Options.empty("settings");
     analysis = AnalysisSettings.of(base);
     ignoresMalformed = base.rules().ignoresMalformed();
@@ -212,7 +218,7 @@ final class MappingReader {
     objects.remove("", Dynamic.FALSE);
     var rules =
         new FieldRules(
-            objects, options.isEmpty() ? "" : options.toString(), ignoresMalformed, null);
+            objects, options.isEmpty() ? "" : options.toString(), ignoresMalformed, null, hidden);
     return new Mapping(
         fields,
         k1,
@@ -249,8 +255,23 @@ final class MappingReader {
     }
     Options source = faults.object(mappings, "_source");
     faults.requireOneOf(source, "enabled", "true");
+    if (source.node("excludes") != null) {
+      faults.check(() -> hide(SourceChoice.of(List.of(), source.texts("excludes")).excludes()));
+    }
+    if (source.node("includes") != null
+        && faults.orElse(false, () -> !source.texts("includes").isEmpty())) {
+      faults.add(
+          "[_source] of a mapping does not support [includes]: name the other paths in [excludes]");
+    }
     faults.finish(source);
     faults.finish(mappings);
+  }
+
+  private void hide(List<String> paths) {
+    if (isAddition && !paths.equals(hidden)) {
+      faults.add("[_source.excludes] is %s, which only a reindex can change".formatted(hidden));
+    }
+    hidden = paths;
   }
 
   /** A template's faults are named now, and not when the first document meets it. */

@@ -29,10 +29,15 @@ record Context(
           "prefix_length");
 
   Context(Mapping mapping, long nowMillis, RegularExpressions regexps) {
+    this(mapping, new FieldExpansion(mapping), nowMillis, regexps);
+  }
+
+  private Context(
+      Mapping mapping, FieldExpansion expansion, long nowMillis, RegularExpressions regexps) {
     this(
         mapping,
-        new FieldExpansion(mapping),
-        new TextQueries(),
+        expansion,
+        new TextQueries(expansion),
         new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, nowMillis, /* periods= */ false),
         regexps);
   }

@@ -30,6 +30,7 @@ public final class FieldExpansion {
   private final Mapping mapping;
   private final Set<String> regexps = new HashSet<>();
   private final MissingFields missing = new MissingFields();
+  private int fieldsAtHand = 1;
   private int rules;
   private int clauses;
   private long chars;
@@ -61,8 +62,14 @@ public final class FieldExpansion {
     return missing;
   }
 
+  /** For how many fields the latest clause is made. */
+  int fieldsAtHand() {
+    return fieldsAtHand;
+  }
+
   /** Counts a clause for each of so many fields, with this much text in each. */
   void count(int fields, int textChars) {
+    fieldsAtHand = Math.max(1, fields);
     clauses += fields;
     chars += (long) fields * textChars;
     if (clauses > MAX_CLAUSES) {

@@ -42,13 +42,23 @@ final class TextQueries {
   /** The same where each reading is searched once for each of its endings. */
   private static final int FEW_OPEN_TERMS = 64;
 
-  private int termsLeft = IndexSearcher.getMaxClauseCount();
+  /**
+   * Of all texts in all fields. A phrase is one clause, so these are more than a query's clauses.
+   */
+  private static final int MAX_TERMS = 4096;
+
+  private final FieldExpansion expansion;
+  private int termsLeft = MAX_TERMS;
 
   // The same text is as a rule searched in several fields, one after the other.
   private String lastText = "";
   private final Map<Analyzer, List<Token>> lastTokens = HashMap.newHashMap(2);
 
   private boolean synonymsAsPhrases = true;
+
+  TextQueries(FieldExpansion expansion) {
+    this.expansion = expansion;
+  }
 
   /** Whether a synonym of several words must be found as a phrase, from now on. */
   void readSynonymsAsPhrases(boolean wanted) {
@@ -81,8 +91,11 @@ final class TextQueries {
       Field field, String text, int slop, @Nullable UnaryOperator<Query> open) {
     List<Token> tokens = tokens(field, Analyzers.ofPhrases(field), text);
     UnaryOperator<Query> ending = open == null ? UnaryOperator.identity() : open;
+    int few =
+        Math.min(
+            open == null ? FEW_TERMS : FEW_OPEN_TERMS, MAX_TERMS / 4 / expansion.fieldsAtHand());
     if (Readings.hasThird(field)
-        ? TermGraph.isRowOfManyChoices(tokens, 1, open == null ? FEW_TERMS : FEW_OPEN_TERMS)
+        ? TermGraph.isRowOfManyChoices(tokens, 1, few)
         : slop == 0 && open == null && TermGraph.isRowOfManyChoices(tokens, 2, FEW_TERMS)) {
       ProximityRule row = rowOfChoices(field, tokens, ending);
       return slop == 0
@@ -398,9 +411,13 @@ final class TextQueries {
 
   private List<TermGraph.Reading> readings(List<Token> tokens) {
     termsLeft += tokens.size();
-    List<TermGraph.Reading> readings = TermGraph.readings(tokens, termsLeft);
+    List<TermGraph.Reading> readings = TermGraph.readings(tokens, termsLeftForOneText());
     readings.forEach(reading -> termsLeft -= reading.terms().size());
     return readings;
+  }
+
+  private int termsLeftForOneText() {
+    return Math.min(termsLeft, IndexSearcher.getMaxClauseCount());
   }
 
   private List<Token> tokens(Field field, Analyzer analyzer, String text) {
@@ -409,8 +426,9 @@ final class TextQueries {
       lastTokens.clear();
     }
     List<Token> tokens =
-        lastTokens.computeIfAbsent(analyzer, _ -> tokens(field, analyzer, text, termsLeft + 1));
-    if (tokens.size() > termsLeft) {
+        lastTokens.computeIfAbsent(
+            analyzer, _ -> tokens(field, analyzer, text, termsLeftForOneText() + 1));
+    if (tokens.size() > termsLeftForOneText()) {
       throw new IndexSearcher.TooManyClauses();
     }
     termsLeft -= tokens.size();

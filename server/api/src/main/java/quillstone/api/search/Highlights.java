@@ -66,7 +66,8 @@ record Highlights(Mapping mapping, QueryParser queries) {
         like.noMatchChars(),
         like.query(),
         like.anyField(),
-        List.copyOf(matched));
+        List.copyOf(matched),
+        like.bestFirst());
   }
 
   private List<String> matchedFields(Options options) {
@@ -94,9 +95,19 @@ record Highlights(Mapping mapping, QueryParser queries) {
 
   private Highlight settings(Options options, Highlight inherited) {
     var _ = options.choice("type", "unified", "plain", "fvh");
-    var _ = options.choice("order", "none");
+    // Snippets are cut in one way: at sentences where they fit, and otherwise at words.
+    var _ = options.choice("boundary_scanner", "sentence", "word", "chars");
+    var _ = options.choice("fragmenter", "span", "simple");
+    List.of(
+            "boundary_scanner_locale",
+            "boundary_chars",
+            "boundary_max_scan",
+            "phrase_limit",
+            "force_source")
+        .forEach(options::text);
     // All of a field is searched, however long it is.
     var _ = options.count("max_analyzer_offset", 0, Integer.MAX_VALUE);
+    var _ = options.count("max_analyzed_offset", 0, Integer.MAX_VALUE);
     JsonNode query = options.node("highlight_query");
     if (options.node("pre_tags") != null && options.node("post_tags") == null) {
       throw ApiException.badRequest("[pre_tags] needs [post_tags] beside it");
@@ -114,7 +125,10 @@ record Highlights(Mapping mapping, QueryParser queries) {
             options.count("no_match_size", inherited.noMatchChars(), Highlight.MAX_FRAGMENT_CHARS),
             query == null ? inherited.query() : queries.parseUnscored("highlight_query", query),
             !options.flag("require_field_match", !inherited.anyField()),
-            matchedFields(options));
+            matchedFields(options),
+            options.text("order") == null
+                ? inherited.bestFirst()
+                : options.choice("order", "none", "score").equals("score"));
     options.finish();
     return settings;
   }

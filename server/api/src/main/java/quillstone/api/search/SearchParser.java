@@ -301,7 +301,7 @@ record SearchParser(
     return new Fetch(
             source.wanted(),
             source.includes(),
-            source.excludes(),
+            source.in(mapping).excludes(),
             new Highlights(mapping, parser).parse(body.object("highlight")))
         .withRevisions(body.flag(SEQ_NO, false));
   }

@@ -1,6 +1,7 @@
 package quillstone.model.schema;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -8,22 +9,24 @@ import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /**
- * How a mapping treats the fields that it lacks. None of this bears on how a stored document is
- * indexed.
+ * How a mapping treats the fields that it lacks, and what it shows. None of this bears on how a
+ * stored document is indexed.
  *
  * @param objects by path, which is empty for the root: those that say what becomes of their unknown
  *     fields, and those that are declared with no field at all
  * @param options the JSON of the root's other options, such as {@code date_detection}, or empty
  * @param ignoresMalformed the default of new fields
  * @param late read it by {@link LateFields#of}
+ * @param hidden the paths of {@code _source.excludes}: stored, and left out of every answer
  */
 public record FieldRules(
     Map<String, Dynamic> objects,
     String options,
     boolean ignoresMalformed,
-    @Added(1) @Nullable LateFields late) {
+    @Added(1) @Nullable LateFields late,
+    @Added(2) List<String> hidden) {
   /** Unknown fields are only stored. */
-  public static final FieldRules NONE = new FieldRules(Map.of(), "", false, null);
+  public static final FieldRules NONE = new FieldRules(Map.of(), "", false, null, List.of());
 
   /** What becomes of a document with an unknown field. */
   public enum Dynamic {
@@ -43,10 +46,11 @@ public record FieldRules(
 
   public FieldRules {
     objects = Collections.unmodifiableMap(new TreeMap<>(objects));
+    hidden = List.copyOf(hidden);
   }
 
   public FieldRules with(@Nullable LateFields other) {
-    return new FieldRules(objects, options, ignoresMalformed, other);
+    return new FieldRules(objects, options, ignoresMalformed, other, hidden);
   }
 
   /** The rule for an unknown field of this path, which is never {@link Dynamic#INHERITED}. */

@@ -37,6 +37,10 @@ public final class Readings {
 
   /** A new mapping, or one with new fields, as every node of this feature version can read it. */
   public static Mapping atFeatureVersion(int version, Mapping latest) {
+    if (version < FeatureVersion.THIRD_READING && !latest.rules().hidden().isEmpty()) {
+      throw new IllegalArgumentException(
+          "nodes of the earlier release would misread this mapping: upgrade every node first");
+    }
     Mapping mapping =
         version >= FeatureVersion.LATE_FIELDS ? latest : latest.with(latest.rules().with(null));
     if (version >= FeatureVersion.THIRD_READING || !hasThird(mapping)) {

@@ -40,6 +40,7 @@ public record Fetch(
    * @param query whose words to mark, if not the search's
    * @param anyField whether to mark the words that the query seeks in other fields too
    * @param matchedFields the fields as which its text is analyzed and matched; empty for its own
+   * @param bestFirst whether to order the snippets by merit, and not as they stand in the text
    */
   public record Highlight(
       String field,
@@ -51,7 +52,8 @@ public record Fetch(
       @Added(1) int noMatchChars,
       @Added(2) @Nullable Query query,
       @Added(3) boolean anyField,
-      @Added(4) List<String> matchedFields) {
+      @Added(4) List<String> matchedFields,
+      @Added(5) boolean bestFirst) {
     /** The most that may be asked for, and where a snippet of one sentence is cut. */
     public static final int MAX_FRAGMENT_CHARS = 10_000;
 
@@ -63,7 +65,18 @@ public record Fetch(
         String preTag,
         String postTag,
         boolean escapeHtml) {
-      this(field, fragmentChars, fragments, preTag, postTag, escapeHtml, 0, null, false, List.of());
+      this(
+          field,
+          fragmentChars,
+          fragments,
+          preTag,
+          postTag,
+          escapeHtml,
+          0,
+          null,
+          false,
+          List.of(),
+          false);
     }
 
     /** The same settings for this field and this query. */
@@ -78,7 +91,8 @@ public record Fetch(
           noMatchChars,
           marked,
           anyField,
-          matchedFields);
+          matchedFields,
+          bestFirst);
     }
   }
 

@@ -1,14 +1,17 @@
 package quillstone.search.highlight;
 
+import static java.util.Objects.requireNonNull;
+
 import java.text.BreakIterator;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Bisection;
-import quillstone.model.schema.Mapping;
 import quillstone.model.search.Fetch.Highlight;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.highlight.Matches.Word;
@@ -69,11 +72,11 @@ record FieldHighlighter(Highlight highlight, List<SoughtTerms> sought, SearchAcc
   private List<String> ofMatches(FieldText text) {
     int fragments = highlight.fragments();
     int perSnippet = Math.max(MATCHES_PER_SNIPPET, highlight.fragmentChars() / CHARS_PER_MATCH);
-    // A snippet's surroundings cannot be analyzed again by themselves with a custom analyzer,
+    // A snippet's surroundings cannot be analyzed again by themselves if its analyzer joins words,
     // and may lack a part of what a rule of proximity matches.
     boolean findsAll = fragments == 0;
     for (SoughtTerms each : sought) {
-      findsAll |= each.field().analysis() == Mapping.Analysis.CUSTOM || !each.rules().isEmpty();
+      findsAll |= !each.takesParts() || !each.rules().isEmpty();
     }
     int enough = findsAll ? Integer.MAX_VALUE : perSnippet * fragments;
     try (Matches matches = find(text, new Span(0, text.length()), enough)) {
@@ -82,16 +85,21 @@ record FieldHighlighter(Highlight highlight, List<SoughtTerms> sought, SearchAcc
         return List.of();
       }
       var cutter = new SnippetCutter(text, highlight.fragmentChars());
-      List<Span> spans =
+      List<Span> best =
           fragments == 0 ? wholeValues(cutter, words) : choose(text, cutter, matches, words);
-      var snippets = new ArrayList<String>();
+      var spans = new ArrayList<>(best);
+      spans.sort(Comparator.comparingInt(Span::start));
+      var snippets = new LinkedHashMap<Span, String>();
       for (int i = 0; i < spans.size(); i++) {
-        snippets.add(
+        snippets.put(
+            spans.get(i),
             matches.areAll()
                 ? tag(text, spans.get(i), within(spans.get(i), words))
                 : tagWithAllOthers(text, cutter, spans, i, words));
       }
-      return snippets;
+      return highlight.bestFirst()
+          ? best.stream().map(span -> requireNonNull(snippets.get(span))).toList()
+          : List.copyOf(snippets.values());
     }
   }
 
@@ -99,9 +107,8 @@ record FieldHighlighter(Highlight highlight, List<SoughtTerms> sought, SearchAcc
       FieldText text, SnippetCutter cutter, Matches matches, List<Word> words) {
     long bytes = (long) SnippetChooser.WORD_BYTES * words.size();
     account.charge(bytes);
-    var spans =
-        new ArrayList<>(
-            new SnippetChooser(text, cutter, matches, words).choose(highlight.fragments()));
+    List<Span> spans =
+        new SnippetChooser(text, cutter, matches, words).choose(highlight.fragments());
     account.refund(bytes);
     return spans;
   }
@@ -113,6 +120,7 @@ record FieldHighlighter(Highlight highlight, List<SoughtTerms> sought, SearchAcc
         Bisection.first(0, words.size(), i -> words.get(i).start >= span.end()));
   }
 
+  /** Those with the most matches first. */
   private static List<Span> wholeValues(SnippetCutter cutter, List<Word> words) {
     var values = new ArrayList<Span>();
     for (Word word : words) {
@@ -121,6 +129,7 @@ record FieldHighlighter(Highlight highlight, List<SoughtTerms> sought, SearchAcc
         values.add(cutter.valueAround(word.start));
       }
     }
+    values.sort(Comparator.comparingInt(value -> -within(value, words).size()));
     return values;
   }
 

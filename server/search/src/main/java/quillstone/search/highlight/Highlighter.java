@@ -3,12 +3,15 @@ package quillstone.search.highlight;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.analysis.AnalysisDeadline;
+import quillstone.model.schema.analysis.AnalyzerSpec;
 import quillstone.model.search.Fetch.Highlight;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
@@ -20,33 +23,45 @@ public final class Highlighter {
 
   private static final ThreadLocal<FieldText> TEXTS = ThreadLocal.withInitial(FieldText::new);
 
-  private record Field(FieldReader reader, FieldHighlighter highlighter) {}
+  /** What decides the terms that are sought, so that the fields of a pattern can share them. */
+  private record Seeking(
+      Mapping.Type type, Mapping.Analysis analysis, @Nullable AnalyzerSpec analyzer, String name) {}
 
   private final SearchAccount account;
-  private final List<Field> fields = new ArrayList<>();
+  private final List<FieldHighlighter> fields = new ArrayList<>();
+  private final FieldReader reader;
 
   /** Prepares for one search. */
   public Highlighter(
       Mapping declared, Query query, List<Highlight> highlights, SearchAccount account) {
     this.account = account;
     Mapping mapping = declared.asIfAllIndexed();
+    var read = new ArrayList<Mapping.Field>();
+    var shared = new HashMap<Seeking, SoughtTerms>();
+    Query last = query;
     for (Highlight highlight : highlights) {
       Query marked = Objects.requireNonNullElse(highlight.query(), query);
+      if (!marked.equals(last)) {
+        shared.clear();
+        last = marked;
+      }
       List<String> matched = highlight.matchedFields();
+      boolean any = highlight.anyField();
       var sought = new ArrayList<SoughtTerms>(1);
       for (String name : matched.isEmpty() ? List.of(highlight.field()) : matched) {
+        Mapping.Field field = requireNonNull(mapping.field(name));
         sought.add(
-            new SoughtTerms(
-                requireNonNull(mapping.field(name)), marked, highlight.anyField(), account));
+            shared.computeIfAbsent(
+                new Seeking(field.type(), field.analysis(), field.analyzer(), any ? "" : name),
+                _ -> new SoughtTerms(field, marked, any, account).skimmingWords()));
       }
       sought.removeIf(terms -> terms.clauses() == 0);
       if (!sought.isEmpty() || highlight.noMatchChars() > 0) {
-        fields.add(
-            new Field(
-                new FieldReader(mapping, requireNonNull(mapping.field(highlight.field()))),
-                new FieldHighlighter(highlight, sought, account)));
+        read.add(requireNonNull(mapping.field(highlight.field())));
+        fields.add(new FieldHighlighter(highlight, sought, account));
       }
     }
+    reader = new FieldReader(mapping, read, account);
   }
 
   /** Whether the query has no words of the fields, so that no source has any snippet. */
@@ -54,7 +69,7 @@ public final class Highlighter {
     return fields.isEmpty();
   }
 
-  /** The snippets of each field that has any, in the order of its text. */
+  /** The snippets of each field that has any. */
   public Map<String, List<String>> snippets(byte[] source) {
     return AnalysisDeadline.within(account::poll, () -> snippetsOfFields(source));
   }
@@ -63,14 +78,16 @@ public final class Highlighter {
     FieldText text =
         source.length > MAX_REUSED_BYTES ? new FieldText(account::charge) : TEXTS.get();
     var snippets = new LinkedHashMap<String, List<String>>();
-    for (Field field : fields) {
-      account.poll(source.length);
-      field.reader.read(source, text, account);
-      List<String> found = field.highlighter.snippets(text);
+    account.poll(source.length);
+    reader.open(source);
+    for (int i = 0; i < fields.size(); i++) {
+      List<String> found = reader.read(i, text) ? fields.get(i).snippets(text) : List.of();
+      account.poll(1L + text.length());
       if (!found.isEmpty()) {
-        snippets.put(field.highlighter.highlight().field(), found);
+        snippets.put(fields.get(i).highlight().field(), found);
       }
     }
+    reader.close();
     account.refund(source.length > MAX_REUSED_BYTES ? text.grownBytes() : 0);
     return snippets;
   }

@@ -4,6 +4,7 @@ import static quillstone.search.highlight.FieldText.BETWEEN_VALUES;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.highlight.SnippetCutter.Span;
 
@@ -11,7 +12,8 @@ import quillstone.search.highlight.SnippetCutter.Span;
  * Finds the matches in one text. No term spans a space, so each <em>stretch</em> between spaces can
  * be analyzed alone. Only those in which an {@link Opening} fits are analyzed, with as many after
  * them as a phrase may reach. In a folded field, so are those with a char that could hide one. A
- * custom analyzer may join anything, so there a stretch is a whole value.
+ * custom analyzer has a {@link WordSkimmer} in place of openings, unless it may join words: then a
+ * stretch is a whole value.
  */
 final class MatchFinder {
   private final SearchAccount account;
@@ -19,6 +21,7 @@ final class MatchFinder {
   private final int limit;
   private final StretchAnalyzer analyzer;
   private final Matches matches;
+  private final @Nullable WordSkimmer skimmer;
 
   /** Empty if every stretch must be analyzed. */
   private final List<Opening> openings;
@@ -35,7 +38,8 @@ final class MatchFinder {
     this.text = text;
     this.limit = limit;
     matches = new Matches(sought, enough, account);
-    analyzer = new StretchAnalyzer(sought.field(), text, limit, matches::add, account);
+    analyzer = new StretchAnalyzer(sought, text, limit, matches::add, account);
+    skimmer = sought.skimmer();
     openings = sought.openings();
     found = new int[openings.size()];
     Arrays.fill(found, -1);
@@ -69,6 +73,11 @@ final class MatchFinder {
     }
     if (matches.haveEnough()) {
       return limit;
+    }
+    if (skimmer != null) {
+      int next = skimmer.find(text, from, limit);
+      account.poll(Math.max(0, next - from));
+      return next;
     }
     if (irregular < from) {
       irregular = text.nextIrregular(from, limit);

@@ -1,6 +1,6 @@
 package quillstone.search.highlight;
 
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +63,9 @@ final class SnippetChooser {
     }
   }
 
-  /** In the order of the text. */
-  Collection<Span> choose(int most) {
+  /** The best first. */
+  List<Span> choose(int most) {
+    var best = new ArrayList<Span>();
     var groups = new PriorityQueue<>(words.size(), BEST_FIRST);
     for (int i = 0; i < words.size(); i++) {
       if (!tied[i]) {
@@ -78,12 +79,12 @@ final class SnippetChooser {
       }
       Group left = groupFrom(group.first);
       if (left.last == group.last) {
-        show(group);
+        best.add(show(group));
       } else {
         groups.add(left);
       }
     }
-    return chosen.values();
+    return best;
   }
 
   private Group groupFrom(int first) {
@@ -121,7 +122,7 @@ final class SnippetChooser {
     return false;
   }
 
-  private void show(Group group) {
+  private Span show(Group group) {
     var matches = new Span(words.get(group.first).start, words.get(group.last).end);
     Map.Entry<Integer, Span> before = chosen.floorEntry(matches.start());
     Integer after = chosen.ceilingKey(matches.end());
@@ -135,5 +136,6 @@ final class SnippetChooser {
       shown[i] = true;
     }
     chosen.put(cut.start(), cut);
+    return cut;
   }
 }

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.analysis.WordAnalyzer;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
 
@@ -54,6 +56,11 @@ final class SoughtTerms {
   private final Map<String, List<Phrase>> phrasesByTerm = new HashMap<>();
   private final List<SoughtRule> rules = new ArrayList<>(0);
   private final List<Opening> openings = new ArrayList<>();
+
+  /** The terms of the openings' first words. */
+  private final List<TermPattern> beginnings = new ArrayList<>();
+
+  private @Nullable WordSkimmer skimmer;
   private boolean skims;
   private int clauses;
   private long longestReach;
@@ -64,6 +71,26 @@ final class SoughtTerms {
     this.field = field;
     skims = field.type() == Mapping.Type.TEXT && field.analysis() != Mapping.Analysis.CUSTOM;
     add(query);
+  }
+
+  /** The same, for one who needs no positions: a custom analyzer's words may then be skipped. */
+  SoughtTerms skimmingWords() {
+    WordAnalyzer words =
+        clauses > 0 && field.analysis() == Mapping.Analysis.CUSTOM
+            ? WordAnalyzer.of(Analyzers.of(field))
+            : null;
+    skimmer = words == null ? null : WordSkimmer.of(words, beginnings, account);
+    return this;
+  }
+
+  /** What stands in for the openings of a custom analyzer, if anything can. */
+  @Nullable WordSkimmer skimmer() {
+    return skimmer;
+  }
+
+  /** Whether a part of a value has the terms that it has in the whole. */
+  boolean takesParts() {
+    return skimmer != null || field.analysis() != Mapping.Analysis.CUSTOM;
   }
 
   Mapping.Field field() {
@@ -127,7 +154,7 @@ final class SoughtTerms {
   private void addTerm(String term) {
     account.charge(TERM_BYTES);
     if (terms.putIfAbsent(term, clauses) == null) {
-      openings.add(opening(term, true, null, clauses++));
+      begin(TermPattern.of(term), clauses++);
     }
   }
 
@@ -139,11 +166,12 @@ final class SoughtTerms {
     for (String term : phrase.repeats.keySet()) {
       phrasesByTerm.computeIfAbsent(term, _ -> new ArrayList<>()).add(phrase);
       if (query.slop() > 0) {
-        openings.add(opening(term, true, null, phrase.clause));
+        begin(TermPattern.of(term), phrase.clause);
       }
     }
     if (query.slop() == 0) {
       openings.add(openingOf(phrase, 0));
+      beginnings.add(TermPattern.of(query.terms().getFirst()));
     }
   }
 
@@ -160,7 +188,7 @@ final class SoughtTerms {
   private void addPattern(Query query) {
     TermPattern pattern = TermPattern.of(query, account);
     patterns.add(new Pattern(pattern.fits(), clauses));
-    openings.add(opening(pattern.start(), false, null, clauses++));
+    begin(pattern, clauses++);
   }
 
   private void addRule(Query.Proximity query) {
@@ -168,8 +196,13 @@ final class SoughtTerms {
     rules.add(rule);
     for (TermPattern word : rule.words()) {
       account.charge(TERM_BYTES);
-      openings.add(opening(word.start(), word.whole(), null, rule.clause()));
+      begin(word, rule.clause());
     }
+  }
+
+  private void begin(TermPattern word, int clause) {
+    openings.add(opening(word.start(), word.whole(), null, clause));
+    beginnings.add(word);
   }
 
   /** A match with no known start could be anywhere, and its opening is never used. */

@@ -51,7 +51,7 @@ public final class StoredPassages implements RuleFinder.Passages {
     this.documents = documents;
     this.account = account;
     field = requireNonNull(mapping.field(name));
-    reader = new FieldReader(mapping, field);
+    reader = new FieldReader(mapping, List.of(field), account);
     text = new FieldText(account::charge);
     breaks = new PassageBreaks(text);
   }
@@ -92,7 +92,9 @@ public final class StoredPassages implements RuleFinder.Passages {
     StoredDocument stored =
         documents.documents(requireNonNull(segment), new int[] {doc}).getFirst();
     account.charge(2L * stored.bodyBytes());
-    reader.read(stored.body(), text, account);
+    reader.open(stored.body());
+    var _ = reader.read(0, text);
+    reader.close();
     account.refund(2L * stored.bodyBytes());
   }
 

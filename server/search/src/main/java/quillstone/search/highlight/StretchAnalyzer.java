@@ -10,8 +10,10 @@ import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.analysis.WordAnalyzer;
 import quillstone.search.account.SearchAccount;
 
 /** Analyzes one {@linkplain MatchFinder stretch} of a text after another, and counts positions. */
@@ -19,21 +21,27 @@ final class StretchAnalyzer {
   /** For each char of a stretch, its string and the chars that this is made from. */
   private static final int STRETCH_BYTES = 4;
 
+  /** The terms of a longer stretch are passed on as they come. */
+  private static final int MAX_LISTED_CHARS = 1024;
+
   /** Hears of each term. */
   interface Sink {
     void add(String term, int start, int end, int position);
   }
 
   private final Mapping.Field field;
+  private final boolean takesParts;
+  private final @Nullable WordSkimmer skimmer;
   private final FieldText text;
   private final int limit;
   private final Sink sink;
   private final SearchAccount account;
   private int nextPosition;
 
-  StretchAnalyzer(
-      Mapping.Field field, FieldText text, int limit, Sink sink, SearchAccount account) {
-    this.field = field;
+  StretchAnalyzer(SoughtTerms sought, FieldText text, int limit, Sink sink, SearchAccount account) {
+    field = sought.field();
+    takesParts = sought.takesParts();
+    skimmer = sought.skimmer();
     this.text = text;
     this.limit = limit;
     this.sink = sink;
@@ -51,12 +59,12 @@ final class StretchAnalyzer {
       end = Math.min(text.valueEnd(start), limit);
       sink.add(Analyzers.exactForm(field, text.substring(start, end)), start, end, nextPosition++);
     } else {
-      end =
-          field.analysis() == Mapping.Analysis.CUSTOM ? Math.min(text.valueEnd(start), limit) : end;
-      while (end < limit && !MatchFinder.endsStretch(text.bytes()[end])) {
-        end++;
-      }
-      if (!field.analysis().keepsPlainWords() || !addIfOnePlainWord(start, end)) {
+      end = takesParts ? end : Math.min(text.valueEnd(start), limit);
+      end = stretchEnd(end);
+      if (skimmer != null && end - start <= MAX_LISTED_CHARS) {
+        end = withDroppedWords(skimmer, start, end);
+        addWord(skimmer.analyze(text.substring(start, end)), start);
+      } else if (!field.analysis().keepsPlainWords() || !addIfOnePlainWord(start, end)) {
         account.charge((long) STRETCH_BYTES * (end - start));
         analyzeWithLucene(start, end);
         account.refund((long) STRETCH_BYTES * (end - start));
@@ -67,6 +75,36 @@ final class StretchAnalyzer {
     }
     account.poll(end + 1 - start);
     return end + 1;
+  }
+
+  private int stretchEnd(int from) {
+    int end = from;
+    while (end < limit && !MatchFinder.endsStretch(text.bytes()[end])) {
+      end++;
+    }
+    return end;
+  }
+
+  /** How many positions a word with no terms takes may depend on the words before it. */
+  private int withDroppedWords(WordSkimmer words, int start, int firstEnd) {
+    int end = firstEnd;
+    while (end < limit && !text.isBetweenValues(end)) {
+      int next = stretchEnd(end + 1);
+      if (next - start > MAX_LISTED_CHARS
+          || !words.analyze(text.substring(end + 1, next)).terms().isEmpty()) {
+        break;
+      }
+      end = next;
+    }
+    return end;
+  }
+
+  private void addWord(WordAnalyzer.Word word, int start) {
+    for (WordAnalyzer.Term term : word.terms()) {
+      sink.add(
+          term.text(), start + term.start(), start + term.end(), nextPosition + term.position());
+    }
+    nextPosition += word.positions();
   }
 
   private boolean addIfOnePlainWord(int from, int to) {

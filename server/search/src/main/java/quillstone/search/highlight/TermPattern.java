@@ -1,5 +1,6 @@
 package quillstone.search.highlight;
 
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.lucene.index.Term;
@@ -16,13 +17,22 @@ import quillstone.search.account.SearchAccount;
  * The terms that a query of terms stands for.
  *
  * @param start what they all begin with
- * @param whole whether that is the only one
+ * @param terms all of them, if they are listed
  */
-record TermPattern(String start, boolean whole, Predicate<String> fits) {
+record TermPattern(String start, List<String> terms, Predicate<String> fits) {
+  static TermPattern of(String term) {
+    return new TermPattern(term, List.of(term), term::equals);
+  }
+
+  /** Whether its start is its only term. */
+  boolean whole() {
+    return terms.size() == 1 && terms.getFirst().equals(start);
+  }
+
   static TermPattern of(Query terms, SearchAccount account) {
     return switch (terms) {
-      case Query.Term(_, String text) -> new TermPattern(text, true, text::equals);
-      case Query.Terms any -> new TermPattern("", false, Set.copyOf(any.texts())::contains);
+      case Query.Term(_, String text) -> of(text);
+      case Query.Terms any -> new TermPattern("", any.texts(), Set.copyOf(any.texts())::contains);
       case Query.Wildcard like -> ofWildcard(like.pattern(), account);
       case Query.Regexp regexp -> {
         account.poll();
@@ -32,7 +42,7 @@ record TermPattern(String start, boolean whole, Predicate<String> fits) {
       case Query.TermRange range ->
           new TermPattern(
               "",
-              false,
+              List.of(),
               term ->
                   isOrdered(range.from(), term, range.fromIncluded())
                       && isOrdered(term, range.to(), range.toIncluded()));
@@ -47,7 +57,7 @@ record TermPattern(String start, boolean whole, Predicate<String> fits) {
     }
     String prefix = pattern.substring(0, literal);
     if (pattern.substring(literal).equals("*")) {
-      return new TermPattern(prefix, false, term -> term.startsWith(prefix));
+      return new TermPattern(prefix, List.of(), term -> term.startsWith(prefix));
     }
     account.poll();
     return ofAutomaton(
@@ -58,7 +68,7 @@ record TermPattern(String start, boolean whole, Predicate<String> fits) {
 
   private static TermPattern ofAutomaton(Automaton pattern, String start, SearchAccount account) {
     account.charge(pattern.ramBytesUsed());
-    return new TermPattern(start, false, term -> Operations.run(pattern, term));
+    return new TermPattern(start, List.of(), term -> Operations.run(pattern, term));
   }
 
   private static boolean isOrdered(@Nullable String low, @Nullable String high, boolean orEqual) {

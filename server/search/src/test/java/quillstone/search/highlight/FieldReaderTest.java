@@ -41,12 +41,14 @@ class FieldReaderTest {
 
   @Test
   void readsWhatTheParserReads() {
-    var reader = new FieldReader(MAPPING, BODY);
+    var reader = new FieldReader(MAPPING, List.of(BODY), SearchAccount.alone());
     var text = new FieldText();
     for (int i = 0; i < 20_000; i++) {
       String source = source();
 
-      reader.read(source.getBytes(UTF_8), text, SearchAccount.alone());
+      reader.open(source.getBytes(UTF_8));
+      var _ = reader.read(0, text);
+      reader.close();
 
       assertThat(text.substring(0, text.length())).as(source).isEqualTo(parsed(source));
       assertThat(text.bytes()[text.length()]).isZero();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -151,6 +152,79 @@ class MatchFinderTest {
       marked += expected.isEmpty() ? 0 : 1;
     }
     assertThat(marked).isGreaterThan(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'tokenizer':{'type':'whitespace'},'filter':[{'type':'lowercase'},{'type':'word_delimiter','preserve_original':true},{'type':'pattern_replace','pattern':'^0*'},{'type':'stop'},{'type':'stemmer'}]",
+        "'tokenizer':{'type':'whitespace'},'filter':[{'type':'stop'},{'type':'word_delimiter'}]",
+        "'tokenizer':{'type':'whitespace'},'filter':[{'type':'word_delimiter_graph','catenate_all':true},{'type':'flatten_graph'}]",
+        "'tokenizer':{'type':'letter'},'filter':[{'type':'keyword_repeat'},{'type':'reverse'},{'type':'length','min':3}]",
+        "'tokenizer':{'type':'standard'},'filter':[{'type':'cjk_bigram'},{'type':'synonym','synonyms':'seal, order'},{'type':'edge_ngram','max_gram':6}]",
+        "'tokenizer':{'type':'standard'},'char_filter':{'type':'folded'},'filter':[{'type':'folded'},{'type':'kstem'}]",
+        "'tokenizer':{'type':'standard'},'char_filter':[{'type':'mapping','mappings':['_=>','ti=>x y']},{'type':'pattern_replace','pattern':'(e)-?a','replacement':'$1 of '}]"
+      })
+  void skimmingWordsMarksWhatAnalyzingAllOfTheTextWould(String parts) throws IOException {
+    var random = new SplittableRandom(1);
+    var spec = new AnalyzerSpec("a", ("{'type':'custom'," + parts + "}").replace('\'', '"'));
+    var field = Mapping.Field.of("body", Mapping.Type.TEXT).withAnalyzer(spec);
+    int marked = 0;
+    for (int i = 0; i < 3_000; i++) {
+      String text = text(random, 1 + random.nextInt(80)).replace("x".repeat(250), "x - ");
+      String words = text.substring(text.lastIndexOf(' ', i % 200) + 1);
+      List<Token> tokens = Analyzers.tokens(spec.analyzer(), words, 1 + random.nextInt(5));
+      if (!tokens.isEmpty()) {
+        Query query = query(tokens, random);
+        var sought = new SoughtTerms(field, query, false, SearchAccount.alone()).skimmingWords();
+        List<String> expected = marks(analyzeAll(sought, text), text);
+
+        Matches skimmed =
+            MatchFinder.find(
+                sought,
+                textOf(text),
+                new Span(0, text.length()),
+                Integer.MAX_VALUE,
+                SearchAccount.alone());
+
+        assertThat(marks(skimmed, text)).as("%s in %s", query, text).isEqualTo(expected);
+        marked += expected.isEmpty() || sought.skimmer() == null ? 0 : 1;
+      }
+    }
+    assertThat(marked).isGreaterThan(500);
+  }
+
+  @Test
+  void eachFieldOfOneSourceHasItsOwnSnippetsTheBestFirst() {
+    var spec = new AnalyzerSpec("a", "{\"type\":\"snowball\"}");
+    List<String> names = List.of("top", "page.1", "page.2", "absent");
+    var mapping =
+        new Mapping(
+            names.stream()
+                .map(it -> Mapping.Field.of(it, Mapping.Type.TEXT).withAnalyzer(spec))
+                .toList(),
+            1,
+            1);
+    var highlighter =
+        new Highlighter(
+            mapping,
+            new Query.Terms("all", List.of("leas", "rent")),
+            names.stream()
+                .map(
+                    it ->
+                        new Fetch.Highlight(
+                            it, 30, 5, "[", "]", false, 0, null, true, List.of(), true))
+                .toList(),
+            SearchAccount.alone());
+    String source =
+        """
+        {"page": {"1": "Leases came first. Nothing else was said of them. The lease and the rent.",
+          "2": "None."}, "top": "Rented."}""";
+
+    assertThat(highlighter.snippets(source.getBytes(UTF_8)))
+        .containsExactly(
+            Map.entry("top", List.of("[Rented].")),
+            Map.entry("page.1", List.of("The [lease] and the [rent].", "[Leases] came first.")));
   }
 
   @Test

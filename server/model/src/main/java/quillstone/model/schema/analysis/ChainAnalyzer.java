@@ -19,8 +19,10 @@ import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.core.KeywordTokenizer;
 import org.apache.lucene.analysis.miscellaneous.LengthFilter;
 import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
+import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.util.CharTokenizer;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.InvalidValueException;
@@ -131,6 +133,14 @@ public final class ChainAnalyzer extends Analyzer {
 
   boolean stacks() {
     return filters.stream().anyMatch(filter -> filter.kind() == Kind.STACKING);
+  }
+
+  /** See {@link WordAnalyzer}. */
+  boolean goesWordByWord() {
+    Tokenizer source = tokenizer.apply(new WorkBudget());
+    return (source instanceof StandardTokenizer || source instanceof CharTokenizer)
+        && charFilters.stream().noneMatch(Part::spansWords)
+        && filters.stream().noneMatch(Part::spansWords);
   }
 
   /** This one, but it repeats a term at a position for each reading that goes on elsewhere. */

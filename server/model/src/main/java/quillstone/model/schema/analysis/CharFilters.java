@@ -25,8 +25,9 @@ final class CharFilters {
               case "html_strip" -> {
                 Set<String> kept = Set.copyOf(settings.texts("escaped_tags"));
                 yield new Part<Reader>(
-                    Kind.WHOLE,
-                    (in, budget) -> new HTMLStripCharFilter(Rescans.ofMarkup(in, budget), kept));
+                        Kind.WHOLE,
+                        (in, budget) -> new HTMLStripCharFilter(Rescans.ofMarkup(in, budget), kept))
+                    .spanningWords(true);
               }
               case "mapping" -> mapping(settings);
               case "pattern_replace" -> PatternParts.charFilter(settings);
@@ -57,7 +58,8 @@ final class CharFilters {
       rules.add(rule.getKey(), rule.getValue());
     }
     NormalizeCharMap map = rules.build();
-    return Part.of(Kind.CHARS, in -> new MappingCharFilter(map, in));
+    return Part.<Reader>of(Kind.CHARS, in -> new MappingCharFilter(map, in))
+        .spanningWords(keys.stream().anyMatch(key -> key.contains(" ") || key.contains("\n")));
   }
 
   private static String unescaped(String side) {

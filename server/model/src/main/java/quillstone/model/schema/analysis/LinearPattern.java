@@ -20,7 +20,12 @@ final class LinearPattern {
   private static final Pattern REPEAT = Pattern.compile("(\\)?)\\{(\\d{1,9})(?:,(\\d{0,9}))?\\}");
   private static final Pattern PIECE = Pattern.compile("(?s)\\\\(.)|\\$(\\d)|[^\\\\$]+|.");
 
+  /** Signs that can match no space or line's end, and look for no end of the text. */
+  private static final Pattern IN_WORDS =
+      Pattern.compile("(?:[^\\\\.^$:\\x00-\\x20]|\\(\\?:|\\\\[dwSb[:punct:]])*");
+
   private final Pattern pattern;
+  private final boolean staysInWords;
 
   /** Reads {@code flags}. */
   LinearPattern(PartSettings settings, String regex) {
@@ -41,6 +46,12 @@ final class LinearPattern {
     if (pattern.programSize() > MAX_SIZE) {
       throw settings.invalid("has a [pattern] that is too large");
     }
+    staysInWords = IN_WORDS.matches(regex) && !pattern.matcher(" \n").find();
+  }
+
+  /** Whether it surely matches the same in each word alone as in a whole text. */
+  boolean staysInWords() {
+    return staysInWords;
   }
 
   /** Whether these may mean something else without the mark of a {@link Revision}. */

@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param wrap puts a new instance behind its input
  * @param plain what stands in for it where it may not add terms
  * @param older its rules, if it lays synonyms of several words over other words
+ * @param spansWords whether what it makes of a word may depend on what is beyond a space
  */
 record Part<T>(
     Kind kind,
     BiFunction<T, WorkBudget, T> wrap,
     @Nullable Part<T> plain,
-    @Nullable OlderSynonyms older) {
+    @Nullable OlderSynonyms older,
+    boolean spansWords) {
   enum Kind {
     /** One of the two that are named {@code folded}. Every query goes through it. */
     FOLDED,
@@ -36,7 +38,7 @@ record Part<T>(
   }
 
   Part(Kind kind, BiFunction<T, WorkBudget, T> wrap) {
-    this(kind, wrap, null, null);
+    this(kind, wrap, null, null, false);
   }
 
   static <T> Part<T> of(Kind kind, UnaryOperator<T> wrap) {
@@ -44,15 +46,19 @@ record Part<T>(
   }
 
   Part<T> as(Kind other) {
-    return new Part<>(other, wrap, plain, older);
+    return new Part<>(other, wrap, plain, older, spansWords);
   }
 
   Part<T> withPlain(Part<T> other) {
-    return new Part<>(kind, wrap, other, older);
+    return new Part<>(kind, wrap, other, older, spansWords);
   }
 
   Part<T> laying(OlderSynonyms rules) {
-    return new Part<>(kind, wrap, plain, rules);
+    return new Part<>(kind, wrap, plain, rules, spansWords);
+  }
+
+  Part<T> spanningWords(boolean spans) {
+    return new Part<>(kind, wrap, plain, older, spans);
   }
 
   Part<T> plainest() {

@@ -20,8 +20,9 @@ final class PatternParts {
   static Part<Reader> charFilter(PartSettings settings) {
     var pattern = new LinearPattern(settings, settings.required("pattern"));
     Replacement replacement = pattern.replacement(settings);
-    return new Part<>(
-        Part.Kind.CHARS, (in, budget) -> new Replaced(in, pattern, replacement, budget));
+    return new Part<Reader>(
+            Part.Kind.CHARS, (in, budget) -> new Replaced(in, pattern, replacement, budget))
+        .spanningWords(!pattern.staysInWords());
   }
 
   static Function<WorkBudget, Tokenizer> tokenizer(PartSettings settings) {

@@ -49,14 +49,15 @@ final class Synonyms extends SolrSynonymParser {
     var parser = new Synonyms(settings, before);
     SynonymMap map = parser.read();
     Part<TokenStream> part =
-        Part.of(
-            parser.stacks || !graph ? Part.Kind.STACKING : Part.Kind.REWORDING,
-            in ->
-                map.fst == null
-                    ? in
-                    : graph
-                        ? new SynonymGraphFilter(in, map, false)
-                        : new SynonymFilter(in, map, false));
+        Part.<TokenStream>of(
+                parser.stacks || !graph ? Part.Kind.STACKING : Part.Kind.REWORDING,
+                in ->
+                    map.fst == null
+                        ? in
+                        : graph
+                            ? new SynonymGraphFilter(in, map, false)
+                            : new SynonymFilter(in, map, false))
+            .spanningWords(map.maxHorizontalContext > 1);
     return graph || !parser.putsInPhrases || parser.hasJoiner
         ? part
         : part.laying(new OlderSynonyms(map, parser.lengthening));
