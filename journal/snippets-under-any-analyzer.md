@@ -19,3 +19,10 @@
 **Hidden paths.** `_source.excludes` is applied on the way out, and the stored source stays whole. Otherwise an update, a repair or a reindex would lose the text.
 
 **Synonyms.** Each reading of a phrase counted all its words towards the query's 1,024 clauses, in each field. Now a phrase is one clause, as in Lucene, the words have a limit of their own, and the more fields a clause has, the sooner a phrase becomes one row of choices. With a court site's synonyms, two query strings and 17 fields, none of 401 real case names is refused.
+
+**Figures.** Three nodes of 900 MB and the client on four shared cores, by turns with OpenSearch 3.9, on 3,538 opinions under a court site's analyzers. Medians of 40 searches, repeated.
+
+| | OpenSearch | Quillstone |
+| --- | --- | --- |
+| A page of 20 with a total, a facet and snippets | 19.6 ms, 67 a second | 13.1 ms, 136 a second |
+| One hit with 900 page fields | 76 to 88 ms | 25 to 31 ms |
