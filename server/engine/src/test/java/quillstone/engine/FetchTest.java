@@ -289,9 +289,9 @@ class FetchTest {
         chars ->
             marked(
                 new Query.MatchAll(),
-                new Fetch.Highlight("body", 100, 5, "[", "]", true, chars, null, false, List.of()),
+                new Fetch.Highlight("body", 100, 5, "[", "]", true, chars, null, false, List.of(), false),
                 new Fetch.Highlight(
-                    "title", 100, 5, "[", "]", true, chars, null, false, List.of()));
+                    "title", 100, 5, "[", "]", true, chars, null, false, List.of(), false));
 
     assertThat(start.apply(7)).isEqualTo(Map.of("body", List.of("A &lt;b&gt;motion")));
     assertThat(start.apply(99)).isEqualTo(Map.of("body", List.of("A &lt;b&gt;motion granted")));
@@ -308,7 +308,7 @@ class FetchTest {
             marked(
                     SEAL,
                     new Fetch.Highlight(
-                        "body", 100, 5, "[", "]", false, 0, both, anyField, matched))
+                        "body", 100, 5, "[", "]", false, 0, both, anyField, matched, false))
                 .get("body");
 
     assertThat(snippets.apply(false, List.of())).containsExactly("[seal] the writ");

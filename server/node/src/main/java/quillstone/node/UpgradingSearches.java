@@ -1,5 +1,6 @@
 package quillstone.node;
 
+import quillstone.model.search.Facet;
 import java.util.concurrent.CompletableFuture;
 import quillstone.control.Controllers;
 import quillstone.model.cluster.FeatureVersion;
@@ -11,14 +12,13 @@ import quillstone.model.search.Gate;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 
-/** Asks for no snippets of unindexed fields while some node would fail the search for them. */
+/** While some node is of the earlier release, sends no search that it would fail or misread. */
 record UpgradingSearches(Searches searches, Mapping mapping, Controllers controllers)
     implements Searches {
   static Searches around(Searches searches, CollectionEntry collection, Controllers controllers) {
-    Mapping mapping = collection.spec().mapping();
-    return mapping.unindexed().isEmpty()
+    return controllers.state().featureVersion() >= FeatureVersion.SCROLL_LISTS
         ? searches
-        : new UpgradingSearches(searches, mapping, controllers);
+        : new UpgradingSearches(searches, collection.spec().mapping(), controllers);
   }
 
   @Override
@@ -28,11 +28,15 @@ record UpgradingSearches(Searches searches, Mapping mapping, Controllers control
 
   @Override
   public CompletableFuture<Answer> search(Search search, boolean fresh, long deadlineNanos) {
-    Fetch fetch = search.fetch();
-    if (fetch.highlights().isEmpty()
-        || controllers.state().featureVersion() >= FeatureVersion.SCROLL_LISTS) {
+    if (controllers.state().featureVersion() >= FeatureVersion.SCROLL_LISTS) {
       return searches.search(search, fresh, deadlineNanos);
     }
+    if (!search.facets().stream().allMatch(Facet::isOfEarlierRelease)) {
+      return CompletableFuture.completedFuture(
+          new Answer.Rejected(
+              "nodes of the earlier release lack an option of this search: upgrade every node first"));
+    }
+    Fetch fetch = search.fetch();
     Fetch known =
         fetch.withHighlights(fetch.highlights().stream().filter(this::isIndexed).toList());
     return searches.search(search.fetching(known), fresh, deadlineNanos);

@@ -1,5 +1,7 @@
 package quillstone.api.aggregation;
 
+import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
@@ -16,22 +18,36 @@ import quillstone.model.search.Query;
 /**
  * Where an aggregation stands: within which filters and buckets.
  *
- * @param facets all of the search's so far, which its scopes share
- * @param fields all that those read, shared too
- * @param dates the milliseconds of each date that they name, shared too
+ * @param repeats whether the same is counted for an earlier one of some {@code filters}
  */
 record AggregationScope(
     Mapping mapping,
     QueryParser queries,
     long nowMillis,
     boolean typedKeys,
-    List<Facet> facets,
-    Set<String> fields,
-    List<Double> dates,
+    Shared shared,
+    boolean repeats,
     List<Query> filters,
     List<Facet> buckets) {
   private static final int MAX_FACETS = 128;
+  private static final int MAX_REPEATED_FACETS = 4096;
   private static final int MAX_DEPTH = 8;
+
+  /** What all the scopes of one search have asked for so far. */
+  static final class Shared {
+    final List<Facet> facets = new ArrayList<>();
+    final Set<String> fields = new LinkedHashSet<>();
+
+    /** The milliseconds of each date that they name. */
+    final List<Double> dates = new ArrayList<>();
+
+    final List<TopHitsAggregation> topHits = new ArrayList<>();
+
+    /** Whether a later request may go on from the buckets, or this one does. */
+    boolean pages;
+
+    private int unrepeated;
+  }
 
   AggregationScope {
     if (filters.size() + buckets.size() > MAX_DEPTH) {
@@ -47,9 +63,8 @@ record AggregationScope(
             queries,
             nowMillis,
             typedKeys,
-            facets,
-            fields,
-            dates,
+            shared,
+            repeats,
             with(filters, filter),
             buckets);
   }
@@ -60,16 +75,25 @@ record AggregationScope(
         queries,
         nowMillis,
         typedKeys,
-        facets,
-        fields,
-        dates,
+        shared,
+        repeats,
         filters,
         with(buckets, outer));
   }
 
+  AggregationScope repeated() {
+    return new AggregationScope(mapping, queries, nowMillis, typedKeys, shared, true, filters, buckets);
+  }
+
   /** Has the shards count a facet here, and returns its place in the search. */
   int count(Facet own) {
-    if (facets.size() == MAX_FACETS) {
+    List<Facet> facets = shared.facets;
+    if (facets.size() == MAX_REPEATED_FACETS) {
+      throw ApiException.badRequest(
+          "a search may have %d aggregations, counted once for each of their [filters]"
+              .formatted(MAX_REPEATED_FACETS));
+    }
+    if (!repeats && shared.unrepeated++ == MAX_FACETS) {
       throw ApiException.badRequest(
           "a search may have %d aggregations, counted once for each range or filter that they have or are in"
               .formatted(MAX_FACETS));
@@ -111,7 +135,7 @@ record AggregationScope(
           "[%s] needs a date%s, not [%s]"
               .formatted(options.name(), ifUnmapped.isDate() ? "" : " or a number", name));
     }
-    fields.add(name);
+    shared.fields.add(name);
     return field;
   }
 

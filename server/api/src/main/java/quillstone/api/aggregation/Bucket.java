@@ -18,6 +18,29 @@ record Bucket(long rank, Value key, long count, Response.JsonWriter inner) {
     void write(JsonGenerator json, Value key) throws IOException;
   }
 
+  /** One that may yet be cut, and so has nothing within it. */
+  static Bucket bare(long rank, Value key, long count) {
+    return new Bucket(rank, key, count, _ -> {});
+  }
+
+  /** Writes the {@code buckets} field, where each bucket writes itself whole. */
+  static void writeEach(JsonGenerator json, List<Response.JsonWriter> buckets, boolean keyed)
+      throws IOException {
+    if (keyed) {
+      json.writeObjectFieldStart("buckets");
+    } else {
+      json.writeArrayFieldStart("buckets");
+    }
+    for (Response.JsonWriter bucket : buckets) {
+      bucket.write(json);
+    }
+    if (keyed) {
+      json.writeEndObject();
+    } else {
+      json.writeEndArray();
+    }
+  }
+
   /** Writes the {@code buckets} field. */
   static void writeAll(JsonGenerator json, List<Bucket> buckets, KeyWriter keys)
       throws IOException {

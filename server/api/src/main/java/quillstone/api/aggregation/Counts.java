@@ -1,5 +1,8 @@
 package quillstone.api.aggregation;
 
+import org.apache.lucene.util.BytesRef;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
@@ -14,6 +17,8 @@ final class Counts {
 
   private final IntFunction<FacetCounts> byFacet;
   private final LongConsumer charge;
+  private final TopHitsAggregation.Finder finder;
+  private final Supplier<Stream<BytesRef>> keys;
 
   /** Those of all the matches, which keep the sums below. */
   private final Counts whole;
@@ -22,7 +27,9 @@ final class Counts {
   private long shownBytes;
   private long chargedBytes;
 
-  Counts(List<FacetCounts> facets, LongConsumer charge) {
+  Counts(List<FacetCounts> facets, LongConsumer charge, TopHitsAggregation.Finder finder) {
+    this.finder = finder;
+    keys = Stream::empty;
     this.charge = charge;
     byFacet = facets::get;
     whole = this;
@@ -32,6 +39,8 @@ final class Counts {
     byFacet = facet -> outer.of(facet).within(key);
     whole = outer.whole;
     charge = outer.charge;
+    finder = outer.finder;
+    keys = () -> Stream.concat(outer.keys.get(), Stream.of(new BytesRef(key)));
   }
 
   /** Those of the facet with this place in the search. */
@@ -41,6 +50,19 @@ final class Counts {
 
   Counts within(Value key) {
     return new Counts(this, FacetCounts.keyOf(key));
+  }
+
+  Counts within(BytesRef key) {
+    return new Counts(this, BytesRef.deepCopyOf(key).bytes);
+  }
+
+  /** Those of the buckets that it is within, the outermost first. */
+  List<BytesRef> keys() {
+    return keys.get().toList();
+  }
+
+  TopHitsAggregation.Finder finder() {
+    return finder;
   }
 
   /** Notes that so many more buckets will be written, and throws if they are then too many. */

@@ -19,6 +19,9 @@ final class DateHistogram {
   private static final List<String> INTERVALS =
       List.of("calendar_interval", "fixed_interval", "interval");
 
+  /** No document has a date that is further from 1970. */
+  private static final double MAX_MILLIS = 1e18;
+
   private DateHistogram() {}
 
   static Histogram parse(
@@ -28,10 +31,7 @@ final class DateHistogram {
     long offset = SignedOptions.millis(options, "offset", 0);
     Facet plain = facetOf(field.name(), options);
     String zone = format.zone().getId();
-    Facet facet =
-        offset == 0 && format.zone().equals(ZoneOffset.UTC)
-            ? plain
-            : new Facet.InZone(plain, zone, offset);
+    Facet facet = facetOf(format, options);
     // OpenSearch rounds the bounds as if there were no offset.
     HistogramSteps steps = HistogramSteps.of(new Facet.InZone(plain, zone, 0));
     DoubleToLongFunction keyOf = millis -> steps.bucketOf((long) millis) + offset;
@@ -40,7 +40,11 @@ final class DateHistogram {
         name,
         options,
         inner,
-        facet.in(field.type()),
+        Histogram.orMissing(
+            facet.in(field.type()),
+            options,
+            format,
+            millis -> HistogramSteps.of(facet).bucketOf((long) Math.clamp(millis, -MAX_MILLIS, MAX_MILLIS))),
         format::writeKey,
         Histogram.Bounds.NONE.or(options.object("extended_bounds"), format, keyOf, keyOf),
         Histogram.Bounds.ALL.or(
@@ -48,6 +52,15 @@ final class DateHistogram {
             format,
             min -> steps.bucketOf((long) min),
             max -> steps.bucketOf((long) max) - 1));
+  }
+
+  /** The buckets of milliseconds that the options ask for. */
+  static Facet facetOf(KeyFormat format, Options options) {
+    long offset = SignedOptions.millis(options, "offset", 0);
+    Facet plain = facetOf(format.field().name(), options);
+    return offset == 0 && format.zone().equals(ZoneOffset.UTC)
+        ? plain
+        : new Facet.InZone(plain, format.zone().getId(), offset);
   }
 
   /** An {@code interval} is one of the calendar if it can be. */

@@ -54,6 +54,14 @@ record Histogram(
     }
   }
 
+  /** The facet, with a bucket for documents with no value if the options give one in its place. */
+  static Facet orMissing(Facet facet, Options options, KeyFormat format, DoubleToLongFunction keyOf) {
+    double missing = format.read(options, "missing");
+    return Double.isNaN(missing)
+        ? facet
+        : new Facet.OrMissing(facet, new Value.Numeric(keyOf.applyAsLong(missing)));
+  }
+
   /** Reads the options that both kinds have. */
   static Histogram of(
       AggregationScope scope,
@@ -75,7 +83,7 @@ record Histogram(
         hard,
         options.number("min_doc_count", 0, 0, Long.MAX_VALUE),
         BucketOrder.parse(options.nodes("order"), BucketOrder.BY_KEY),
-        inner == null ? Siblings.NONE : Siblings.parse(scope.within(facet), inner));
+        inner == null ? Siblings.NONE : Siblings.parseSortable(scope.within(facet), inner));
   }
 
   @Override
@@ -93,11 +101,14 @@ record Histogram(
       }
     }
     fill(buckets, extended.max, counts);
-    return json ->
-        Bucket.writeAll(
-            json,
-            order.equals(BucketOrder.BY_KEY) ? buckets : buckets.stream().sorted(order).toList(),
-            keys);
+    BucketSort sort = inner.sort();
+    List<Bucket> shown =
+        (sort == null ? buckets : sort.choose(buckets, order, each -> counts.within(each.key())))
+            .stream()
+            .map(it -> new Bucket(it.rank(), it.key(), it.count(), inner.chooseWithin(counts, it.key())))
+            .toList();
+    boolean inOrder = sort != null || order.equals(BucketOrder.BY_KEY);
+    return json -> Bucket.writeAll(json, inOrder ? shown : shown.stream().sorted(order).toList(), keys);
   }
 
   /** A number's key counts intervals, so all numbers that are too many from 0 share one. */
@@ -123,7 +134,6 @@ record Histogram(
 
   private Bucket bucket(long number, long count, Counts counts) {
     counts.show(name, 1, Long.BYTES);
-    var key = new Value.Numeric(number);
-    return new Bucket(number, key, count, inner.chooseWithin(counts, key));
+    return Bucket.bare(number, new Value.Numeric(number), count);
   }
 }

@@ -1,5 +1,7 @@
 package quillstone.api.aggregation;
 
+import org.apache.lucene.util.BytesRef;
+import quillstone.model.schema.Numbers;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -51,11 +53,30 @@ record KeyFormat(Mapping.Field field, DateFormat dates, ZoneId zone, Aggregation
     }
   }
 
+  /** Reads a value of the field, as the key of its own bucket. */
+  Value readKey(Options options, String key) {
+    String text = options.required(key);
+    try {
+      return switch (field.type()) {
+        case TEXT, KEYWORD -> new Value.Text(new BytesRef(text).utf8ToString());
+        case DATE, DATE_NANOS ->
+            new Value.Numeric(
+                options.requiredNode(key).isNumber() ? Numbers.whole(text) : (long) Math.floor(millisOf(text)));
+        case LONG -> new Value.Numeric(Numbers.whole(text));
+        case DOUBLE -> new Value.Numeric(Numbers.sortable(text));
+        case BOOLEAN ->
+            new Value.Numeric(text.matches("[01]") ? Numbers.whole(text) : Numbers.truth(text));
+      };
+    } catch (InvalidValueException e) {
+      throw ApiException.badRequest(options.describe(key) + ": " + e.getMessage());
+    }
+  }
+
   /** Throws {@link InvalidValueException} for what is no date. */
   double millisOf(String date) {
     var math = new DateMath(dates, zone, scope.nowMillis(), false);
     double millis = NumberSummary.realOf(field.type(), math.parse(field, date, false));
-    scope.dates().add(millis);
+    scope.shared().dates.add(millis);
     return millis;
   }
 
@@ -89,7 +110,7 @@ record KeyFormat(Mapping.Field field, DateFormat dates, ZoneId zone, Aggregation
     }
   }
 
-  private String printDate(long millis) {
+  String printDate(long millis) {
     return DateMath.printed(dates, Instant.ofEpochMilli(millis), zone);
   }
 }

@@ -13,14 +13,20 @@ import quillstone.model.search.Value;
 final class NumberHistogram {
   private NumberHistogram() {}
 
-  static Histogram parse(
-      AggregationScope scope, String name, Options options, @Nullable JsonNode inner) {
-    Mapping.Field field = scope.field(options, Mapping.Type.DOUBLE);
+  static Facet.ByStep facetOf(Mapping.Field field, Options options) {
     double interval = SignedOptions.real(options, "interval", 0);
-    double offset = SignedOptions.real(options, "offset", 0);
     if (interval <= 0) {
       throw options.invalid("interval", "above 0");
     }
+    return new Facet.ByStep(field.name(), field.type(), interval, SignedOptions.real(options, "offset", 0));
+  }
+
+  static Histogram parse(
+      AggregationScope scope, String name, Options options, @Nullable JsonNode inner) {
+    Mapping.Field field = scope.field(options, Mapping.Type.DOUBLE);
+    Facet.ByStep facet = facetOf(field, options);
+    double interval = facet.interval();
+    double offset = facet.offset();
     var format = KeyFormat.parse(scope, options, field);
     DoubleToLongFunction keyOf = number -> (long) Math.floor((number - offset) / interval);
     return Histogram.of(
@@ -28,7 +34,7 @@ final class NumberHistogram {
         name,
         options,
         inner,
-        new Facet.ByStep(field.name(), field.type(), interval, offset),
+        Histogram.orMissing(facet, options, format, keyOf),
         (json, key) ->
             format.writeReal(json, "key", ((Value.Numeric) key).value() * interval + offset),
         Histogram.Bounds.NONE.or(options.object("extended_bounds"), format, keyOf, keyOf),

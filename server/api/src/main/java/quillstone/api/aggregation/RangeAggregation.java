@@ -50,24 +50,12 @@ record RangeAggregation(
   @Override
   public Response.JsonWriter choose(Counts counts) {
     counts.show(name, ranges.size(), ranges.stream().mapToLong(range -> range.key.length()).sum());
-    List<Response.JsonWriter> buckets =
-        ranges.stream().map(range -> range.bucket.choose(counts)).toList();
-    return json -> {
-      json.writeFieldName("buckets");
-      if (keyed) {
-        json.writeStartObject();
-      } else {
-        json.writeStartArray();
-      }
-      for (int i = 0; i < ranges.size(); i++) {
-        write(json, ranges.get(i), buckets.get(i));
-      }
-      if (keyed) {
-        json.writeEndObject();
-      } else {
-        json.writeEndArray();
-      }
-    };
+    var buckets = new ArrayList<Response.JsonWriter>();
+    for (Range range : ranges) {
+      Response.JsonWriter fields = range.bucket.choose(counts);
+      buckets.add(json -> write(json, range, fields));
+    }
+    return json -> Bucket.writeEach(json, buckets, keyed);
   }
 
   private void write(JsonGenerator json, Range range, Response.JsonWriter bucket)

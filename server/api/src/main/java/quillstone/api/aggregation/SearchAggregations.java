@@ -1,5 +1,6 @@
 package quillstone.api.aggregation;
 
+import quillstone.model.search.Query;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -17,22 +18,17 @@ import quillstone.model.search.FacetCounts;
 /** All the aggregations of one search. */
 public final class SearchAggregations {
   public static final SearchAggregations NONE =
-      new SearchAggregations(Siblings.NONE, List.of(), Set.of(), List.of());
+      new SearchAggregations(Siblings.NONE, new AggregationScope.Shared());
 
   /** What will be written of them, and about how long that is. */
   public record Chosen(Response.JsonWriter fields, long bytes) {}
 
   private final Siblings outermost;
-  private final List<Facet> facets;
-  private final Set<String> fields;
-  private final List<Double> dates;
+  private final AggregationScope.Shared asked;
 
-  private SearchAggregations(
-      Siblings outermost, List<Facet> facets, Set<String> fields, List<Double> dates) {
+  private SearchAggregations(Siblings outermost, AggregationScope.Shared asked) {
     this.outermost = outermost;
-    this.facets = facets;
-    this.fields = fields;
-    this.dates = dates;
+    this.asked = asked;
   }
 
   /** Whatever the mapping, one body has the same number of facets, in the same order. */
@@ -48,28 +44,43 @@ public final class SearchAggregations {
             queries,
             nowMillis,
             typedKeys,
-            new ArrayList<>(),
-            new LinkedHashSet<>(),
-            new ArrayList<>(),
+            new AggregationScope.Shared(),
+            /* repeats= */ false,
             List.of(),
             List.of());
     return new SearchAggregations(
-        Siblings.parse(scope, all), scope.facets(), scope.fields(), scope.dates());
+        Siblings.parse(scope, all), scope.shared());
   }
 
   /** What the shards must count. */
   public List<Facet> facets() {
-    return facets;
+    return asked.facets;
   }
 
   /** The mapped fields whose values they read. */
   public Set<String> fields() {
-    return fields;
+    return asked.fields;
   }
 
   /** The milliseconds of each date that they name, as this mapping reads it. */
   public List<Double> dates() {
-    return dates;
+    return asked.dates;
+  }
+
+  /** Whether buckets that an answer lacks would be on no other page. */
+  public boolean pages() {
+    return asked.pages;
+  }
+
+  /** The options of each {@code top_hits}, by its place. */
+  public List<JsonNode> topHits() {
+    return asked.topHits.isEmpty() ? List.of() : asked.topHits.stream().map(TopHitsAggregation::options).toList();
+  }
+
+  /** What a match must pass to be in a bucket. The mapping is that by which these were read. */
+  public List<Query> filtersOf(TopHitsAggregation.Wanted bucket, Mapping mapping) {
+    return new BucketQueries(mapping)
+        .of(asked.facets.get(asked.topHits.get(bucket.place()).facet()), bucket.keys());
   }
 
   /**
@@ -77,11 +88,11 @@ public final class SearchAggregations {
    *
    * @param charge is given their bytes as they are made, and may throw
    */
-  public @Nullable Chosen choose(List<FacetCounts> found, LongConsumer charge) {
+  public @Nullable Chosen choose(List<FacetCounts> found, LongConsumer charge, TopHitsAggregation.Finder hits) {
     if (outermost.isEmpty()) {
       return null;
     }
-    var counts = new Counts(found, charge);
+    var counts = new Counts(found, charge, hits);
     return new Chosen(outermost.choose(counts), counts.shownBytes());
   }
 }

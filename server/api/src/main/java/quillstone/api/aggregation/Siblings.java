@@ -1,5 +1,6 @@
 package quillstone.api.aggregation;
 
+import org.apache.lucene.util.BytesRef;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -13,8 +14,8 @@ import quillstone.http.Response;
 import quillstone.model.search.Value;
 
 /** The named aggregations of a search, or those within one aggregation. */
-record Siblings(Map<String, Aggregation> byName, boolean typedKeys) {
-  static final Siblings NONE = new Siblings(Map.of(), false);
+record Siblings(Map<String, Aggregation> byName, boolean typedKeys, @Nullable BucketSort sort) {
+  static final Siblings NONE = new Siblings(Map.of(), false, null);
 
   private static final Response.JsonWriter NOTHING = _ -> {};
 
@@ -27,15 +28,39 @@ record Siblings(Map<String, Aggregation> byName, boolean typedKeys) {
   }
 
   static Siblings parse(AggregationScope scope, @Nullable JsonNode node) {
+    Siblings all = parseSortable(scope, node);
+    if (all.sort != null) {
+      throw ApiException.badRequest("[bucket_sort] must be within [terms] or a histogram");
+    }
+    return all;
+  }
+
+  /** The same, where one may be a {@code bucket_sort}. */
+  static Siblings parseSortable(AggregationScope scope, @Nullable JsonNode node) {
     if (node == null) {
       return NONE;
     }
     Options all = Options.of("aggs", node);
     var byName = new LinkedHashMap<String, Aggregation>();
+    Options sorting = null;
     for (String name : all.otherKeys()) {
-      byName.put(name, parse(scope, name, all.object(name)));
+      Options wrapper = all.object(name);
+      if (!all.requiredNode(name).has("bucket_sort")) {
+        byName.put(name, parse(scope, name, wrapper));
+      } else if (sorting == null) {
+        sorting = wrapper.object("bucket_sort");
+        wrapper.finish();
+      } else {
+        throw ApiException.badRequest("an aggregation may have only one [bucket_sort]");
+      }
     }
-    return new Siblings(byName, scope.typedKeys());
+    var unsorted = new Siblings(byName, scope.typedKeys(), null);
+    if (sorting == null) {
+      return unsorted;
+    }
+    BucketSort sort = BucketSort.parse(sorting, unsorted);
+    scope.shared().pages |= sort.from() > 0;
+    return new Siblings(byName, scope.typedKeys(), sort);
   }
 
   private static Aggregation parse(AggregationScope scope, String name, Options wrapper) {
@@ -45,18 +70,21 @@ record Siblings(Map<String, Aggregation> byName, boolean typedKeys) {
       return FilterAggregation.of(
           scope, scope.queries().parseUnscored(type, wrapper.requiredNode(type)), inner);
     }
+    if (type.equals("top_hits")) {
+      requireNone(name, inner);
+      return TopHitsAggregation.parse(scope, wrapper.requiredNode(type));
+    }
     Options options = wrapper.object(type);
     Aggregation aggregation =
         switch (type) {
           case "terms" -> TermsAggregation.parse(scope, name, options, inner);
+          case "filters" -> FiltersAggregation.parse(scope, name, options, inner);
+          case "composite" -> CompositeAggregation.parse(scope, name, options, inner);
           case "date_histogram" -> DateHistogram.parse(scope, name, options, inner);
           case "histogram" -> NumberHistogram.parse(scope, name, options, inner);
           case "range", "date_range" -> RangeAggregation.parse(scope, name, options, inner);
           case "min", "max", "sum", "avg", "stats", "cardinality" -> {
-            if (inner != null && !inner.isEmpty()) {
-              throw ApiException.malformed(
-                  "[" + name + "] has no buckets, and so no sub-aggregations");
-            }
+            requireNone(name, inner);
             yield type.equals("cardinality")
                 ? CardinalityAggregation.parse(scope, options)
                 : MetricAggregation.parse(scope, options);
@@ -66,6 +94,12 @@ record Siblings(Map<String, Aggregation> byName, boolean typedKeys) {
         };
     options.finish();
     return aggregation;
+  }
+
+  private static void requireNone(String name, @Nullable JsonNode inner) {
+    if (inner != null && !inner.isEmpty()) {
+      throw ApiException.malformed("[" + name + "] has no buckets, and so no sub-aggregations");
+    }
   }
 
   boolean isEmpty() {
@@ -93,6 +127,10 @@ record Siblings(Map<String, Aggregation> byName, boolean typedKeys) {
 
   /** The same within one bucket. */
   Response.JsonWriter chooseWithin(Counts counts, Value key) {
+    return isEmpty() ? NOTHING : choose(counts.within(key));
+  }
+
+  Response.JsonWriter chooseWithin(Counts counts, BytesRef key) {
     return isEmpty() ? NOTHING : choose(counts.within(key));
   }
 

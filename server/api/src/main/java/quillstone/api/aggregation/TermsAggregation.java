@@ -34,6 +34,11 @@ record TermsAggregation(
     BucketOrder order,
     Siblings inner)
     implements Aggregation {
+  private static final Mapping.Field INDEX = Mapping.Field.of("_index", Mapping.Type.KEYWORD);
+
+  /** A bucket's key is read only once it is known to be shown. */
+  private static final Value UNREAD = new Value.Missing();
+
   private record Measured(int index, double measure, long merit) {}
 
   /** NaN, the mean of no values, comes last. */
@@ -42,19 +47,24 @@ record TermsAggregation(
 
   static TermsAggregation parse(
       AggregationScope scope, String name, Options options, @Nullable JsonNode within) {
-    Mapping.Field field = scope.field(options, Mapping.Type.KEYWORD);
+    Mapping.Field field = fieldOf(scope, options);
+    var format = KeyFormat.parse(scope, options, field);
     // These trade accuracy for speed in OpenSearch.
-    List.of("shard_size", "execution_hint", "collect_mode").forEach(options::node);
-    Facet facet = new Facet.ByValue(field.name()).in(field.type());
+    List.of("shard_size", "execution_hint", "collect_mode", "shard_min_doc_count").forEach(options::node);
+    var _ = options.choice("show_term_doc_count_error", "false");
+    Facet facet = facetOf(scope, field);
+    if (options.node("missing") != null && !field.equals(INDEX)) {
+      facet = new Facet.OrMissing(facet, format.readKey(options, "missing"));
+    }
     int place = scope.count(facet);
-    Siblings inner = within == null ? Siblings.NONE : Siblings.parse(scope.within(facet), within);
+    Siblings inner = within == null ? Siblings.NONE : Siblings.parseSortable(scope.within(facet), within);
     List<JsonNode> rules = options.nodes("order");
     ToDoubleFunction<Counts> measure = rules.isEmpty() ? null : measureOf(rules.getFirst(), inner);
     return new TermsAggregation(
         name,
         place,
-        KeyFormat.parse(scope, options, field),
-        (int) options.number("size", 10, 1, MAX_BUCKETS),
+        format,
+        (int) options.number("size", 10, 1, Integer.MAX_VALUE),
         options.number("min_doc_count", 1, 1, Long.MAX_VALUE),
         IncludedTerms.parse(scope, options, field),
         measure,
@@ -62,6 +72,26 @@ record TermsAggregation(
             ? BucketOrder.parse(rules, BucketOrder.COMMONEST_FIRST)
             : BucketOrder.parse(rules.subList(1, rules.size()), BucketOrder.BY_KEY),
         inner);
+  }
+
+  /** One that no index maps has the type of what stands in for its values. */
+  static Mapping.Field fieldOf(AggregationScope scope, Options options) {
+    if (options.required("field").equals(INDEX.name())) {
+      return INDEX;
+    }
+    Mapping.Field field = scope.field(options, Mapping.Type.KEYWORD);
+    JsonNode missing = options.node("missing");
+    return missing != null && missing.isNumber() && scope.queries().searched().field(field.name()) == null
+        ? Mapping.Field.of(field.name(), missing.isIntegralNumber() ? Mapping.Type.LONG : Mapping.Type.DOUBLE)
+        : field;
+  }
+
+  /** No document has the field {@code _index}, so all are in the bucket of their index's name. */
+  static Facet facetOf(AggregationScope scope, Mapping.Field field) {
+    Facet values = new Facet.ByValue(field.name()).in(field.type());
+    return field.equals(INDEX)
+        ? new Facet.OrMissing(values, new Value.Text(scope.queries().indexName()))
+        : values;
   }
 
   private static @Nullable ToDoubleFunction<Counts> measureOf(JsonNode node, Siblings inner) {
@@ -91,21 +121,31 @@ record TermsAggregation(
             : all.filter(
                 i -> all.count(i) >= minCount && (test == null || test.test(all.keyBytes(i))));
     int[] chosen = measure == null ? first(wanted) : firstBy(measure, wanted, counts);
-    var buckets = new ArrayList<Bucket>(chosen.length);
-    long left = Arrays.stream(wanted.counts()).sum();
+    long others =
+        Arrays.stream(wanted.counts()).sum() - Arrays.stream(chosen).mapToLong(wanted::count).sum();
+    BucketSort sort = inner.sort();
+    if (sort != null) {
+      chosen =
+          sort.choose(
+                  Arrays.stream(chosen).mapToObj(i -> Bucket.bare(i, UNREAD, wanted.count(i))).toList(),
+                  measure == null ? order : (_, _) -> 0,
+                  bucket -> counts.within(wanted.keyBytes((int) bucket.rank())))
+              .stream()
+              .mapToInt(bucket -> (int) bucket.rank())
+              .toArray();
+    }
+    var buckets = new ArrayList<Bucket>();
     for (int i : chosen) {
       counts.show(name, 1, wanted.keyBytes(i).length);
       Value key = wanted.key(i);
       buckets.add(new Bucket(i, key, wanted.count(i), inner.chooseWithin(counts, key)));
-      left -= wanted.count(i);
     }
-    long others = left;
     return json -> {
       json.writeNumberField("doc_count_error_upper_bound", 0);
       json.writeNumberField("sum_other_doc_count", others);
       Bucket.writeAll(
           json,
-          measure == null ? buckets.stream().sorted(order).toList() : buckets,
+          measure == null && sort == null ? buckets.stream().sorted(order).toList() : buckets,
           format::writeKey);
     };
   }

@@ -48,6 +48,7 @@ public final class QueryParser {
   private @Nullable Rescoring rescoring;
   private boolean provisional;
   private Mapping searched;
+  private String indexName = "";
 
   /** Starts on a request for which {@code now} is this time. */
   public QueryParser(Mapping mapping, long nowMillis) {
@@ -78,6 +79,21 @@ public final class QueryParser {
     return this;
   }
 
+  /** Tells it the index's own name. */
+  public QueryParser on(String index) {
+    indexName = index;
+    return this;
+  }
+
+  public String indexName() {
+    return indexName;
+  }
+
+  /** The documents that none of some further queries match. */
+  public Query noneOf(List<Query> unscored) {
+    return QueryLimits.normalized(() -> new Query.Bool(List.of(), List.of(), List.of(ALL), unscored, 0));
+  }
+
   /** Another for the same request, which takes any name that the mapping lacks as empty. */
   public QueryParser ignoringUnmapped() {
     return new QueryParser(
@@ -85,7 +101,7 @@ public final class QueryParser {
             context.dates().nowMillis(),
             regexps(),
             likenesses)
-        .among(searched);
+        .among(searched).on(indexName);
   }
 
   /** The fields of all the indices that the request names. */

@@ -45,7 +45,7 @@ final class InnerHitSearches implements Searches {
   /** What the search for each of its inner hits found, once a plan has answered with any hit. */
   static List<Finding.Ranked> findingsOf(SearchPlan plan) {
     Searches searches =
-        plan.searches() instanceof OpenEndedSearches(Searches within, _) ? within : plan.searches();
+TopHitSearches.within(OpenEndedSearches.within(plan.searches()));
     return searches instanceof InnerHitSearches inner ? inner.findings : List.of();
   }
 

@@ -1,5 +1,8 @@
 package quillstone.api.search;
 
+import static java.util.Objects.requireNonNullElse;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -27,7 +30,7 @@ import quillstone.model.search.Refinement;
 import quillstone.model.search.Search;
 import quillstone.model.search.Value;
 
-/** One of a collapse's {@code inner_hits}: which hits to show of each group, and how. */
+/** One of a collapse's {@code inner_hits}, or a {@code top_hits}: which hits to show of each group, and how. */
 record InnerHits(
     String name,
     int from,
@@ -46,11 +49,11 @@ record InnerHits(
     int size = options.count("size", DEFAULT_SIZE, MAX_WINDOW);
     if (from + size > MAX_WINDOW || groups * (from + size) > SearchParser.MAX_WINDOW) {
       throw ApiException.badRequest(
-          "from + size of [inner_hits] may be at most %d, and %d over all groups of a page"
-              .formatted(MAX_WINDOW, SearchParser.MAX_WINDOW));
+          "from + size of [%s] may be at most %d, and %d over all groups of a page"
+              .formatted(options.name(), MAX_WINDOW, SearchParser.MAX_WINDOW));
     }
     if (options.node("search_after") != null) {
-      throw ApiException.malformed("[inner_hits] does not support [search_after]");
+      throw ApiException.malformed("[" + options.name() + "] does not support [search_after]");
     }
     SourceChoice source = SearchParser.source(NO_URL, options);
     HitFields fields = HitFields.parse(mapping, options, source);
@@ -64,8 +67,24 @@ record InnerHits(
             SearchParser.fetch(
                 mapping, queries, fields == null ? source : fields.fetched(mapping), options),
             options.flag("version", true));
+    var _ = options.choice("explain", "false");
+    var _ = options.choice("ignore_unmapped", "false", "true");
     options.finish();
     return inner;
+  }
+
+  /** How many hits must be found for one group. */
+  int limit() {
+    return size == 0 ? 0 : from + size;
+  }
+
+  /** The search that finds them among the outer search's matches that pass some filters. */
+  Search searchWithin(SearchRequest request, List<Query> filters) {
+    Search outer = request.search();
+    Query query = new Query.Bool(List.of(outer.query()), List.of(), filters, List.of(), 0);
+    Fetch text = fetch.marking(requireNonNullElse(request.unfiltered(), outer.query()));
+    return new Search(query, limit(), sorting.indexedKeys(), null, 0, List.of(), text)
+        .refinedBy(outer.rescoring() == null ? null : new Refinement(null, null, outer.rescoring()));
   }
 
   /** The search that finds them for these groups of the outer search, and counts each group. */
@@ -80,7 +99,7 @@ record InnerHits(
     Facet sizes = new Facet.ByValue(field);
     return new Search(
             inGroups.apply(outer.query()),
-            size == 0 ? 0 : groups.size() * (from + size),
+            groups.size() * limit(),
             sorting.indexedKeys(),
             null,
             Long.MAX_VALUE,
@@ -102,21 +121,27 @@ record InnerHits(
     FacetCounts sizes = found.facets().getFirst();
     Map<Value, Long> totals = sizes.toMap();
     totals.put(new Value.Missing(), found.total() - Arrays.stream(sizes.counts()).sum());
-    var writer =
-        new HitWriter(
-            plan,
-            sorting,
-            new FieldWriters(plan, own -> own.innerHits(place).fields),
-            showsVersions,
-            _ -> "");
+    HitWriter writer = writer(plan, own -> own.innerHits(place));
     return group ->
         json -> {
           json.writeObjectFieldStart(name);
-          json.writeObjectFieldStart("hits");
-          HitWriter.writeTotal(json, totals.getOrDefault(group, 0L), complete);
-          writer.writeAll(json, hits.getOrDefault(group, List.of()), from, null);
-          json.writeEndObject();
+          write(json, writer, hits.getOrDefault(group, List.of()), totals.getOrDefault(group, 0L), complete);
           json.writeEndObject();
         };
+  }
+
+  /** It takes the same options as each index reads them. */
+  HitWriter writer(SearchPlan plan, Function<SearchRequest, InnerHits> asReadBy) {
+    var writers = new FieldWriters(plan, own -> asReadBy.apply(own).fields);
+    return new HitWriter(plan, sorting, writers, showsVersions, _ -> "");
+  }
+
+  /** Writes the field {@code hits} of one group. */
+  void write(JsonGenerator json, HitWriter writer, List<Hit> hits, long total, boolean complete)
+      throws IOException {
+    json.writeObjectFieldStart("hits");
+    HitWriter.writeTotal(json, total, complete);
+    writer.writeAll(json, hits, from, null);
+    json.writeEndObject();
   }
 }

@@ -95,6 +95,7 @@ record NamedSearches(
                         SearchPlan.of(
                             held.charging(chosen), indices.gate(), lookups::sourceFor, read),
                         request.clock()::nanos);
+                plan = TopHitSearches.addTo(plan, request.clock()::nanos);
                 boolean openEnded = !chosen.isEmpty() && selection.isOpenEnded(names);
                 return ScrollRun.addTo(
                     openEnded ? confirmingNames(plan, request) : plan, lists, room, request);

@@ -15,6 +15,11 @@ import quillstone.model.search.Searches;
  */
 record OpenEndedSearches(Searches searches, LongFunction<CompletableFuture<Boolean>> namesBy)
     implements Searches {
+  /** Those that they wrap, if they are of this kind. */
+  static Searches within(Searches searches) {
+    return searches instanceof OpenEndedSearches(Searches inner, _) ? inner : searches;
+  }
+
   @Override
   public CompletableFuture<Answer> search(Search search, boolean fresh, long deadlineNanos) {
     CompletableFuture<Answer> answer = searches.search(search, fresh, deadlineNanos);

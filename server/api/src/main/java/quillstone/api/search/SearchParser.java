@@ -1,5 +1,6 @@
 package quillstone.api.search;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
@@ -26,12 +27,14 @@ import quillstone.model.search.Slice;
 /**
  * Reads a search's body and URL. Where both give an option, the URL wins.
  *
+ * @param index the own name of the one that it reads for, or empty
  * @param searched has the fields of all the indices that the request names
  * @param filter the JSON of a query that every hit must match too, or empty
  * @param secret whether what that hides must count for nothing in scores
  * @param clockMillis this node's time, read once for all those indices
  */
 record SearchParser(
+    String index,
     Mapping declared,
     Mapping searched,
     String filter,
@@ -69,17 +72,18 @@ record SearchParser(
 
   /** For a search of one index. */
   SearchParser(
+      String index,
       Mapping declared,
       String filter,
       boolean secret,
       RegularExpressions regexps,
       LikenessSource likenesses) {
-    this(declared, declared, filter, secret, regexps, likenesses, System.currentTimeMillis());
+    this(index, declared, declared, filter, secret, regexps, likenesses, System.currentTimeMillis());
   }
 
   /** The same for one of a request's several searches. */
   SearchParser sharing(RegularExpressions ofRequest) {
-    return new SearchParser(declared, searched, filter, secret, ofRequest, likenesses, clockMillis);
+    return new SearchParser(index, declared, searched, filter, secret, ofRequest, likenesses, clockMillis);
   }
 
   /** Reads a search, or one page of the scroll whose search it is. */
@@ -99,7 +103,7 @@ record SearchParser(
     PitId pit = PitId.of(body);
     long nowMillis = pit == null ? clockMillis : pit.nowMillis();
     nowMillis = scroll == null ? nowMillis : scroll.nowMillis();
-    var parser = new QueryParser(mapping, nowMillis, regexps, likenesses).among(searched);
+    var parser = new QueryParser(mapping, nowMillis, regexps, likenesses).among(searched).on(index);
     var aggregations =
         SearchAggregations.parse(mapping, parser, nowMillis, url.flag("typed_keys", false), body);
     long countUpTo = countUpTo(url, countUpTo(body, DEFAULT_COUNT));
@@ -113,6 +117,13 @@ record SearchParser(
       // The count says whether the matches can be listed, and the list's length is the total.
       countUpTo = scroll.isOpening() ? COUNT_ALL : 0;
       aggregations = scroll.isOpening() ? aggregations : SearchAggregations.NONE;
+    }
+    var topHits = new ArrayList<InnerHits>(0);
+    for (JsonNode options : aggregations.topHits()) {
+      if (scroll != null) {
+        throw ApiException.badRequest("[top_hits] cannot go with [scroll]");
+      }
+      topHits.add(InnerHits.parse(mapping, parser, "", Options.of("top_hits", options), 1));
     }
     SourceChoice source = source(url, body);
     HitFields fields = HitFields.parse(mapping, body, source);
@@ -153,7 +164,7 @@ record SearchParser(
     // Helpers give the hits of an export to _bulk, where a version would be a condition.
     boolean showsVersions = url.flag("version", body.flag("version", !isWalk));
     var _ = body.choice("explain", "false");
-    SearchPolicy policy = forPage(given.timedBy(body).timedBy(url), sorting, size, isWalk);
+    SearchPolicy policy = forPage(given.timedBy(body).timedBy(url), sorting, size, isWalk, aggregations.pages());
     body.finish();
     return new SearchRequest(
         search,
@@ -168,6 +179,7 @@ record SearchParser(
         scroll,
         pit,
         grouping,
+        topHits,
         unfiltered,
         List.of());
   }
@@ -235,7 +247,7 @@ record SearchParser(
 
   /** The hits that a partial page lacks would be on no later one. */
   private static SearchPolicy forPage(
-      SearchPolicy given, Sorting sorting, int size, boolean isWalk) {
+      SearchPolicy given, Sorting sorting, int size, boolean isWalk, boolean pagesBuckets) {
     if (sorting.followsPartial() && given.partials() != Partials.ALL) {
       throw ApiException.badRequest(
           "[search_after] is from a partial page, whose missing hits no later page would have:"
@@ -243,7 +255,7 @@ record SearchParser(
     }
     boolean exports = isWalk || sorting.isAnyOrder();
     SearchPolicy policy = given.forPageOf(exports ? Math.max(size, EXPORTED_HITS) : size);
-    if (exports || sorting.after() != null) {
+    if (exports || pagesBuckets || sorting.after() != null) {
       return policy.narrowedTo(Partials.NONE);
     }
     return size > 0 && sorting.endsWithId() ? policy.narrowedTo(Partials.WITH_A_HIT) : policy;

@@ -42,6 +42,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
       SearchRequest request =
           parse.apply(
               new SearchParser(
+                  only.name(),
                   only.spec().mapping(),
                   only.filter(),
                   only.secret(),
@@ -63,6 +64,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
                 union ->
                     parse.apply(
                         new SearchParser(
+                            "",
                             union,
                             union,
                             "",
@@ -85,6 +87,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
       SearchRequest own =
           parse.apply(
               new SearchParser(
+                  index.name(),
                   index.spec().mapping().allowingUnmapped(),
                   all,
                   index.filter(),
@@ -155,6 +158,9 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
       for (int i = 0; i < inner.size(); i++) {
         requireComparable(whole.innerHits(i).sorting(), inner.get(i).sorting(), index);
       }
+    }
+    for (int i = 0; i < own.topHits().size(); i++) {
+      requireComparable(whole.topHits().get(i).sorting(), own.topHits().get(i).sorting(), index);
     }
     var compared = new ArrayList<>(own.aggregations().fields());
     if (own.search().collapse() instanceof Collapse(String field, _)) {

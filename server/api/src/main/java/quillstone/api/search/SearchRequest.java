@@ -31,6 +31,7 @@ record SearchRequest(
     @Nullable ScrollId scroll,
     @Nullable PitId pit,
     @Nullable Grouping grouping,
+    List<InnerHits> topHits,
     @Nullable Query unfiltered,
     List<SearchRequest> parts) {
 
@@ -50,6 +51,7 @@ record SearchRequest(
         null,
         null,
         null,
+        List.of(),
         null,
         List.of());
   }
@@ -68,6 +70,7 @@ record SearchRequest(
         scroll,
         pit,
         grouping,
+        topHits,
         unfiltered,
         byIndex);
   }

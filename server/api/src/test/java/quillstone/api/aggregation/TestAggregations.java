@@ -32,7 +32,7 @@ final class TestAggregations {
     try {
       try (JsonGenerator json = Json.FACTORY.createGenerator(out)) {
         json.writeStartObject();
-        requireNonNull(parsed.choose(List.of(counts), _ -> {})).fields().write(json);
+        requireNonNull(parsed.choose(List.of(counts), _ -> {}, _ -> _ -> {})).fields().write(json);
         json.writeEndObject();
       }
       return Options.parse("reply", out.toByteArray()).requiredNode("a");

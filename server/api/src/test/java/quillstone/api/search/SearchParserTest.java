@@ -44,7 +44,7 @@ class SearchParserTest {
   }
 
   private static Query underEmbargo(String body, @Nullable ScrollId scroll) {
-    return new SearchParser(
+    return new SearchParser("archive",
             MAPPING, RELEASED, false, new RegularExpressions(), LikenessSource.NOTHING)
         .search(
             new Parameters(Map.of()),

@@ -1,5 +1,6 @@
 package quillstone.model.search;
 
+import java.util.List;
 import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Tag;
 
@@ -93,6 +94,53 @@ public sealed interface Facet {
    */
   @Tag(12)
   record Extremes(String field, Mapping.Type type) implements Facet {}
+
+  /** Some buckets, where a document with no value is in the one with this key. */
+  @Tag(13)
+  record OrMissing(Facet buckets, Value key) implements Facet {
+    @Override
+    public String field() {
+      return buckets.field();
+    }
+  }
+
+  /**
+   * The first so many combinations of a bucket from each source, by their {@link CompositeKeys}. It
+   * lies in no other buckets. A key among the first of all shards is among the first of each that
+   * has it, so its count is exact.
+   *
+   * @param after only later keys are wanted. It has a value for each source, or none.
+   */
+  @Tag(14)
+  record Composite(List<Source> sources, List<Value> after, int size) implements Facet {
+    @Override
+    public String field() {
+      return "";
+    }
+  }
+
+  /** Whether documents with no value have a bucket, and where, is for each source to say. */
+  record Source(Facet buckets, boolean descending, boolean keepsMissing, boolean missingFirst) {}
+
+  /** How many of the first buckets are wanted. */
+  static int limitOf(Facet facet) {
+    return switch (facet) {
+      case Composite composite -> composite.size;
+      case Filtered(_, Facet inner) -> limitOf(inner);
+      case Nested(Facet outer, _) -> limitOf(outer);
+      default -> Integer.MAX_VALUE;
+    };
+  }
+
+  /** Whether release 622e13dd can count it. */
+  static boolean isOfEarlierRelease(Facet facet) {
+    return switch (facet) {
+      case Composite _, OrMissing _ -> false;
+      case Filtered(_, Facet inner) -> isOfEarlierRelease(inner);
+      case Nested(Facet outer, Facet inner) -> isOfEarlierRelease(outer) && isOfEarlierRelease(inner);
+      default -> true;
+    };
+  }
 
   /** A calendar unit. Weeks start on Monday. */
   enum Unit {

@@ -270,6 +270,18 @@ public record FacetCounts(
     return kept.build();
   }
 
+  /** No more than so many buckets, with their details. */
+  public FacetCounts first(int most) {
+    return size() <= most
+        ? this
+        : new FacetCounts(
+            numeric,
+            Arrays.copyOf(keys, keyStart(most)),
+            Arrays.copyOf(keyEnds, most),
+            Arrays.copyOf(counts, most),
+            details.isEmpty() ? details : List.copyOf(details.subList(0, most)));
+  }
+
   public Map<Value, Long> toMap() {
     var buckets = new LinkedHashMap<Value, Long>();
     for (int i = 0; i < size(); i++) {

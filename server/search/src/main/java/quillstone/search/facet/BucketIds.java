@@ -1,5 +1,7 @@
 package quillstone.search.facet;
 
+import quillstone.model.search.FacetCounts;
+import quillstone.model.search.Value;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -32,6 +34,8 @@ final class BucketIds {
 
   final boolean numeric;
   private final Facet facet;
+  private final @Nullable BytesRef missingKey;
+  private int missingId = UNKNOWN;
   private final HistogramSteps steps;
   private final CountContext context;
 
@@ -53,11 +57,13 @@ final class BucketIds {
   private IntIntHashMap byOrdinal = new IntIntHashMap();
   private IntFunction<BytesRef> keyOfOrdinal = _ -> new BytesRef();
 
-  BucketIds(Facet facet, CountContext context) {
-    this.facet = facet;
+  BucketIds(Facet buckets, CountContext context) {
+    Value missing = buckets instanceof Facet.OrMissing(_, Value key) ? key : null;
+    facet = buckets instanceof Facet.OrMissing(Facet present, _) ? present : buckets;
+    missingKey = missing == null ? null : new BytesRef(FacetCounts.keyOf(missing));
     this.context = context;
     steps = HistogramSteps.of(facet);
-    numeric = context.isNumeric(facet.field());
+    numeric = missing instanceof Value.Numeric || context.isNumeric(facet.field());
   }
 
   /** Returns the segment's column, or null if it lacks the field. */
@@ -99,10 +105,18 @@ final class BucketIds {
     int id = byOrdinal.getOrDefault(ordinal, UNKNOWN);
     if (id == UNKNOWN) {
       context.account.charge(ORDINAL_BYTES);
-      id = byKey(ordinal);
+      id = byKey(keyOfOrdinal.apply(ordinal));
       byOrdinal.put(ordinal, id);
     }
     return id;
+  }
+
+  /** The id of a document with no value, or {@link #UNKNOWN} if that has no bucket. */
+  int ofMissing() {
+    if (missingId == UNKNOWN && missingKey != null) {
+      missingId = byKey(missingKey);
+    }
+    return missingId;
   }
 
   /** A table has it at hand, where the dictionary would decode a block. */
@@ -139,8 +153,7 @@ final class BucketIds {
     return byCode[code] - 1;
   }
 
-  private int byKey(int ordinal) {
-    BytesRef key = keyOfOrdinal.apply(ordinal);
+  private int byKey(BytesRef key) {
     context.account.poll((long) KEY_BYTES + key.length);
     int code = tables == null ? byCode.length : allCodes().find(key);
     if (code < byCode.length) {

@@ -71,6 +71,9 @@ final class NestedCounter implements SlotCounter {
 
   @Override
   public void count(int[] docs, int[] slots, int size) {
+    for (int i = 0; column == null && i < size; i++) {
+      addMissing(docs[i], slots[i]);
+    }
     for (int i = 0; column != null && i < size; i++) {
       int id = buckets.onlyOf(docs[i]);
       if (id == BucketIds.UNKNOWN) {
@@ -132,6 +135,16 @@ final class NestedCounter implements SlotCounter {
         add(doc, slot, id);
       }
       last = id;
+    }
+    if (last == NONE) {
+      addMissing(doc, slot);
+    }
+  }
+
+  private void addMissing(int doc, int slot) {
+    int id = buckets.ofMissing();
+    if (id != BucketIds.UNKNOWN) {
+      add(doc, slot, id);
     }
   }
 

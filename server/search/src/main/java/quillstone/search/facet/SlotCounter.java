@@ -16,6 +16,9 @@ interface SlotCounter {
       case Facet.Total _ -> new OfTotal();
       case Facet.Summary summary -> new SummaryCounter(summary, context);
       case Facet.Distinct distinct -> new DistinctCounter(distinct, context, outermost);
+      case Facet.Composite composite -> new CompositeCounter(composite, null, context);
+      case Facet.Nested(Facet.Composite outer, Facet inner) ->
+          new CompositeCounter(outer, of(inner, context, false), context);
       case Facet.Nested(Facet outer, Facet inner) ->
           new NestedCounter(outer, of(inner, context, false), context, outermost);
       default -> new NestedCounter(facet, null, context, outermost);

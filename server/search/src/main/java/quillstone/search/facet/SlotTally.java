@@ -20,6 +20,8 @@ final class SlotTally implements Tally {
 
   static boolean isFor(Facet facet) {
     return facet instanceof Facet.Nested
+        || facet instanceof Facet.OrMissing
+        || facet instanceof Facet.Composite
         || facet instanceof Facet.Summary
         || facet instanceof Facet.Distinct;
   }

@@ -1,5 +1,7 @@
 package quillstone.testkit.search;
 
+import quillstone.model.search.CompositeKeys;
+import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Instant;
@@ -44,6 +46,8 @@ record Buckets(BiPredicate<Query, ParsedDocument> matches) {
           FacetCounts.whole(values.size(), distinct(exactUpTo, values));
       case Facet.Filtered(Query filter, Facet inner) ->
           count(inner, documents.stream().filter(each -> matches.test(filter, each)).toList());
+      case Facet.Composite composite -> combined(composite, null, documents);
+      case Facet.Nested(Facet.Composite outer, Facet inner) -> combined(outer, inner, documents);
       case Facet.Nested(Facet outer, Facet inner) ->
           count(outer, documents)
               .withDetails(
@@ -76,16 +80,61 @@ record Buckets(BiPredicate<Query, ParsedDocument> matches) {
     var buckets =
         new TreeMap<Value, List<ParsedDocument>>((a, b) -> HitOrder.compareValue(a, b, false));
     for (ParsedDocument document : documents) {
-      document.field(facet.field()).values.stream()
-          .map(
-              value ->
-                  value instanceof Value.Numeric(long number)
-                      ? new Value.Numeric(keyOf(facet, number, ZoneOffset.UTC))
-                      : value)
-          .distinct()
-          .forEach(key -> buckets.computeIfAbsent(key, _ -> new ArrayList<>()).add(document));
+      keysOf(facet, document).forEach(key -> buckets.computeIfAbsent(key, _ -> new ArrayList<>()).add(document));
     }
     return buckets;
+  }
+
+  private static List<Value> keysOf(Facet facet, ParsedDocument document) {
+    if (facet instanceof Facet.OrMissing(Facet present, Value key)) {
+      List<Value> keys = keysOf(present, document);
+      return keys.isEmpty() ? List.of(key) : keys;
+    }
+    return document.field(facet.field()).values.stream()
+        .map(
+            value ->
+                value instanceof Value.Numeric(long number)
+                    ? new Value.Numeric(keyOf(facet, number, ZoneOffset.UTC))
+                    : value)
+        .distinct()
+        .toList();
+  }
+
+  private FacetCounts combined(
+      Facet.Composite facet, @Nullable Facet inner, List<ParsedDocument> documents) {
+    var buckets = new TreeMap<List<Value>, List<ParsedDocument>>((a, b) -> compare(facet, a, b));
+    for (ParsedDocument document : documents) {
+      List<List<Value>> keys = List.of(List.of());
+      for (Facet.Source source : facet.sources()) {
+        List<Value> own = keysOf(source.buckets(), document);
+        List<Value> parts = own.isEmpty() && source.keepsMissing() ? List.of(new Value.Missing()) : own;
+        keys =
+            keys.stream()
+                .flatMap(key -> parts.stream().map(part -> Stream.concat(key.stream(), Stream.of(part)).toList()))
+                .toList();
+      }
+      keys.forEach(key -> buckets.computeIfAbsent(key, _ -> new ArrayList<>()).add(document));
+    }
+    var page =
+        (facet.after().isEmpty() ? buckets : buckets.tailMap(facet.after(), false))
+            .entrySet().stream().limit(facet.size()).toList();
+    var counts = new FacetCounts.Builder(false, page.size());
+    page.forEach(it -> counts.add(CompositeKeys.of(facet.sources(), it.getKey()).bytes, it.getValue().size()));
+    return inner == null
+        ? counts.build()
+        : counts.build().withDetails(page.stream().map(it -> detailOf(inner, count(inner, it.getValue()))).toList());
+  }
+
+  private static int compare(Facet.Composite facet, List<Value> some, List<Value> others) {
+    for (int i = 0; i < some.size(); i++) {
+      Facet.Source source = facet.sources().get(i);
+      int order = HitOrder.compareValue(some.get(i), others.get(i), source.descending());
+      boolean lacks = some.get(i) instanceof Value.Missing || others.get(i) instanceof Value.Missing;
+      if (order != 0) {
+        return lacks && source.missingFirst() ? -order : order;
+      }
+    }
+    return 0;
   }
 
   private static NumberSummary summary(Mapping.Type type, List<Value> values) {

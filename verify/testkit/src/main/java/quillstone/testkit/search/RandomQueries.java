@@ -1,5 +1,6 @@
 package quillstone.testkit.search;
 
+import quillstone.model.search.Value;
 import static quillstone.model.schema.Mapping.Type.DATE;
 import static quillstone.model.schema.Mapping.Type.DOUBLE;
 import static quillstone.model.schema.Mapping.Type.KEYWORD;
@@ -310,6 +311,9 @@ public final class RandomQueries {
       return new Facet.Extremes(number.name(), number.type());
     }
 
+    if (random.nextInt(6) == 0) {
+      return random.nextBoolean() ? composite() : new Facet.Nested(composite(), unfilteredFacet());
+    }
     return random.nextInt(3) == 0
         ? new Facet.Filtered(random.nextBoolean() ? any() : new Query.Exists("title"), facet())
         : unfilteredFacet();
@@ -328,7 +332,26 @@ public final class RandomQueries {
     };
   }
 
+  private Facet composite() {
+    List<Facet.Source> sources =
+        some(1, 3, () -> new Facet.Source(buckets(), random.nextBoolean(), random.nextBoolean(), random.nextBoolean()));
+    List<Value> after = sources.stream().map(source -> keyOf(source.buckets())).toList();
+    return new Facet.Composite(sources, random.nextBoolean() ? after : List.of(), corpus.pick(List.of(1, 3, 40)));
+  }
+
+  private Value keyOf(Facet buckets) {
+    return corpus.mapping().fields().stream()
+                .anyMatch(it -> it.name().equals(buckets.field()) && it.type() == KEYWORD)
+        ? new Value.Text(corpus.keyword())
+        : new Value.Numeric(random.nextInt(4));
+  }
+
   private Facet buckets() {
+    Facet present = bucketsOfValues();
+    return random.nextInt(4) == 0 ? new Facet.OrMissing(present, keyOf(present)) : present;
+  }
+
+  private Facet bucketsOfValues() {
     Mapping.Field number = field(DATE, LONG, DOUBLE);
     Facet dates =
         random.nextBoolean()
