@@ -85,7 +85,9 @@ class FacetModelTest {
               .formatted(
                   least,
                   byCourt
-                      ? "'terms': {'field': 'court', 'size': 1000000, 'missing': '" + NO_COURT + "'}"
+                      ? "'terms': {'field': 'court', 'size': 1000000, 'missing': '"
+                          + NO_COURT
+                          + "'}"
                       : "'histogram': {'field': 'year', 'interval': 5, 'missing': 2, 'min_doc_count': 1}",
                   from,
                   size);
@@ -100,10 +102,13 @@ class FacetModelTest {
               it ->
                   byCourt
                       ? (it.courts.isEmpty() ? List.of(NO_COURT) : it.courts).stream()
-                      : (it.years.isEmpty() ? List.of(2) : it.years).stream().map(FacetModelTest::span));
+                      : (it.years.isEmpty() ? List.of(2) : it.years)
+                          .stream().map(FacetModelTest::span));
 
       JsonNode shown =
-          index.call("POST /archive/_search?allow_partial_search_results=true", search).at("/aggregations/a/buckets");
+          index
+              .call("POST /archive/_search?allow_partial_search_results=true", search)
+              .at("/aggregations/a/buckets");
 
       assertThat(shown.valueStream().map(FacetModelTest::describe))
           .as(search)
@@ -136,14 +141,19 @@ class FacetModelTest {
           {'c': {'terms': {'field': 'court'}}}, {'i': {'terms': {'field': '_index'}}}]},
           'aggs': {'best': {'top_hits': {'size': 2, 'sort': {'cited': 'desc'}}}}}}}""";
     for (String after = ""; !after.endsWith(":,"); ) {
-      JsonNode page = index.call("POST /archive/_search", search.formatted(1 + random.nextInt(9), after)).at("/aggregations/a");
+      JsonNode page =
+          index
+              .call("POST /archive/_search", search.formatted(1 + random.nextInt(9), after))
+              .at("/aggregations/a");
       page.path("buckets").forEach(bucket -> shown.add(describe(bucket)));
       after = "'after':" + page.path("after_key") + ",";
     }
 
-    assertThat(shown).containsExactlyElementsOf(all.values().stream().map(FacetModelTest::describe).toList());
+    assertThat(shown)
+        .containsExactlyElementsOf(all.values().stream().map(FacetModelTest::describe).toList());
     index.archive.missing = ShardSet.range(0, 1);
-    assertThat(index.call("POST /archive/_search", search.formatted(5, "")).status()).isEqualTo(503);
+    assertThat(index.call("POST /archive/_search", search.formatted(5, "")).status())
+        .isEqualTo(503);
   }
 
   @Test
@@ -157,7 +167,8 @@ class FacetModelTest {
         index
             .call(
                 "POST /archive/_search",
-                "{'aggs': {'a': {'filters': {'filters': {%s}}, 'aggs': {'sum': {'sum': {'field': 'cited'}}}}}}".formatted(filters))
+                "{'aggs': {'a': {'filters': {'filters': {%s}}, 'aggs': {'sum': {'sum': {'field': 'cited'}}}}}}"
+                    .formatted(filters))
             .at("/aggregations/a/buckets");
 
     for (int cited = 0; cited < 1000; cited++) {
@@ -174,7 +185,10 @@ class FacetModelTest {
     index.archive.onSearch =
         search -> {
           if (search.facets().isEmpty()) {
-            var _ = index.archive.write(List.of(new Write(Action.TAKEDOWN, "late", 0, new byte[0])), WriteTerms.within(1));
+            var _ =
+                index.archive.write(
+                    List.of(new Write(Action.TAKEDOWN, "late", 0, new byte[0])),
+                    WriteTerms.within(1));
           }
         };
 
@@ -195,16 +209,24 @@ class FacetModelTest {
       List<Filing> filings, Function<Filing, Stream<String>> keys) {
     var buckets = new TreeMap<String, List<Filing>>();
     for (Filing filing : filings) {
-      keys.apply(filing).distinct().forEach(key -> buckets.computeIfAbsent(key, _ -> new ArrayList<>()).add(filing));
+      keys.apply(filing)
+          .distinct()
+          .forEach(key -> buckets.computeIfAbsent(key, _ -> new ArrayList<>()).add(filing));
     }
     return buckets;
   }
 
   private static String describe(List<Filing> bucket) {
-    return bucket.size() + " of " + bucket.size() + bucket.stream().limit(2).map(Filing::id).toList();
+    return bucket.size()
+        + " of "
+        + bucket.size()
+        + bucket.stream().limit(2).map(Filing::id).toList();
   }
 
   private static String describe(JsonNode bucket) {
-    return bucket.path("doc_count") + " of " + bucket.at("/best/hits/total/value") + bucket.findValuesAsText("_id");
+    return bucket.path("doc_count")
+        + " of "
+        + bucket.at("/best/hits/total/value")
+        + bucket.findValuesAsText("_id");
   }
 }

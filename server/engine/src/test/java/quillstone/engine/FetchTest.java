@@ -289,7 +289,8 @@ class FetchTest {
         chars ->
             marked(
                 new Query.MatchAll(),
-                new Fetch.Highlight("body", 100, 5, "[", "]", true, chars, null, false, List.of(), false),
+                new Fetch.Highlight(
+                    "body", 100, 5, "[", "]", true, chars, null, false, List.of(), false),
                 new Fetch.Highlight(
                     "title", 100, 5, "[", "]", true, chars, null, false, List.of(), false));
 

@@ -1,12 +1,12 @@
 package quillstone.node;
 
-import quillstone.model.search.Facet;
 import java.util.concurrent.CompletableFuture;
 import quillstone.control.Controllers;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
+import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Search;

@@ -1,9 +1,9 @@
 package quillstone.api.aggregation;
 
-import java.util.LinkedHashSet;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -71,18 +71,12 @@ record AggregationScope(
 
   AggregationScope within(Facet outer) {
     return new AggregationScope(
-        mapping,
-        queries,
-        nowMillis,
-        typedKeys,
-        shared,
-        repeats,
-        filters,
-        with(buckets, outer));
+        mapping, queries, nowMillis, typedKeys, shared, repeats, filters, with(buckets, outer));
   }
 
   AggregationScope repeated() {
-    return new AggregationScope(mapping, queries, nowMillis, typedKeys, shared, true, filters, buckets);
+    return new AggregationScope(
+        mapping, queries, nowMillis, typedKeys, shared, true, filters, buckets);
   }
 
   /** Has the shards count a facet here, and returns its place in the search. */

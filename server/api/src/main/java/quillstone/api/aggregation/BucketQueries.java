@@ -1,6 +1,7 @@
 package quillstone.api.aggregation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -18,7 +19,9 @@ import quillstone.model.search.Value;
 
 /** The filters that a document passes just if it is in some bucket. */
 record BucketQueries(Mapping mapping) {
-  /** It takes a key for each facet with buckets that this one has around it, the outermost first. */
+  /**
+   * It takes a key for each facet with buckets that this one has around it, the outermost first.
+   */
   List<Query> of(Facet placed, List<BytesRef> keys) {
     var filters = new ArrayList<Query>();
     Iterator<BytesRef> next = keys.iterator();

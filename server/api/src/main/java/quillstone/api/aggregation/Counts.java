@@ -1,11 +1,11 @@
 package quillstone.api.aggregation;
 
-import org.apache.lucene.util.BytesRef;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
 import quillstone.http.ApiException;
 import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Finding;

@@ -44,7 +44,9 @@ final class DateHistogram {
             facet.in(field.type()),
             options,
             format,
-            millis -> HistogramSteps.of(facet).bucketOf((long) Math.clamp(millis, -MAX_MILLIS, MAX_MILLIS))),
+            millis ->
+                HistogramSteps.of(facet)
+                    .bucketOf((long) Math.clamp(millis, -MAX_MILLIS, MAX_MILLIS))),
         format::writeKey,
         Histogram.Bounds.NONE.or(options.object("extended_bounds"), format, keyOf, keyOf),
         Histogram.Bounds.ALL.or(

@@ -55,7 +55,8 @@ record Histogram(
   }
 
   /** The facet, with a bucket for documents with no value if the options give one in its place. */
-  static Facet orMissing(Facet facet, Options options, KeyFormat format, DoubleToLongFunction keyOf) {
+  static Facet orMissing(
+      Facet facet, Options options, KeyFormat format, DoubleToLongFunction keyOf) {
     double missing = format.read(options, "missing");
     return Double.isNaN(missing)
         ? facet
@@ -105,10 +106,14 @@ record Histogram(
     List<Bucket> shown =
         (sort == null ? buckets : sort.choose(buckets, order, each -> counts.within(each.key())))
             .stream()
-            .map(it -> new Bucket(it.rank(), it.key(), it.count(), inner.chooseWithin(counts, it.key())))
-            .toList();
+                .map(
+                    it ->
+                        new Bucket(
+                            it.rank(), it.key(), it.count(), inner.chooseWithin(counts, it.key())))
+                .toList();
     boolean inOrder = sort != null || order.equals(BucketOrder.BY_KEY);
-    return json -> Bucket.writeAll(json, inOrder ? shown : shown.stream().sorted(order).toList(), keys);
+    return json ->
+        Bucket.writeAll(json, inOrder ? shown : shown.stream().sorted(order).toList(), keys);
   }
 
   /** A number's key counts intervals, so all numbers that are too many from 0 share one. */

@@ -1,12 +1,11 @@
 package quillstone.api.aggregation;
 
-import org.apache.lucene.util.BytesRef;
-import quillstone.model.schema.Numbers;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
+import org.apache.lucene.util.BytesRef;
 import quillstone.api.input.Options;
 import quillstone.api.query.DateMath;
 import quillstone.api.query.SignedOptions;
@@ -14,6 +13,7 @@ import quillstone.http.ApiException;
 import quillstone.model.schema.DateFormat;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Numbers;
 import quillstone.model.search.NumberSummary;
 import quillstone.model.search.Value;
 
@@ -61,7 +61,9 @@ record KeyFormat(Mapping.Field field, DateFormat dates, ZoneId zone, Aggregation
         case TEXT, KEYWORD -> new Value.Text(new BytesRef(text).utf8ToString());
         case DATE, DATE_NANOS ->
             new Value.Numeric(
-                options.requiredNode(key).isNumber() ? Numbers.whole(text) : (long) Math.floor(millisOf(text)));
+                options.requiredNode(key).isNumber()
+                    ? Numbers.whole(text)
+                    : (long) Math.floor(millisOf(text)));
         case LONG -> new Value.Numeric(Numbers.whole(text));
         case DOUBLE -> new Value.Numeric(Numbers.sortable(text));
         case BOOLEAN ->

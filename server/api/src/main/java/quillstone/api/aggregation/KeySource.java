@@ -59,7 +59,8 @@ record KeySource(String name, Facet.Source source, KeyFormat format, boolean pri
   Value read(Options after) {
     if (after.node(name) == null) {
       if (!source.keepsMissing()) {
-        throw ApiException.badRequest(after.describe(name) + " is null, which needs [missing_bucket]");
+        throw ApiException.badRequest(
+            after.describe(name) + " is null, which needs [missing_bucket]");
       }
       return new Value.Missing();
     }

@@ -18,7 +18,8 @@ final class NumberHistogram {
     if (interval <= 0) {
       throw options.invalid("interval", "above 0");
     }
-    return new Facet.ByStep(field.name(), field.type(), interval, SignedOptions.real(options, "offset", 0));
+    return new Facet.ByStep(
+        field.name(), field.type(), interval, SignedOptions.real(options, "offset", 0));
   }
 
   static Histogram parse(

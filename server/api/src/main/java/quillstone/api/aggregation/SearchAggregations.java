@@ -1,9 +1,6 @@
 package quillstone.api.aggregation;
 
-import quillstone.model.search.Query;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -14,6 +11,7 @@ import quillstone.http.Response;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
+import quillstone.model.search.Query;
 
 /** All the aggregations of one search. */
 public final class SearchAggregations {
@@ -48,8 +46,7 @@ public final class SearchAggregations {
             /* repeats= */ false,
             List.of(),
             List.of());
-    return new SearchAggregations(
-        Siblings.parse(scope, all), scope.shared());
+    return new SearchAggregations(Siblings.parse(scope, all), scope.shared());
   }
 
   /** What the shards must count. */
@@ -74,7 +71,9 @@ public final class SearchAggregations {
 
   /** The options of each {@code top_hits}, by its place. */
   public List<JsonNode> topHits() {
-    return asked.topHits.isEmpty() ? List.of() : asked.topHits.stream().map(TopHitsAggregation::options).toList();
+    return asked.topHits.isEmpty()
+        ? List.of()
+        : asked.topHits.stream().map(TopHitsAggregation::options).toList();
   }
 
   /** What a match must pass to be in a bucket. The mapping is that by which these were read. */
@@ -88,7 +87,8 @@ public final class SearchAggregations {
    *
    * @param charge is given their bytes as they are made, and may throw
    */
-  public @Nullable Chosen choose(List<FacetCounts> found, LongConsumer charge, TopHitsAggregation.Finder hits) {
+  public @Nullable Chosen choose(
+      List<FacetCounts> found, LongConsumer charge, TopHitsAggregation.Finder hits) {
     if (outermost.isEmpty()) {
       return null;
     }

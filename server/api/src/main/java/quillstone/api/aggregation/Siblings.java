@@ -1,12 +1,12 @@
 package quillstone.api.aggregation;
 
-import org.apache.lucene.util.BytesRef;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;

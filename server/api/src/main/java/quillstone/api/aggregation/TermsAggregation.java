@@ -50,14 +50,16 @@ record TermsAggregation(
     Mapping.Field field = fieldOf(scope, options);
     var format = KeyFormat.parse(scope, options, field);
     // These trade accuracy for speed in OpenSearch.
-    List.of("shard_size", "execution_hint", "collect_mode", "shard_min_doc_count").forEach(options::node);
+    List.of("shard_size", "execution_hint", "collect_mode", "shard_min_doc_count")
+        .forEach(options::node);
     var _ = options.choice("show_term_doc_count_error", "false");
     Facet facet = facetOf(scope, field);
     if (options.node("missing") != null && !field.equals(INDEX)) {
       facet = new Facet.OrMissing(facet, format.readKey(options, "missing"));
     }
     int place = scope.count(facet);
-    Siblings inner = within == null ? Siblings.NONE : Siblings.parseSortable(scope.within(facet), within);
+    Siblings inner =
+        within == null ? Siblings.NONE : Siblings.parseSortable(scope.within(facet), within);
     List<JsonNode> rules = options.nodes("order");
     ToDoubleFunction<Counts> measure = rules.isEmpty() ? null : measureOf(rules.getFirst(), inner);
     return new TermsAggregation(
@@ -81,8 +83,11 @@ record TermsAggregation(
     }
     Mapping.Field field = scope.field(options, Mapping.Type.KEYWORD);
     JsonNode missing = options.node("missing");
-    return missing != null && missing.isNumber() && scope.queries().searched().field(field.name()) == null
-        ? Mapping.Field.of(field.name(), missing.isIntegralNumber() ? Mapping.Type.LONG : Mapping.Type.DOUBLE)
+    return missing != null
+            && missing.isNumber()
+            && scope.queries().searched().field(field.name()) == null
+        ? Mapping.Field.of(
+            field.name(), missing.isIntegralNumber() ? Mapping.Type.LONG : Mapping.Type.DOUBLE)
         : field;
   }
 
@@ -126,8 +131,11 @@ record TermsAggregation(
     BucketSort sort = inner.sort();
     if (sort != null) {
       chosen =
-          sort.choose(
-                  Arrays.stream(chosen).mapToObj(i -> Bucket.bare(i, UNREAD, wanted.count(i))).toList(),
+          sort
+              .choose(
+                  Arrays.stream(chosen)
+                      .mapToObj(i -> Bucket.bare(i, UNREAD, wanted.count(i)))
+                      .toList(),
                   measure == null ? order : (_, _) -> 0,
                   bucket -> counts.within(wanted.keyBytes((int) bucket.rank())))
               .stream()

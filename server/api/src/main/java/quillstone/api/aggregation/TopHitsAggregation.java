@@ -13,7 +13,9 @@ import quillstone.model.search.Facet;
  * @param place its own among the search's
  */
 public record TopHitsAggregation(int place, int facet, JsonNode options) implements Aggregation {
-  /** Gives what writes the hits of each bucket that is shown. It is asked in the same order always. */
+  /**
+   * Gives what writes the hits of each bucket that is shown. It is asked in the same order always.
+   */
   public interface Finder {
     Response.JsonWriter hitsOf(Wanted bucket);
   }

@@ -91,7 +91,8 @@ public final class QueryParser {
 
   /** The documents that none of some further queries match. */
   public Query noneOf(List<Query> unscored) {
-    return QueryLimits.normalized(() -> new Query.Bool(List.of(), List.of(), List.of(ALL), unscored, 0));
+    return QueryLimits.normalized(
+        () -> new Query.Bool(List.of(), List.of(), List.of(ALL), unscored, 0));
   }
 
   /** Another for the same request, which takes any name that the mapping lacks as empty. */
@@ -101,7 +102,8 @@ public final class QueryParser {
             context.dates().nowMillis(),
             regexps(),
             likenesses)
-        .among(searched).on(indexName);
+        .among(searched)
+        .on(indexName);
   }
 
   /** The fields of all the indices that the request names. */

@@ -44,8 +44,7 @@ final class InnerHitSearches implements Searches {
 
   /** What the search for each of its inner hits found, once a plan has answered with any hit. */
   static List<Finding.Ranked> findingsOf(SearchPlan plan) {
-    Searches searches =
-TopHitSearches.within(OpenEndedSearches.within(plan.searches()));
+    Searches searches = TopHitSearches.within(OpenEndedSearches.within(plan.searches()));
     return searches instanceof InnerHitSearches inner ? inner.findings : List.of();
   }
 

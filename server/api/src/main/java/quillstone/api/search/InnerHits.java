@@ -1,10 +1,10 @@
 package quillstone.api.search;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,10 @@ import quillstone.model.search.Refinement;
 import quillstone.model.search.Search;
 import quillstone.model.search.Value;
 
-/** One of a collapse's {@code inner_hits}, or a {@code top_hits}: which hits to show of each group, and how. */
+/**
+ * One of a collapse's {@code inner_hits}, or a {@code top_hits}: which hits to show of each group,
+ * and how.
+ */
 record InnerHits(
     String name,
     int from,
@@ -84,7 +87,8 @@ record InnerHits(
     Query query = new Query.Bool(List.of(outer.query()), List.of(), filters, List.of(), 0);
     Fetch text = fetch.marking(requireNonNullElse(request.unfiltered(), outer.query()));
     return new Search(query, limit(), sorting.indexedKeys(), null, 0, List.of(), text)
-        .refinedBy(outer.rescoring() == null ? null : new Refinement(null, null, outer.rescoring()));
+        .refinedBy(
+            outer.rescoring() == null ? null : new Refinement(null, null, outer.rescoring()));
   }
 
   /** The search that finds them for these groups of the outer search, and counts each group. */
@@ -125,7 +129,12 @@ record InnerHits(
     return group ->
         json -> {
           json.writeObjectFieldStart(name);
-          write(json, writer, hits.getOrDefault(group, List.of()), totals.getOrDefault(group, 0L), complete);
+          write(
+              json,
+              writer,
+              hits.getOrDefault(group, List.of()),
+              totals.getOrDefault(group, 0L),
+              complete);
           json.writeEndObject();
         };
   }

@@ -1,8 +1,8 @@
 package quillstone.api.search;
 
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.aggregation.SearchAggregations;
@@ -78,12 +78,14 @@ record SearchParser(
       boolean secret,
       RegularExpressions regexps,
       LikenessSource likenesses) {
-    this(index, declared, declared, filter, secret, regexps, likenesses, System.currentTimeMillis());
+    this(
+        index, declared, declared, filter, secret, regexps, likenesses, System.currentTimeMillis());
   }
 
   /** The same for one of a request's several searches. */
   SearchParser sharing(RegularExpressions ofRequest) {
-    return new SearchParser(index, declared, searched, filter, secret, ofRequest, likenesses, clockMillis);
+    return new SearchParser(
+        index, declared, searched, filter, secret, ofRequest, likenesses, clockMillis);
   }
 
   /** Reads a search, or one page of the scroll whose search it is. */
@@ -164,7 +166,8 @@ record SearchParser(
     // Helpers give the hits of an export to _bulk, where a version would be a condition.
     boolean showsVersions = url.flag("version", body.flag("version", !isWalk));
     var _ = body.choice("explain", "false");
-    SearchPolicy policy = forPage(given.timedBy(body).timedBy(url), sorting, size, isWalk, aggregations.pages());
+    SearchPolicy policy =
+        forPage(given.timedBy(body).timedBy(url), sorting, size, isWalk, aggregations.pages());
     body.finish();
     return new SearchRequest(
         search,

@@ -40,7 +40,11 @@ record SearchResult(
     SearchRequest request = plan.request();
     TermsCursor.requireSame(request, found);
     Finding.Ranked all = found.ranked();
-    SearchAggregations.Chosen chosen = request.aggregations().choose(all.facets(), charge, TopHitSearches.finderOf(plan, !found.coverage().partial()));
+    SearchAggregations.Chosen chosen =
+        request
+            .aggregations()
+            .choose(
+                all.facets(), charge, TopHitSearches.finderOf(plan, !found.coverage().partial()));
     if (chosen == null) {
       return new SearchResult(plan, request, found, null, tookMillis);
     }
@@ -73,7 +77,10 @@ record SearchResult(
       bytes += inner.heapBytes() + (long) HIT_FRAME_BYTES * page().size();
     }
     for (List<Hit> top : TopHitSearches.hitsOf(plan)) {
-      bytes += top.stream().mapToLong(hit -> HIT_FRAME_BYTES + hit.id().length() + 2 * hit.textBytes()).sum();
+      bytes +=
+          top.stream()
+              .mapToLong(hit -> HIT_FRAME_BYTES + hit.id().length() + 2 * hit.textBytes())
+              .sum();
     }
     String scrollId = request.scroll() == null ? "" : nextScrollId(request.scroll(), cursor);
     return new Result(200, bytes + scrollId.length(), json -> write(json, suffixes, scrollId));

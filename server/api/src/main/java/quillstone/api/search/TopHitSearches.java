@@ -198,7 +198,9 @@ final class TopHitSearches implements Searches {
             .getFirst()
             .searches()
             .search(
-                ScoredTerms.hasScores(request.search()) ? search.scoredOn(outer.statistics()) : search,
+                ScoredTerms.hasScores(request.search())
+                    ? search.scoredOn(outer.statistics())
+                    : search,
                 fresh,
                 deadlineNanos);
       }

@@ -137,7 +137,8 @@ public sealed interface Facet {
     return switch (facet) {
       case Composite _, OrMissing _ -> false;
       case Filtered(_, Facet inner) -> isOfEarlierRelease(inner);
-      case Nested(Facet outer, Facet inner) -> isOfEarlierRelease(outer) && isOfEarlierRelease(inner);
+      case Nested(Facet outer, Facet inner) ->
+          isOfEarlierRelease(outer) && isOfEarlierRelease(inner);
       default -> true;
     };
   }

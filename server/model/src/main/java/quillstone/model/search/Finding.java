@@ -66,7 +66,8 @@ public sealed interface Finding {
     private Finding plus(Ranked other, Search search) {
       List<FacetCounts> allFacets = facets.isEmpty() ? facets : new ArrayList<>(facets.size());
       for (int i = 0; i < facets.size(); i++) {
-        allFacets.add(facets.get(i).plus(other.facets.get(i)));
+        allFacets.add(
+            facets.get(i).plus(other.facets.get(i)).first(Facet.limitOf(search.facets().get(i))));
       }
       if (bytesOf(allFacets) > MAX_FACET_BYTES) {
         return Rejected.TOO_MANY_VALUES;

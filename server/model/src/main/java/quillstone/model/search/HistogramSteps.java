@@ -32,7 +32,8 @@ public interface HistogramSteps {
           new DateSteps.Shifted(of(inner, ZoneId.of(name)), offset);
       case Facet.OfNanos(Facet inner) -> new DateSteps.OfNanos(of(inner, zone));
       case Facet.OrMissing(Facet inner, _) -> of(inner, zone);
-      case Facet.Total _, Facet.Composite _,
+      case Facet.Total _,
+          Facet.Composite _,
           Facet.Summary _,
           Facet.Extremes _,
           Facet.Distinct _,

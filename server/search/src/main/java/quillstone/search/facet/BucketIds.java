@@ -1,7 +1,5 @@
 package quillstone.search.facet;
 
-import quillstone.model.search.FacetCounts;
-import quillstone.model.search.Value;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -18,7 +16,9 @@ import quillstone.index.segment.Column;
 import quillstone.index.segment.Segment;
 import quillstone.model.search.DistinctValues;
 import quillstone.model.search.Facet;
+import quillstone.model.search.FacetCounts;
 import quillstone.model.search.HistogramSteps;
+import quillstone.model.search.Value;
 
 /**
  * Numbers the buckets of one facet from 0, as one search meets them in one segment after another.

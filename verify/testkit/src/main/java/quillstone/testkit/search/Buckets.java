@@ -1,7 +1,5 @@
 package quillstone.testkit.search;
 
-import quillstone.model.search.CompositeKeys;
-import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Instant;
@@ -18,8 +16,10 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.BucketDetail;
+import quillstone.model.search.CompositeKeys;
 import quillstone.model.search.DistinctValues;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
@@ -80,7 +80,8 @@ record Buckets(BiPredicate<Query, ParsedDocument> matches) {
     var buckets =
         new TreeMap<Value, List<ParsedDocument>>((a, b) -> HitOrder.compareValue(a, b, false));
     for (ParsedDocument document : documents) {
-      keysOf(facet, document).forEach(key -> buckets.computeIfAbsent(key, _ -> new ArrayList<>()).add(document));
+      keysOf(facet, document)
+          .forEach(key -> buckets.computeIfAbsent(key, _ -> new ArrayList<>()).add(document));
     }
     return buckets;
   }
@@ -107,10 +108,14 @@ record Buckets(BiPredicate<Query, ParsedDocument> matches) {
       List<List<Value>> keys = List.of(List.of());
       for (Facet.Source source : facet.sources()) {
         List<Value> own = keysOf(source.buckets(), document);
-        List<Value> parts = own.isEmpty() && source.keepsMissing() ? List.of(new Value.Missing()) : own;
+        List<Value> parts =
+            own.isEmpty() && source.keepsMissing() ? List.of(new Value.Missing()) : own;
         keys =
             keys.stream()
-                .flatMap(key -> parts.stream().map(part -> Stream.concat(key.stream(), Stream.of(part)).toList()))
+                .flatMap(
+                    key ->
+                        parts.stream()
+                            .map(part -> Stream.concat(key.stream(), Stream.of(part)).toList()))
                 .toList();
       }
       keys.forEach(key -> buckets.computeIfAbsent(key, _ -> new ArrayList<>()).add(document));
@@ -119,17 +124,23 @@ record Buckets(BiPredicate<Query, ParsedDocument> matches) {
         (facet.after().isEmpty() ? buckets : buckets.tailMap(facet.after(), false))
             .entrySet().stream().limit(facet.size()).toList();
     var counts = new FacetCounts.Builder(false, page.size());
-    page.forEach(it -> counts.add(CompositeKeys.of(facet.sources(), it.getKey()).bytes, it.getValue().size()));
+    page.forEach(
+        it ->
+            counts.add(CompositeKeys.of(facet.sources(), it.getKey()).bytes, it.getValue().size()));
     return inner == null
         ? counts.build()
-        : counts.build().withDetails(page.stream().map(it -> detailOf(inner, count(inner, it.getValue()))).toList());
+        : counts
+            .build()
+            .withDetails(
+                page.stream().map(it -> detailOf(inner, count(inner, it.getValue()))).toList());
   }
 
   private static int compare(Facet.Composite facet, List<Value> some, List<Value> others) {
     for (int i = 0; i < some.size(); i++) {
       Facet.Source source = facet.sources().get(i);
       int order = HitOrder.compareValue(some.get(i), others.get(i), source.descending());
-      boolean lacks = some.get(i) instanceof Value.Missing || others.get(i) instanceof Value.Missing;
+      boolean lacks =
+          some.get(i) instanceof Value.Missing || others.get(i) instanceof Value.Missing;
       if (order != 0) {
         return lacks && source.missingFirst() ? -order : order;
       }

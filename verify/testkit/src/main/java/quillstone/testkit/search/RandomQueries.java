@@ -1,6 +1,5 @@
 package quillstone.testkit.search;
 
-import quillstone.model.search.Value;
 import static quillstone.model.schema.Mapping.Type.DATE;
 import static quillstone.model.schema.Mapping.Type.DOUBLE;
 import static quillstone.model.schema.Mapping.Type.KEYWORD;
@@ -28,6 +27,7 @@ import quillstone.model.search.Rescoring;
 import quillstone.model.search.ScoreCurve;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
+import quillstone.model.search.Value;
 import quillstone.model.search.WordPattern;
 
 /** Seeded searches of a {@link RandomCorpus} whose mapping has a text, a keyword and a date. */
@@ -334,14 +334,20 @@ public final class RandomQueries {
 
   private Facet composite() {
     List<Facet.Source> sources =
-        some(1, 3, () -> new Facet.Source(buckets(), random.nextBoolean(), random.nextBoolean(), random.nextBoolean()));
+        some(
+            1,
+            3,
+            () ->
+                new Facet.Source(
+                    buckets(), random.nextBoolean(), random.nextBoolean(), random.nextBoolean()));
     List<Value> after = sources.stream().map(source -> keyOf(source.buckets())).toList();
-    return new Facet.Composite(sources, random.nextBoolean() ? after : List.of(), corpus.pick(List.of(1, 3, 40)));
+    return new Facet.Composite(
+        sources, random.nextBoolean() ? after : List.of(), corpus.pick(List.of(1, 3, 40)));
   }
 
   private Value keyOf(Facet buckets) {
     return corpus.mapping().fields().stream()
-                .anyMatch(it -> it.name().equals(buckets.field()) && it.type() == KEYWORD)
+            .anyMatch(it -> it.name().equals(buckets.field()) && it.type() == KEYWORD)
         ? new Value.Text(corpus.keyword())
         : new Value.Numeric(random.nextInt(4));
   }
