@@ -94,7 +94,7 @@ class FacetModelTest {
       List<Filing> matches =
           live.stream()
               .filter(it -> it.cited >= least && Key.of(it.id, 3).shard() != absent)
-              .sorted(Comparator.comparing(it -> -it.cited))
+              .sorted(Comparator.comparingInt(it -> -it.cited))
               .toList();
       Map<String, List<Filing>> all =
           bucketsOf(
@@ -114,7 +114,7 @@ class FacetModelTest {
           .as(search)
           .containsExactlyElementsOf(
               all.values().stream()
-                  .sorted(Comparator.comparing(it -> -it.getFirst().cited))
+                  .sorted(Comparator.comparingInt(it -> -it.getFirst().cited))
                   .skip(from)
                   .limit(size)
                   .map(FacetModelTest::describe)
@@ -126,7 +126,7 @@ class FacetModelTest {
 
   @Test
   void thePagesOfACompositeHaveEveryCombinationOnce() throws IOException {
-    live.sort(Comparator.comparing(it -> -it.cited));
+    live.sort(Comparator.comparingInt(it -> -it.cited));
     Map<String, List<Filing>> all =
         bucketsOf(
             live,

@@ -35,7 +35,8 @@ record CompositeAggregation(
       throw ApiException.badRequest("each of the [sources] needs a name of its own");
     }
     var after = new ArrayList<Value>();
-    if (options.node("after") instanceof JsonNode given) {
+    JsonNode given = options.node("after");
+    if (given != null) {
       if (given.size() != sources.size()
           || !sources.stream().allMatch(source -> given.has(source.name()))) {
         throw options.invalid("after", "an object with a value for each of the sources");

@@ -12,7 +12,7 @@ import quillstone.model.search.NumberSummary;
 import quillstone.model.search.Value;
 
 /**
- * One of the {@code sources} of a {@code composite}, and its value in a key's JSON.
+ * One of the sources of a {@code composite}, and its value in a key's JSON.
  *
  * @param printsDates whether a date is shown in its format, and not in milliseconds
  */
