@@ -67,6 +67,10 @@ final class CandidateChecks {
     }
   }
 
+  int size() {
+    return size;
+  }
+
   /** The most that they add to a score. */
   double sumOfBounds() {
     return sumOfBounds;

@@ -34,6 +34,10 @@ final class DisMaxMatcher extends Matcher {
     };
   }
 
+  boolean takesOnlyBest() {
+    return tieBreaker == 0;
+  }
+
   @Override
   void narrow(DocWindow window, double need) {
     DocWindow found = window.emptySpare();

@@ -20,6 +20,12 @@ import quillstone.index.segment.PostingBatch;
  */
 final class DocBatch extends PostingBatch {
   private static final int SCORE_BINS = 64;
+
+  /** So many equal scores, and a share of the batch, make one of them typical. */
+  private static final int MIN_TIES = 8;
+
+  private static final int MIN_TIES_ONE_IN = 8;
+
   private static final ThreadLocal<DocBatch> BATCHES =
       ThreadLocal.withInitial(() -> new DocBatch(new int[LENGTH]));
 
@@ -32,7 +38,7 @@ final class DocBatch extends PostingBatch {
 
   private int nextWord;
   private @Nullable DocBatch spare;
-  private @Nullable DocBatch best;
+  private @Nullable DocBatch aside;
 
   private DocBatch(int[] docs) {
     super(docs);
@@ -54,6 +60,14 @@ final class DocBatch extends PostingBatch {
     }
     spare.size = size;
     return spare;
+  }
+
+  /** Another batch, with documents of its own. */
+  DocBatch aside() {
+    if (aside == null) {
+      aside = new DocBatch(new int[LENGTH]);
+    }
+    return aside;
   }
 
   /** Makes the next call of {@link #takeNext} begin at the start of its window. */
@@ -189,12 +203,35 @@ final class DocBatch extends PostingBatch {
     size = kept;
   }
 
+  /** A document whose score many others have, or -1. */
+  int typical() {
+    int likeTheLast = 0;
+    for (int i = 1; i < size; i++) {
+      likeTheLast += scores[i] == scores[i - 1] ? 1 : 0;
+    }
+    if (likeTheLast < 2) {
+      return -1;
+    }
+    int typical = -1;
+    // Of a few documents that are spread over the batch, one will have any common score.
+    int most = Math.max(MIN_TIES, size / MIN_TIES_ONE_IN) - 1;
+    for (int i = 0; size >= MIN_TIES && i < size; i += size / MIN_TIES) {
+      int ties = 0;
+      for (int other = 0; other < size; other++) {
+        ties += scores[other] == scores[i] ? 1 : 0;
+      }
+      if (ties > most && scores[i] >= 0) {
+        most = ties;
+        typical = docs[i];
+      }
+    }
+    return typical;
+  }
+
   /** Moves to another batch the documents with the highest scores: so many, or up to twice that. */
   DocBatch takeBest(int count) {
     double least = scoreOfBest(count);
-    if (best == null) {
-      best = new DocBatch(new int[LENGTH]);
-    }
+    DocBatch best = aside();
     int kept = 0;
     int taken = 0;
     for (int i = 0; i < size; i++) {

@@ -92,6 +92,10 @@ final class GroupMatcher extends Matcher {
     return matchers[scope];
   }
 
+  @Nullable Matcher inCurrent() {
+    return in(group.current);
+  }
+
   @Override
   void narrow(DocWindow window, double need) {
     throw new UnsupportedOperationException("windows have a tree for each segment");

@@ -61,14 +61,10 @@ final class IdLimit {
   }
 
   void retain(DocWindow window, Scope scope, Workspace space) {
-    LowestIds lowest = scope.lowestIds;
-    boolean narrows = lowest != null && !admits(requireNonNull(order).doc(lowest.count()));
-    if (!narrows && order != null && paysToList(window, scope)) {
-      lowest = scope.listLowestIds(count(), space);
-      narrows = true;
-    }
-    if (narrows) {
-      window.retainAll(window.spareCopyOf(requireNonNull(lowest).docs()));
+    int later = (scope.to() - window.to()) / (window.to() - window.from());
+    LowestIds lowest = listed(scope, space, later > 0 ? (double) window.count() * later : 0);
+    if (lowest != null) {
+      window.retainAll(window.spareCopyOf(lowest.docs()));
     }
     asked += low < high ? window.count() : 0;
     if (order == null || (low < high && asked < FEW_DOCS)) {
@@ -78,13 +74,33 @@ final class IdLimit {
     }
   }
 
-  /** Whether a bitmap of them costs less than the ranks of this window's like in all the scope. */
-  private boolean paysToList(DocWindow window, Scope scope) {
-    long windows = Math.max(1, (scope.to() - window.from()) / (window.to() - window.from()));
-    long ties = window.count() * windows;
-    return windows > 1
-        && ties > segment.size() / DOCS_PER_RANK
-        && count() < Math.min(LISTED_PER_RANK * ties, segment.size() - 1);
+  /** Removes those that it admits from a batch, whose scores must be no less than 0. */
+  void removeFrom(DocBatch batch, Scope scope, Workspace space, double toCome) {
+    LowestIds lowest = listed(scope, space, toCome);
+    int[] docs = batch.docs;
+    for (int i = 0; order != null && i < batch.size; i++) {
+      batch.counts[i] =
+          lowest == null ? order.rank(docs[i]) : lowest.docs().contains(docs[i]) ? 0 : high;
+    }
+    for (int i = 0; i < batch.size; i++) {
+      if ((order == null || batch.counts[i] < high) && admits(docs[i])) {
+        batch.scores[i] = Matcher.NO_MATCH;
+      }
+    }
+    batch.retainFrom(0);
+  }
+
+  /** A bitmap of all that it admits, if the scope has one or it pays for so many more ties. */
+  private @Nullable LowestIds listed(Scope scope, Workspace space, double ties) {
+    LowestIds lowest = scope.lowestIds;
+    if (lowest != null && !admits(requireNonNull(order).doc(lowest.count()))) {
+      return lowest;
+    }
+    boolean pays =
+        order != null
+            && ties * DOCS_PER_RANK > segment.size()
+            && count() < Math.min(LISTED_PER_RANK * ties, segment.size() - 1);
+    return pays ? scope.listLowestIds(count(), space) : null;
   }
 
   /** How many it admits. The segment must have an order of ids. */

@@ -69,6 +69,18 @@ abstract class Matcher {
     return false;
   }
 
+  /** False if it and a clause around the other compete for the best score. */
+  final boolean mayCountWith(Matcher other) {
+    if (!(parent instanceof DisMaxMatcher best && best.takesOnlyBest())) {
+      return true;
+    }
+    Matcher around = other;
+    while (around != null && !best.equals(around.parent)) {
+      around = around.parent;
+    }
+    return around == null || equals(around);
+  }
+
   /** Removes documents that surely do not match with the need, 64 at a time. */
   abstract void narrow(DocWindow window, double need);
 

@@ -1,5 +1,7 @@
 package quillstone.search.match;
 
+import static java.util.Objects.requireNonNull;
+
 import com.carrotsearch.hppc.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Prefetcher;
@@ -22,6 +24,12 @@ final class Pass {
 
   /** Windows drop more ties than this sooner than a pass scores them. */
   private static final int MAX_TIES = 1200;
+
+  /** Fewer are scored sooner than a model is made of one. */
+  private static final int MIN_MODELLED = 150;
+
+  /** Windows take so many documents in the time that a model looks one up in a list. */
+  private static final double DOCS_PER_MODELLED = 40.0;
 
   /** So many ties for each hit should be among the lowest ids. */
   private static final double SPARE_WINNERS = 1.8;
@@ -49,6 +57,9 @@ final class Pass {
   private int scope;
   private int range;
   private int nextDoc;
+
+  /** Null until that scope seems to have ties. */
+  private @Nullable PassTies ties;
 
   /** Whether it has given up among ties, which windows drop without scoring them. */
   boolean isTied;
@@ -108,19 +119,36 @@ final class Pass {
     prefetcher.load();
   }
 
+  /** Whether models are dropping ties, which are then no reason to weigh the pass again. */
+  boolean dropsTies() {
+    return ties != null && ties.hasModels();
+  }
+
   /** Ranks some candidates, and returns how many. With no more, it lowers the driver's bound. */
   int rankBatch(DocBatch batch, TopScores top) {
     double need = root.needOf(top.barScore());
-    for (; scope < drivers.length; scope++, range = 0, nextDoc = 0) {
+    for (; scope < drivers.length; scope++, range = 0, nextDoc = 0, ties = null) {
       DrivingMatcher clause = driverIn(scope, need);
       while (clause != null && range < group.scopes[scope].ranges.length) {
-        int from = Math.max(nextDoc, group.scopes[scope].from());
+        group.current = scope;
+        Scope searched = group.scopes[scope];
+        if (ties == null && searched.typical.length > 0) {
+          ties = new PassTies(root, driver, searched, space, top);
+        }
+        int firstRange = range;
+        int firstDoc = nextDoc;
         Tier source = read(clause, minImpact(clause, need - others[scope]), batch);
         int candidates = batch.size;
         if (candidates > 0) {
+          int from = Math.max(firstDoc, searched.from());
+          dropEarlier(clause, batch);
+          if (ties != null) {
+            ties.dropLosers(batch, top, (searched.to() - nextDoc) / (double) (nextDoc - from));
+          }
           check(clause, batch, need);
-          if (batch.size > 0) {
-            offer(clause, source, from, batch, top);
+          if (batch.size > 0 && !offer(clause, source, from, batch, top)) {
+            range = firstRange;
+            nextDoc = firstDoc;
           }
           return candidates;
         }
@@ -142,21 +170,40 @@ final class Pass {
 
   /**
    * Takes what is left of the source's candidates from one document up to where reading goes on.
+   * False if they are to be read again, since it has learned of ties among them.
    */
-  private void offer(DrivingMatcher clause, Tier source, int from, DocBatch batch, TopScores top) {
+  private boolean offer(
+      DrivingMatcher clause, Tier source, int from, DocBatch batch, TopScores top) {
     Scope searched = group.scopes[scope];
     double covered = nextDoc - from;
     double likeThese = batch.size * ((searched.to() - searched.from()) / covered);
+    boolean isWorthModels =
+        batch.size * ((searched.to() - from) / covered) > MIN_MODELLED
+            && likeThese * (1 + checks.size()) < MAX_TIES + searched.docs / DOCS_PER_MODELLED;
+    if (isWorthModels && ties == null) {
+      ties = new PassTies(root, driver, searched, space, top);
+    }
+    PassTies learner = isWorthModels && requireNonNull(ties).mayLearn() ? ties : null;
+    var scorer =
+        learner == null
+            ? new CandidateScorer(root, searched)
+            : new CandidateScorer(root, searched, searched.view.deletions(), learner::study);
+    double mostTies = learner == null ? MAX_TIES : MIN_MODELLED;
     clause.lookUpIn(source);
-    isTied =
-        !new CandidateScorer(root, searched)
-            .offerUnlessTied(batch, top, MAX_TIES * covered / (searched.to() - from));
+    boolean isDone =
+        scorer.offerUnlessTied(batch, top, mostTies * covered / (searched.to() - from));
     clause.lookUpIn(null);
+    if (learner != null) {
+      learner.learn(top, !isDone);
+      return isDone;
+    }
+    isTied = !isDone;
     // The id of a floor that nothing has beaten leaves few winners already, and earlier pages have
     // had the lowest ids.
     if (isTied && !top.isAtFloorsId() && top.forgetsLosers()) {
       offerLowestIds(clause, batch, top, SPARE_WINNERS * top.limit() / likeThese);
     }
+    return true;
   }
 
   /**
@@ -187,24 +234,27 @@ final class Pass {
       batch.docs[i] = ListPostings.docOf(winners.get(i));
       batch.impacts[i] = ListPostings.impactOf(winners.get(i));
     }
+    dropEarlier(clause, batch);
     if (batch.size > 0) {
       check(clause, batch, need);
       new CandidateScorer(root, searched).offerBestFirst(batch, top);
     }
   }
 
-  /** Leaves the candidates that may be hits, with their bounds. */
-  private void check(DrivingMatcher clause, DocBatch batch, double need) {
+  /** An earlier pass has had those above the driver's bound. */
+  private void dropEarlier(DrivingMatcher clause, DocBatch batch) {
     if (driver.bound < clause.maxScore) {
-      // An earlier pass has had those above the bound.
       batch.retainImpactsBelow(clause.firstImpactAbove(driver.bound));
     }
+  }
+
+  /** Leaves the candidates that may be hits, with their bounds. */
+  private void check(DrivingMatcher clause, DocBatch batch, double need) {
     clause.nominate(batch);
     if (!clause.narrowsExactly) {
       batch.retainFrom(need - others[scope]);
     }
     if (batch.size > 0) {
-      group.current = scope;
       checks.apply(batch, need);
     }
   }

@@ -111,8 +111,8 @@ public final class PassRanker {
     int scope = segments.largest();
     Binding rest = segments.leave(scope);
     root = segments.open == 0 ? null : root;
-    if (budget >= 0) {
-      // Otherwise passes have met ties, as they would in the other segments.
+    if (budget >= 0 || segments.openDocs() < segments.scopes[scope].docs) {
+      // Otherwise passes have met ties, as they would in other segments of that size.
       renewBudget(segments);
     }
     return new SegmentSearch(plan, segments.scopes[scope], rest, shards, top.barScore());
@@ -175,7 +175,7 @@ public final class PassRanker {
   private int goOn(Pass current, DocBatch batch) {
     int candidates = current.rankBatch(batch, top);
     budget = current.isTied ? -1 : budget;
-    allowed -= candidates;
+    allowed -= current.dropsTies() ? 0 : candidates;
     if (allowed < 0) {
       requireNonNull(chooser.driver).isCrowded = true;
     }

@@ -12,6 +12,7 @@ import quillstone.index.segment.SegmentView;
 /** The documents of one segment that a search covers. No others will be asked about. */
 final class Scope extends Binding {
   private static final int SPARSE_SPACING = 8;
+  private static final int[] NO_DOCS = new int[0];
 
   final SegmentView view;
 
@@ -26,6 +27,11 @@ final class Scope extends Binding {
 
   /** Known once a pass has met many ties here. */
   @Nullable LowestIds lowestIds;
+
+  /** Documents that have served passes as {@link TieModel}s, and how many have not. */
+  int[] typical = NO_DOCS;
+
+  int failedModels;
 
   /** Whether a clause that is bound here reads stored text for its exact scores. */
   boolean readsText;
@@ -65,6 +71,11 @@ final class Scope extends Binding {
   boolean contains(int doc) {
     int edge = Arrays.binarySearch(ranges, doc);
     return (edge < 0 ? ~edge : edge + 1) % 2 == 1;
+  }
+
+  void addTypical(int doc) {
+    typical = Arrays.copyOf(typical, typical.length + 1);
+    typical[typical.length - 1] = doc;
   }
 
   /** Lists so many, which must be fewer than all, of a segment that has an order of ids. */

@@ -66,8 +66,8 @@ final class SumPruner {
    * @param isNarrowed whether the whole clause has narrowed the window already
    */
   void prune(DocWindow window, Bar bar, boolean isNarrowed) {
-    // Phrases are dearer to sum than ties are to remove.
-    boolean tiesFirst = isNarrowed && !whole.narrowsExactly;
+    // Ties are sooner removed than phrases are summed, and may be all that is left to sum.
+    boolean tiesFirst = isNarrowed && (!whole.narrowsExactly || bar.meetsTies());
     if (tiesFirst) {
       bar.removeTies(window);
     }

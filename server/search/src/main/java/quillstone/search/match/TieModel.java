@@ -2,6 +2,7 @@ package quillstone.search.match;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.ImpactScale;
@@ -24,10 +25,65 @@ final class TieModel {
   private final List<Length> lengths = new ArrayList<>();
   private final List<Rival> rivals = new ArrayList<>();
 
+  /** From this impact on, the driver of its pass gives more than it does the model. */
+  private int driversRival = ImpactScale.MAX + 1;
+
   /** The model must match. It uses the thread's batch. */
   TieModel(Matcher root, int doc) {
+    this(root, doc, null);
+  }
+
+  /** One for the documents of the group's current segment for which a pass's driver counts. */
+  TieModel(Matcher root, int doc, @Nullable GroupMatcher driver) {
     bound = root.score(doc, Precision.LENGTHS);
-    addRivals(root, doc);
+    addRivals(root, doc, driver);
+  }
+
+  /** False if the driver may give more to every posting. */
+  boolean tellsTies() {
+    return driversRival > ImpactScale.MIN;
+  }
+
+  /**
+   * Lists the driver's postings that score no more than the bound.
+   *
+   * @param alike gets their documents, and for scores their places among the postings
+   */
+  void findNoBetter(DocBatch postings, DocBatch alike) {
+    int count = 0;
+    for (int i = 0; i < postings.size; i++) {
+      alike.docs[count] = postings.docs[i];
+      alike.scores[count] = i;
+      count += (postings.impacts[i] - driversRival) >>> 31;
+    }
+    alike.size = count;
+    for (Length length : lengths) {
+      for (int i = 0; i < alike.size; i++) {
+        alike.counts[i] = length.field.norm(alike.docs[i]);
+      }
+      for (int i = 0; i < alike.size; i++) {
+        alike.scores[i] -= DocBatch.LENGTH * (alike.counts[i] ^ length.norm);
+      }
+      alike.retainFrom(0);
+    }
+    for (int r = 0; r < rivals.size() && alike.size > 0; r++) {
+      removeBetter(rivals.get(r), alike);
+    }
+  }
+
+  private static void removeBetter(Rival rival, DocBatch alike) {
+    DocBatch own = alike.spare();
+    if (rival.leaf instanceof PostingsMatcher postings) {
+      for (int p = postings.find(own) - 1; p >= 0; p--) {
+        if (own.impacts[p] >= rival.minImpact) {
+          alike.scores[own.indexes[p]] = Matcher.NO_MATCH;
+        }
+      }
+    } else {
+      rival.leaf.score(own, Precision.IMPACTS);
+      alike.ruleOut(own);
+    }
+    alike.retainFrom(0);
   }
 
   /** Keeps only documents that score no more than the bound. */
@@ -46,25 +102,37 @@ final class TieModel {
     window.removeAll(better);
   }
 
-  private void addRivals(Matcher clause, int doc) {
+  private void addRivals(Matcher clause, int doc, @Nullable GroupMatcher driver) {
     List<Matcher> addends = clause.addends();
     for (Matcher addend : addends) {
-      addRivals(addend, doc);
+      if (!addend.isSpent() && (driver == null || addend.mayCountWith(driver))) {
+        addRivals(addend, doc, driver);
+      }
     }
-    float own = addends.isEmpty() ? clause.score(doc, Precision.LENGTHS) : clause.maxScore;
-    if (own >= clause.maxScore) {
-      return;
+    Matcher leaf = clause instanceof GroupMatcher group ? group.inCurrent() : clause;
+    if (addends.isEmpty() && leaf != null) {
+      int minImpact = rivalImpact(leaf, doc);
+      if (clause.equals(driver)) {
+        driversRival = minImpact;
+      } else if (minImpact <= ImpactScale.MAX) {
+        rivals.add(new Rival(leaf, minImpact));
+      }
     }
-    int minImpact = ImpactScale.MIN;
-    if (own >= 0 && clause instanceof PostingsMatcher postings && postings.isBoundByLengths()) {
+  }
+
+  /** The least impact with which the leaf may give more, among documents of the lengths. */
+  private int rivalImpact(Matcher leaf, int doc) {
+    float own = leaf.score(doc, Precision.LENGTHS);
+    if (own >= leaf.maxScore) {
+      return ImpactScale.MAX + 1;
+    }
+    if (own >= 0 && leaf instanceof PostingsMatcher postings && postings.isBoundByLengths()) {
       var length = new Length(postings.bm25.field, postings.bm25.field.norm(doc));
       if (!lengths.contains(length)) {
         lengths.add(length);
       }
-      minImpact = postings.bm25.firstImpactAbove(own, length.norm);
+      return postings.bm25.firstImpactAbove(own, length.norm);
     }
-    if (minImpact <= ImpactScale.MAX) {
-      rivals.add(new Rival(clause, minImpact));
-    }
+    return ImpactScale.MIN;
   }
 }

@@ -14,10 +14,6 @@ final class TiePruner {
   /** Fewer candidates are scored sooner than they are compared with a model. */
   static final int MIN_CANDIDATES = 40;
 
-  /** So many equal scores in a batch, and a share of it, make one of them a model. */
-  private static final int MIN_TIES = 8;
-
-  private static final int MIN_TIES_ONE_IN = 8;
   private static final int MAX_MODELS = 4;
 
   /** A model is given up when it removes less than one in so many of a window's candidates. */
@@ -43,21 +39,8 @@ final class TiePruner {
 
   /** Looks for a common score in a batch. */
   void study(DocBatch batch) {
-    if (batch.size < MIN_TIES || failures >= MAX_FAILURES) {
-      return;
-    }
-    // Of a few documents that are spread over the batch, one will have any common score.
-    int most = Math.max(MIN_TIES, batch.size / MIN_TIES_ONE_IN) - 1;
-    for (int i = 0; i < batch.size; i += batch.size / MIN_TIES) {
-      int ties = 0;
-      for (int other = 0; other < batch.size; other++) {
-        ties += batch.scores[other] == batch.scores[i] ? 1 : 0;
-      }
-      if (ties > most && batch.scores[i] >= 0) {
-        most = ties;
-        typical = batch.docs[i];
-      }
-    }
+    int doc = failures < MAX_FAILURES ? batch.typical() : -1;
+    typical = doc < 0 ? typical : doc;
   }
 
   /** Prunes by all the models that it knows. It uses the thread's batch. */

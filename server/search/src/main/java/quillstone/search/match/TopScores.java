@@ -106,15 +106,28 @@ public final class TopScores {
 
   /** Keeps the window's documents that would be wanted with exactly the bar's score. */
   void retainTieWinners(Scope scope, DocWindow window, Workspace space) {
-    Segment segment = scope.segment();
+    IdLimit winners = latestTieWinners(scope.segment());
+    if (winners != null) {
+      winners.retain(window, scope, space);
+    }
+  }
+
+  /** Keeps those of a batch that would not. The scope has about so many more like them. */
+  void retainTieLosers(Scope scope, DocBatch batch, Workspace space, double likeThese) {
+    IdLimit winners = latestTieWinners(scope.segment());
+    if (winners == null) {
+      batch.size = 0;
+    } else {
+      winners.removeFrom(batch, scope, space, likeThese);
+    }
+  }
+
+  private @Nullable IdLimit latestTieWinners(Segment segment) {
     enter(segment);
     if (waiting.size() - limit >= Math.max(0, (limit - PROMPT_HITS) / 4)) {
       settleWaiting();
     }
-    IdLimit winners = tieWinners(segment);
-    if (winners != null) {
-      winners.retain(window, scope, space);
-    }
+    return tieWinners(segment);
   }
 
   /** Keeps the batch's documents that would be wanted with the scores that it has for them. */

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -175,6 +177,55 @@ class RankingTest {
             case 1 -> new Query.Bool(List.of(), words, List.of(), List.of(), 1);
             default -> new Query.Phrase("body", List.of("notice", "appeal"), List.of(0, 2), 0);
           };
+      check(query, segments.views(), documents);
+    }
+  }
+
+  /** Passes drop the copies of a form by a model, among copies that differ in every way. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void hundredsOfCopiesAndNearCopies(int seed) {
+    start(seed, Mapping.DEFAULT);
+    List<String> form = List.of("notice", "of", "appeal", "filed", "of", "late");
+    Supplier<String> word = () -> form.get(random.nextInt(form.size()));
+    var documents = new ArrayList<Change>();
+    for (int i = 0; i < 5000; i++) {
+      boolean isCopy = random.nextInt(12) == 0;
+      var body = new ArrayList<>(isCopy ? form : letters(random.nextInt(1, 12)));
+      if (random.nextInt(isCopy ? 40 : 20) == 0) {
+        body.set(random.nextInt(body.size()), word.get());
+      }
+      body.addAll(letters(random.nextInt(30) == 0 ? 2 : 1));
+      String title =
+          isCopy && random.nextInt(30) > 0 ? "notice" : random.nextInt(200) == 0 ? word.get() : "x";
+      byte[] source =
+          "{\"title\":\"%s\",\"body\":\"%s\"}"
+              .formatted(title, String.join(" ", body))
+              .getBytes(UTF_8);
+      documents.add(new Change(Key.of("d" + i, shardCount), Version.NONE, source));
+    }
+    segments.apply(documents.subList(0, 2500));
+    segments.flush(0);
+    segments.apply(documents.subList(2500, 5000));
+    Supplier<Query> leaf =
+        () ->
+            switch (random.nextInt(8)) {
+              case 0 -> new Query.Phrase("body", form.subList(0, 2), List.of(0, 1), seed % 2);
+              case 1 -> new Query.Wildcard("body", word.get() + "*");
+              case 2 -> new Query.Term("body", letters(1).getFirst());
+              case 3, 4 ->
+                  new Query.DisMax(
+                      List.of(
+                          new Query.Term("title", word.get()), new Query.Term("body", word.get())),
+                      random.nextInt(3) / 2 * 0.3f);
+              default -> new Query.Term("body", word.get());
+            };
+    IntFunction<List<Query>> some =
+        most -> Stream.generate(leaf).limit(random.nextInt(most + 1)).toList();
+    for (int i = 0; i < 25; i++) {
+      List<Query> should = Stream.concat(Stream.of(leaf.get()), some.apply(2).stream()).toList();
+      List<Query> mustNot = List.of(new Query.Term("body", "e"));
+      var query = new Query.Bool(some.apply(2), should, List.of(), mustNot.subList(0, i % 2), 0);
       check(query, segments.views(), documents);
     }
   }
