@@ -13,14 +13,14 @@ import quillstone.model.schema.CollectionSpec;
  */
 public record Founding(
     CollectionSpec collection, int dataNodes, int copysetsPerNode, boolean restoring) {
-  /** One copyset a node in a small cluster, and two from nine nodes up. */
+  /** One copyset a node in a small cluster, and three from nine nodes up. */
   public static final int AUTOMATIC = 0;
 
   /**
-   * With one copyset, a node whose two peers are away takes all their load. With two, it can shed
-   * some.
+   * With one copyset, the slowest three machines set the cluster's rate. With three, each has six
+   * peers to take its load, for an eighth more work. See journal/runs/yardstick.md.
    */
-  private static final int NODES_FOR_TWO_COPYSETS = 9;
+  private static final int NODES_FOR_THREE_COPYSETS = 9;
 
   public Founding {
     if (dataNodes < Group.REPLICAS) {
@@ -31,7 +31,7 @@ public record Founding(
       throw new IllegalArgumentException("a node cannot have " + copysetsPerNode + " copysets");
     }
     if (copysetsPerNode == AUTOMATIC) {
-      copysetsPerNode = dataNodes < NODES_FOR_TWO_COPYSETS ? 1 : 2;
+      copysetsPerNode = dataNodes < NODES_FOR_THREE_COPYSETS ? 1 : 3;
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import quillstone.bench.check.Audit;
 import quillstone.bench.report.Outcome;
+import quillstone.bench.report.Overdue;
 import quillstone.bench.report.Second;
 import quillstone.bench.report.Step;
 import quillstone.bench.report.Tally;
@@ -40,6 +41,7 @@ final class Recorder {
   private final Tally hugeQueries = new Tally();
   private final Tally lateness = new Tally();
   private final List<Audit.Sample> samples = new ArrayList<>();
+  private Overdue overdue = Overdue.NONE;
   private long queriesSent;
   private long writesSent;
   private long queriesDone;
@@ -67,6 +69,10 @@ final class Recorder {
     queryMisses += outcome == Outcome.GOOD ? 0 : 1;
     queriesDone++;
     notifyAll();
+  }
+
+  synchronized void overdue(Overdue more) {
+    overdue = overdue.plus(more);
   }
 
   synchronized void hugeQuery(Outcome outcome, long latencyNanos) {
@@ -128,6 +134,7 @@ final class Recorder {
         hugeQueries,
         used.repeats(),
         lateness,
+        overdue,
         used.serverCpuSeconds(),
         used.driverCpuSeconds(),
         seconds.stream().limit(length).map(OpenSecond::close).toList());

@@ -11,6 +11,7 @@ import quillstone.bench.check.Violation;
 import quillstone.bench.cluster.Target;
 import quillstone.bench.report.Engine;
 import quillstone.bench.report.Outcome;
+import quillstone.bench.report.Overdue;
 import quillstone.bench.report.Step;
 import quillstone.bench.workload.Clause;
 import quillstone.bench.workload.Corpus;
@@ -43,6 +44,7 @@ final class Traffic {
   private final Ledger ledger;
   private final WriteMix writes;
   private final Inspector inspector;
+  private final Stalls stalls = Stalls.watch();
   private long writesSent;
 
   Traffic(Target target, Corpus corpus, Ledger ledger, WriteMix writes, Inspector inspector) {
@@ -70,6 +72,10 @@ final class Traffic {
             if (audited && answer.isComplete()) {
               recorder.sample(new Audit.Sample(query, sentNanos, ledger.writesBegun(), answer));
             }
+          }
+          Overdue overdue = stalls.blame(dueNanos, sentNanos, dueNanos + latencyNanos);
+          if (!overdue.equals(Overdue.NONE)) {
+            recorder.overdue(overdue);
           }
           recorder.query(query.queryClass(), outcome, dueNanos, latencyNanos, coverage);
         });

@@ -111,6 +111,12 @@ public final class ReportText {
     step.classes().forEach((queryClass, tally) -> lines.add(row(queryClass.label(), tally)));
     lines.add(row("all queries", step.queries()));
     lines.add(row("writes", step.writes()));
+    if (!step.overdue().equals(Overdue.NONE)) {
+      lines.add(
+          format(
+              "after the deadline, partial and refused ones too: %d by a coordinator, %d by the driver's own stalls",
+              step.overdue().byCoordinator(), step.overdue().byDriver()));
+    }
     double lateMillis = step.lateness().p999Millis();
     lines.add(
         format(

@@ -3,6 +3,7 @@ package quillstone.bench.report;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import quillstone.bench.workload.QueryClass;
 
 /**
@@ -23,6 +24,7 @@ public record Step(
     Tally hugeQueries,
     long repeats,
     Tally lateness,
+    Overdue overdue,
     double serverCpuSeconds,
     double driverCpuSeconds,
     List<Second> series) {
@@ -33,6 +35,11 @@ public record Step(
 
   /** And one write in this many, which is to say that p99 is within the deadline. */
   public static final int WRITES_PER_MISS = 100;
+
+  /** A report of an earlier release does not say which answers were overdue. */
+  public Step {
+    overdue = Objects.requireNonNullElse(overdue, Overdue.NONE);
+  }
 
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public Tally queries() {
@@ -66,6 +73,7 @@ public record Step(
         hugeQueries.plus(other.hugeQueries),
         repeats + other.repeats,
         lateness.plus(other.lateness),
+        overdue.plus(other.overdue),
         serverCpuSeconds + other.serverCpuSeconds,
         driverCpuSeconds + other.driverCpuSeconds,
         Merging.byPlace(series, other.series, Second::plus));

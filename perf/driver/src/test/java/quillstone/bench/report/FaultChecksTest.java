@@ -92,7 +92,8 @@ class FaultChecksTest {
   private static Step step(Row row, List<Second> series) {
     var queries = Map.of(QueryClass.AND, Tally.sum(series.stream().map(Second::queries).toList()));
     var none = new Tally();
-    return new Step(row.name(), RATE, series.size(), queries, none, none, 0, none, 0, 0, series);
+    return new Step(
+        row.name(), RATE, series.size(), queries, none, none, 0, none, Overdue.NONE, 0, 0, series);
   }
 
   private static Second second(int good, int refused) {

@@ -23,6 +23,7 @@ class StepTest {
             new Tally(),
             0,
             new Tally(),
+            Overdue.NONE,
             0,
             0,
             List.of());

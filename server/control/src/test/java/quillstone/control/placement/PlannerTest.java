@@ -27,7 +27,7 @@ class PlannerTest {
   void aFreshLayoutNeedsNoMove() {
     for (int nodes : new int[] {3, 4, 6, 7, 11, 30, 100, 301}) {
       for (int racks : new int[] {1, 2, 3, 10}) {
-        for (int copysets = 1; copysets <= 2; copysets++) {
+        for (int copysets = 1; copysets <= 3; copysets++) {
           assertThat(new PlannedCluster(1000, dataNodes(nodes, racks), copysets).plan().commands())
               .as("%d nodes, %d racks, %d copysets", nodes, racks, copysets)
               .isEmpty();
