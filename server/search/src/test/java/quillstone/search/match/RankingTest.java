@@ -217,7 +217,7 @@ class RankingTest {
                   new Query.DisMax(
                       List.of(
                           new Query.Term("title", word.get()), new Query.Term("body", word.get())),
-                      random.nextInt(3) / 2 * 0.3f);
+                      random.nextInt(3) == 2 ? 0.3f : 0);
               default -> new Query.Term("body", word.get());
             };
     IntFunction<List<Query>> some =
