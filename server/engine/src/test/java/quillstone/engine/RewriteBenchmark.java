@@ -34,7 +34,8 @@ import quillstone.store.state.SegmentBuilder;
 final class RewriteBenchmark {
   private static final int SMALL = 1 << 12;
   private static final int MEDIUM = 1 << 15;
-  private static final int LARGE = 12 * MEDIUM;
+  private static final int PART = Integer.getInteger("part", 3) * MEDIUM;
+  private static final int LARGE = 4 * PART;
 
   /** Half an hour's edits, deletes and takedowns at the target's rate leave one in so many dead. */
   private static final int DEAD_ONE_IN = 230;
@@ -76,6 +77,7 @@ final class RewriteBenchmark {
       time("merge-small", 4, () -> () -> rewrite(ofSizes(SMALL)));
       time("merge-medium", 1, () -> () -> rewrite(ofSizes(MEDIUM)));
       time("merge-large", 1, () -> () -> rewrite(ofSizes(LARGE, MEDIUM)));
+      time("merge-parts", 1, () -> () -> rewrite(ofSizes(PART)));
       time("erase", 1, () -> () -> rewrite(ofSizes(LARGE)));
       System.out.println();
     }
@@ -84,10 +86,14 @@ final class RewriteBenchmark {
   private void fill() throws IOException {
     var parts = new ArrayList<MaskedSource>();
     while (documents < LARGE) {
-      parts.addAll(buffer(MEDIUM).finish());
+      var flushes = new ArrayList<MaskedSource>();
+      while (flushes.size() < PART / MEDIUM) {
+        flushes.addAll(buffer(MEDIUM).finish());
+      }
+      parts.addAll(rewrite(flushes));
+      flushes.forEach(flush -> flush.file().release());
     }
     var _ = rewrite(parts);
-    parts.forEach(part -> part.file().release());
     for (int i = 0; i < 4; i++) {
       var _ = buffer(SMALL).finish();
       var _ = buffer(MEDIUM).finish();
