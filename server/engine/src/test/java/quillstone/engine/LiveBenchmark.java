@@ -183,8 +183,10 @@ final class LiveBenchmark {
     Codec<Saved> codec = Codec.of(Saved.class);
     if (!Files.exists(saved)) {
       var mix = new QueryMix(QueryMix.Kind.UNIQUE, corpus, documents, 1);
-      List<Query> queries = IntStream.range(0, QUERIES).mapToObj(_ -> mix.next().analyzed()).toList();
-      Files.write(saved, codec.encode(new Saved(queries.parallelStream().map(this::task).toList())));
+      List<Query> queries =
+          IntStream.range(0, QUERIES).mapToObj(_ -> mix.next().analyzed()).toList();
+      Files.write(
+          saved, codec.encode(new Saved(queries.parallelStream().map(this::task).toList())));
     }
     return codec.decode(Files.readAllBytes(saved)).tasks;
   }
@@ -207,9 +209,11 @@ final class LiveBenchmark {
       long due = start + i * (SECONDS.toNanos(SAMPLE) / SEARCHES);
       sleepUntil(due);
       var rank = (Task.Rank) tasks.get(i % tasks.size());
-      Search search = Search.top(rank.search().query(), 20 + i / tasks.size() % 8, Fetch.only("title"));
+      Search search =
+          Search.top(rank.search().query(), 20 + i / tasks.size() % 8, Fetch.only("title"));
       int copyset = i % COPYSETS;
-      ShardSet asked = ShardSet.range(shards * copyset / COPYSETS, shards * (copyset + 1) / COPYSETS);
+      ShardSet asked =
+          ShardSet.range(shards * copyset / COPYSETS, shards * (copyset + 1) / COPYSETS);
       var _ =
           index
               .start(new Task.Rank(search, rank.statistics(), rank.floor()), asked)

@@ -1,12 +1,10 @@
 package quillstone.index.format;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.schema.Mapping;
@@ -19,10 +17,9 @@ public final class DocOrder {
   /** The new number of a document that is left out. */
   public static final int DROPPED = -1;
 
-  private record Origin(int source, int doc, int shard, byte[] id) {}
-
   private final List<Segment> segments;
   private final int[][] newDocs;
+  private final int[] keptBySource;
   private final int[] sources;
   private final int[] oldDocs;
 
@@ -41,54 +38,34 @@ public final class DocOrder {
     newDocs = new int[views.size()][];
     Arrays.setAll(newDocs, source -> new int[segments.get(source).size()]);
     Arrays.stream(newDocs).forEach(each -> Arrays.fill(each, DROPPED));
-    List<Origin> byId = byId(views, keepsShard);
-    int size = byId.size();
+    var ids = new IdMerger(views, keepsShard);
+    keptBySource = ids.keptBySource();
+    long size = Arrays.stream(keptBySource).asLongStream().sum();
     if (size > Segment.MAX_DOCUMENTS) {
       throw new IllegalArgumentException(size + " documents are too many for one segment");
     }
-    sources = new int[size];
-    oldDocs = new int[size];
-    placesById = new int[size];
+    sources = new int[(int) size];
+    oldDocs = new int[(int) size];
+    placesById = new int[(int) size];
     byKey = null;
     sortFields = List.of();
-    int[] next = new int[byId.stream().mapToInt(Origin::shard).max().orElse(0) + 2];
-    byId.forEach(origin -> next[origin.shard + 1]++);
-    Arrays.setAll(next, shard -> shard == 0 ? 0 : next[shard - 1] + next[shard]);
+    int[] next = ids.shardStarts();
     shardEnds = Arrays.stream(next).distinct().skip(1).toArray();
     for (int rank = 0; rank < size; rank++) {
-      Origin origin = byId.get(rank);
-      int doc = next[origin.shard]++;
-      sources[doc] = origin.source;
-      oldDocs[doc] = origin.doc;
-      newDocs[origin.source][origin.doc] = doc;
+      ids.next();
+      int doc = next[segments.get(ids.source()).shard(ids.doc())]++;
+      sources[doc] = ids.source();
+      oldDocs[doc] = ids.doc();
+      newDocs[ids.source()][ids.doc()] = doc;
       placesById[rank] = doc;
     }
-  }
-
-  private static List<Origin> byId(List<SegmentView> views, IntPredicate keepsShard) {
-    var origins = new ArrayList<Origin>();
-    boolean sorted = views.size() == 1 && views.getFirst().segment() instanceof WrittenSegment;
-    byte[] unread = new byte[0];
-    for (int source = 0; source < views.size(); source++) {
-      Segment segment = views.get(source).segment();
-      Deletions dead = views.get(source).deletions();
-      for (int rank = 0; rank < segment.size(); rank++) {
-        // In order of id, so that the sort has only runs to merge.
-        int doc = segment instanceof WrittenSegment written ? written.idOrder().doc(rank) : rank;
-        if (!dead.contains(doc) && keepsShard.test(segment.shard(doc))) {
-          origins.add(
-              new Origin(source, doc, segment.shard(doc), sorted ? unread : segment.id(doc)));
-        }
-      }
-    }
-    origins.sort((first, second) -> Arrays.compareUnsigned(first.id, second.id));
-    return origins;
   }
 
   private DocOrder(DocOrder byKey, List<SortField> sortFields) {
     this.byKey = byKey;
     this.sortFields = sortFields;
     segments = byKey.segments;
+    keptBySource = byKey.keptBySource;
     shardEnds = byKey.shardEnds;
     placesById = byKey.placesById;
     int[] places = IntStream.range(0, byKey.size()).toArray();
@@ -152,9 +129,9 @@ public final class DocOrder {
     return docOfKey(placesById[rank]);
   }
 
-  /** Whether it has some documents of one segment, in the order that they have there. */
-  boolean onlyDrops() {
-    return segments.size() == 1 && size() > 0 && keepsOrderOf(0);
+  /** How many documents it has of a source. */
+  int keptOf(int source) {
+    return keptBySource[source];
   }
 
   boolean keepsOrderOf(int source) {

@@ -19,8 +19,25 @@ final class EntryMaker {
     this.scale = scale;
   }
 
+  /** Makes so many. In the first loop the cache misses overlap. */
+  void fill(int[] docs, int[] frequencies, int size, int[] entries) {
+    for (int i = 0; i < size; i++) {
+      entries[i] = normOf(docs[i]);
+    }
+    for (int i = 0; i < size; i++) {
+      entries[i] = entryOf(docs[i], frequencies[i], entries[i]);
+    }
+  }
+
   int entryOf(int doc, int frequency) {
-    int norm = Byte.toUnsignedInt(norms[doc]);
+    return entryOf(doc, frequency, normOf(doc));
+  }
+
+  private int normOf(int doc) {
+    return Byte.toUnsignedInt(norms[doc]);
+  }
+
+  private int entryOf(int doc, int frequency, int norm) {
     int impact =
         frequency < TABLED_FREQUENCIES ? Byte.toUnsignedInt(impacts[frequency * NORMS + norm]) : 0;
     return ListPostings.entryOf(doc, impact == 0 ? compute(frequency, norm) : impact);

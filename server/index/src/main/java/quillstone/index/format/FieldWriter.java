@@ -13,9 +13,6 @@ import quillstone.model.schema.Mapping;
 
 /** Writes one {@link WrittenField}. */
 final class FieldWriter {
-  /** Impacts bound scores under any average length, but less tightly the further off theirs is. */
-  private static final double MAX_DRIFT = 0.02;
-
   private final Mapping.Type type;
   private final int field;
   private final DocOrder order;
@@ -36,8 +33,7 @@ final class FieldWriter {
   /** Pairs are found by the one term at each position. */
   private final boolean hasPairs;
 
-  /** The one source, if its lists need only be renumbered. */
-  private final @Nullable WrittenField carried;
+  private final @Nullable CarriedField carried;
 
   FieldWriter(Mapping mapping, int field, DocOrder order, NumberCopies copies, SectionOutput out) {
     this.copies = copies;
@@ -56,14 +52,9 @@ final class FieldWriter {
     }
     double averageLength = Arrays.stream(lengths).filter(n -> n > 0).average().orElse(1);
     float average = type == Mapping.Type.TEXT ? (float) averageLength : 1;
-    carried =
-        order.onlyDrops()
-                && sources[0] instanceof WrittenField old
-                && old.hasPairTables()
-                && Math.abs(old.impactScale().averageLength() / average - 1) <= MAX_DRIFT
-            ? old
-            : null;
-    scale = carried == null ? new ImpactScale(mapping.b(), average) : carried.impactScale();
+    long pairedWords = type == Mapping.Type.TEXT && hasPairs ? PairWriter.wordsOf(lengths) : 0;
+    carried = CarriedField.of(order, sources, average, pairedWords);
+    scale = carried == null ? new ImpactScale(mapping.b(), average) : carried.field.impactScale();
     maker = new EntryMaker(norms, scale);
     postings = new PostingsWriter(order.size(), out);
     positions = new PositionsWriter(out);
@@ -73,11 +64,8 @@ final class FieldWriter {
 
   void write(DataOutput directory) throws IOException {
     int[] entries = new int[order.size()];
-    TermSource source = carried == null ? mergedTerms() : new TermCarrier(order, carried);
-    PairSource pairs =
-        carried != null && source instanceof TermCarrier carrier
-            ? new PairCarrier(order, carried, carrier, lengths)
-            : new PairWriter(lengths, maker);
+    TermSource source = termSource();
+    var pairs = new PairWriter(lengths, maker, carried);
     try (pairs) {
       while (source.next()) {
         if (type == Mapping.Type.TEXT) {
@@ -115,23 +103,32 @@ final class FieldWriter {
         : Arrays.stream(counts, source.column().start(old), source.column().start(old + 1)).sum();
   }
 
-  private TermSource mergedTerms() {
+  private TermSource termSource() {
+    if (carried != null) {
+      var carrier = new TermCarrier(carried);
+      int ofOthers = order.size() - order.keptOf(carried.source);
+      @Nullable FieldIndex[] others = sources.clone();
+      others[carried.source] = null;
+      return ofOthers == 0
+          ? carrier
+          : new TermSplicer(carrier, new TermMerger(order, others), order.size(), ofOthers);
+    }
     FieldIndex only = sources.length == 1 ? sources[0] : null;
     DocumentRows rows = only == null ? null : only.rows();
     return rows == null ? new TermMerger(order, sources) : new RowInverter(order, rows);
   }
 
-  private void writeWord(TermSource source, PairSource pairs, int[] entries) throws IOException {
+  private void writeWord(TermSource source, PairWriter pairs, int[] entries) throws IOException {
     int size = source.size();
     int[] docs = source.docs();
     int[] frequencies = source.frequencies();
     long occurrences = 0;
     for (int i = 0; i < size; i++) {
       occurrences += frequencies[i];
-      entries[i] = maker.entryOf(docs[i], frequencies[i]);
     }
+    maker.fill(docs, frequencies, size, entries);
     PositionsWriter.Source watched =
-        hasPairs ? pairs.start(source, docs, frequencies, size, occurrences) : source;
+        hasPairs ? pairs.start(source, docs, frequencies, occurrences) : source;
     long positionsOffset = positions.write(frequencies, size, watched);
     pairs.finish(postings, out);
     postings.write(entries, size, positionsOffset, terms.add(source.term()));

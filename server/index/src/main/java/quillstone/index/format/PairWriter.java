@@ -1,16 +1,15 @@
 package quillstone.index.format;
 
-import static java.util.Objects.requireNonNull;
+import static quillstone.index.segment.ListPostings.entryOf;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.io.PoolScratch;
 import quillstone.index.io.SectionOutput;
-import quillstone.model.runtime.HeapShare;
+import quillstone.index.segment.Postings;
 
 /**
  * Writes postings for each two common words that stand side by side. Without those, a phrase such
@@ -18,218 +17,137 @@ import quillstone.model.runtime.HeapShare;
  *
  * <p>A word is <em>common</em> if its occurrences are at least the root of all words' together. So
  * even two of the rarest are likely to meet somewhere, and a larger segment, in which a phrase
- * costs more, has more of them.
+ * costs more, has more of them. Its pairs with those before it are its {@link PairTable}.
  *
- * <p>It sees each common word's positions as they are written, and finds its neighbours among the
- * common words before it in the dictionary. Those pairs are the word's {@link PairTable}. A word
- * that shares a position with one of those has no pairs.
+ * <p>The pairs of a {@link CarriedField} are only renumbered, and then no word has any that had
+ * none there. Those of all other documents come from a {@link PairFinder}.
  */
-final class PairWriter implements PairSource {
-  /** The heap that a posting takes until it is written, in a list that grows by halves. */
-  private static final int POSTING_BYTES = 5;
-
+final class PairWriter implements AutoCloseable {
   private static final int MIN_POSTINGS = 32;
-  private static final int MAX_KEPT_LIST = 64;
-  private static final int PIECE = 256;
 
-  /** A word whose pairs would take more heap than this has none. */
-  private static final long MAX_HEAP_BYTES = Math.min(1 << 30, HeapShare.MERGES.bytes() / 2);
+  /** A segment that grows by carrying has about doubled when a word without pairs gets this far. */
+  private static final double OUTGROWN_AT = 1.25;
 
-  private final int[] lengths;
-  private final EntryMaker maker;
   private final long words;
+  private final @Nullable CarriedField carried;
+  private final PairFinder finder;
 
-  /** An erasure must rewrite a segment even if the node has less memory than when it wrote it. */
-  private final boolean hasRoom;
+  /** By the new code less one, the carried field's code, or 0 without one. */
+  private final IntArrayList oldCodes = new IntArrayList();
 
   private boolean hasCommonWords;
-  private @Nullable CodedText text;
-  private long mostHeapBytes;
+  private long mostPostings;
 
   // The word at hand.
-  private int code;
-  private long postings;
   private boolean isPaired;
+  private @Nullable TermEntry old;
 
-  // By its slots: the pair's entries, how many those are, its last document and its frequency
-  // there.
-  private int[] @Nullable [] lists = new int[0][];
-  private int[] sizes = new int[0];
-  private int[] lastDocs = new int[0];
-  private int[] frequencies = new int[0];
-
-  // For some of its occurrences: documents, positions, sides, and each document above a slot.
-  private final int[] owners = new int[PIECE];
-  private final int[] positions = new int[PIECE];
-  private final long[] sides = new long[PIECE];
-  private final long[] neighbours = new long[2 * PIECE];
-
-  /** For each gap that has been read, -1 if it is its posting's first. All zero between reads. */
-  private byte[] firsts = new byte[0];
-
-  PairWriter(int[] lengths, EntryMaker maker) {
-    this.lengths = lengths;
-    this.maker = maker;
+  PairWriter(int[] lengths, EntryMaker maker, @Nullable CarriedField carried) {
+    this.carried = carried;
     words = wordsOf(lengths);
-    hasRoom = PoolScratch.canTake(words * Character.BYTES);
+    finder = new PairFinder(carried == null ? lengths : carried.ofOthers(lengths), maker);
   }
 
   static long wordsOf(int[] lengths) {
     return Arrays.stream(lengths).filter(length -> length > 0).asLongStream().sum();
   }
 
-  static boolean isCommon(int postings, long occurrences, long words) {
-    return postings >= MIN_POSTINGS && occurrences >= Math.sqrt((double) words);
+  /** Whether a word in so many documents has long been common among so many words. */
+  static boolean needsPairs(double postings, long words) {
+    return postings >= OUTGROWN_AT * Math.max(MIN_POSTINGS, Math.sqrt((double) words));
   }
 
-  @Override
-  public PositionsWriter.Source start(
-      PositionsWriter.Source source, int[] docs, int[] counts, int size, long occurrences) {
-    postings = 0;
-    boolean common = isCommon(size, occurrences, words);
+  /** Turns to the source's word, and gives what its positions must be read through. */
+  PositionsWriter.Source start(TermSource source, int[] docs, int[] counts, long occurrences) {
+    boolean common = source.size() >= MIN_POSTINGS && occurrences >= Math.sqrt((double) words);
     hasCommonWords |= common;
-    isPaired = common && hasRoom && code < Character.MAX_VALUE && fits();
+    old = common ? source.carriedEntry() : null;
+    isPaired =
+        common
+            && (carried == null || (old != null && old.code() > 0))
+            && oldCodes.size() < Character.MAX_VALUE
+            && finder.start();
     if (!isPaired) {
       return source;
     }
-    text = text == null ? new CodedText(lengths) : text;
-    int slots = PairTable.slotCount(++code);
-    lists = ArrayUtil.grow(lists, slots);
-    sizes = new int[slots];
-    frequencies = new int[slots];
-    lastDocs = new int[slots];
-    Arrays.fill(lastDocs, -1);
-    return new Watcher(source, text, docs, counts);
+    oldCodes.add(old == null ? 0 : old.code());
+    return source.watchedBy(finder, docs, counts);
   }
 
-  @Override
-  public void finish(PostingsWriter writer, SectionOutput out) throws IOException {
-    if (!isPaired) {
+  /** Writes the pairs of the word at hand, if it has any, and tells its entry where they are. */
+  void finish(PostingsWriter writer, SectionOutput out) throws IOException {
+    if (!isPaired || !finder.isPaired()) {
       return;
     }
     var entries = new ByteBuffersDataOutput();
-    int[] offsets = new int[sizes.length];
-    for (int slot = 0; slot < sizes.length; slot++) {
-      offsets[slot] = sizes[slot] == 0 ? -1 : (int) entries.size();
-      if (sizes[slot] > 0) {
-        writer.write(requireNonNull(lists[slot]), sizes[slot], 0, entries);
-      }
+    int[] offsets = new int[PairTable.slotCount(oldCodes.size())];
+    long postings = 0;
+    for (int slot = 0; slot < offsets.length; slot++) {
+      int offset = (int) entries.size();
+      int size = writePair(slot, writer, entries);
+      offsets[slot] = size == 0 ? -1 : offset;
+      postings += size;
     }
-    dropLongLists();
-    TermEntry.writePairs(code, PairTable.write(offsets, entries, out), writer.extensions());
+    mostPostings = Math.max(mostPostings, postings);
+    finder.dropLongLists();
+    TermEntry.writePairs(
+        oldCodes.size(), PairTable.write(offsets, entries, out), writer.extensions());
   }
 
-  @Override
-  public void writeCosts(DataOutput directory) throws IOException {
-    directory.writeVLong(hasCommonWords ? words * Character.BYTES : 0);
-    directory.writeVLong(mostHeapBytes);
+  /** Tells a later merge what finding all the pairs again takes. */
+  void writeCosts(DataOutput directory) throws IOException {
+    long scratchBytes = hasCommonWords ? words * Character.BYTES : 0;
+    long heapBytes = Math.max(finder.mostHeapBytes(), mostPostings * PairFinder.POSTING_BYTES);
+    if (carried != null && carried.field.scratchBytes() > 0) {
+      double growth = (double) scratchBytes / carried.field.scratchBytes();
+      heapBytes = Math.max(heapBytes, (long) (growth * carried.field.pairingBytes()));
+    }
+    directory.writeVLong(scratchBytes);
+    directory.writeVLong(heapBytes);
   }
 
   @Override
   public void close() {
-    if (text != null) {
-      text.close();
-      text = null;
-    }
+    finder.close();
   }
 
-  private boolean fits() {
-    long bytes = postings * POSTING_BYTES + (text == null ? 0 : text.heapBytesOfRuns());
-    mostHeapBytes = Math.max(mostHeapBytes, bytes);
-    return bytes <= MAX_HEAP_BYTES;
-  }
-
-  private void dropLongLists() {
-    for (int slot = 0; slot < sizes.length; slot++) {
-      if (sizes[slot] > MAX_KEPT_LIST) {
-        lists[slot] = null;
-      }
-    }
-  }
-
-  private void add(int doc, int slot) {
-    int isNew = (lastDocs[slot] - doc) >> 31;
-    int size = sizes[slot] - isNew;
-    int frequency = (frequencies[slot] & ~isNew) + 1;
-    int[] list = lists[slot];
-    if (list == null || size > list.length) {
-      list = list == null ? new int[8] : Arrays.copyOf(list, size + size / 2);
-      lists[slot] = list;
-    }
-    list[size - 1] = maker.entryOf(doc, frequency);
-    sizes[slot] = size;
-    frequencies[slot] = frequency;
-    lastDocs[slot] = doc;
-    postings -= isNew;
-  }
-
-  private final class Watcher implements PositionsWriter.Source {
-    private final PositionsWriter.Source source;
-    private final CodedText coded;
-    private final int[] docs;
-    private final int[] counts;
-    private int posting = -1;
-    private int position;
-
-    Watcher(PositionsWriter.Source source, CodedText coded, int[] docs, int[] counts) {
-      this.source = source;
-      this.coded = coded;
-      this.docs = docs;
-      this.counts = counts;
-    }
-
-    @Override
-    public void readGaps(int wanted, int count, int[] into) {
-      source.readGaps(wanted, count, into);
-      if (!isPaired) {
-        return;
-      }
-      firsts = ArrayUtil.growNoCopy(firsts, count);
-      for (int i = 1, start = 0; i <= wanted; start += counts[posting + i++]) {
-        firsts[start] = -1;
-      }
-      for (int done = 0; done < count && isPaired; done += PIECE) {
-        int size = Math.min(PIECE, count - done);
-        locate(into, done, size);
-        boolean placed = coded.put(code, owners, positions, size, sides);
-        for (int i = 0, found = placed ? findNeighbours(size) : 0; i < found; i++) {
-          add((int) (neighbours[i] >> Integer.SIZE), (int) neighbours[i]);
-        }
-        isPaired = placed && fits();
-        if (!isPaired) {
-          dropLongLists();
-        }
-      }
-      Arrays.fill(firsts, 0, count, (byte) 0);
-    }
-
-    /** It has no branch on where a posting ends. */
-    private void locate(int[] gaps, int from, int count) {
-      int at = posting;
-      int last = position;
-      for (int i = 0; i < count; i++) {
-        at -= firsts[from + i];
-        last = (last | firsts[from + i]) + gaps[from + i];
-        owners[i] = docs[at];
-        positions[i] = last;
-      }
-      posting = at;
-      position = last;
-    }
-
-    /** It has no branch on the text. */
-    private int findNeighbours(int count) {
-      int found = 0;
-      for (int i = 0; i < count; i++) {
-        long high = (long) owners[i] << Integer.SIZE;
-        int before = PairTable.slotOf((char) sides[i], false);
-        int after = PairTable.slotOf((char) (sides[i] >> Integer.SIZE), true);
-        neighbours[found] = high | before;
-        found += ~before >>> 31;
-        neighbours[found] = high | after;
-        found += ~after >>> 31;
+  /** Returns how many postings it has. */
+  private int writePair(int slot, PostingsWriter writer, DataOutput table) throws IOException {
+    int found = finder.size(slot);
+    Postings pair =
+        carried == null || old == null
+            ? null
+            : carried.field.pairIn(
+                old, PairTable.slotOf(oldCodes.get(slot / 2), /* follows= */ slot % 2 == 1));
+    if (pair == null || carried == null) {
+      if (found > 0) {
+        writer.write(finder.entries(slot), found, 0, table);
       }
       return found;
+    }
+    // The word's own postings have been read by now, so their room is free.
+    int[] entries = carried.docs;
+    int kept = carried.take(pair);
+    pair.toImpacts(carried.ranks, kept);
+    for (int i = 0; i < kept; i++) {
+      entries[i] = entryOf(entries[i], carried.ranks[i]);
+    }
+    if (found > 0) {
+      insert(finder.entries(slot), found, entries, kept);
+    }
+    if (kept + found > 0) {
+      writer.write(entries, kept + found, 0, table);
+    }
+    return kept + found;
+  }
+
+  /** Merges from the back. Both lists ascend. */
+  private static void insert(int[] added, int count, int[] entries, int size) {
+    for (int next = size - 1, i = count - 1; i >= 0; i--) {
+      for (; next >= 0 && entries[next] > added[i]; next--) {
+        entries[next + i + 1] = entries[next];
+      }
+      entries[next + i + 1] = added[i];
     }
   }
 }

@@ -8,13 +8,12 @@ import quillstone.index.segment.Postings;
 import quillstone.index.segment.TermCursor;
 
 /**
- * The terms of one written segment whose documents keep their order, as in an erasure. Nothing has
- * to be sorted, so positions are copied in runs.
+ * The terms of a {@link CarriedField}. Nothing has to be sorted, so positions are copied in runs.
  */
 final class TermCarrier implements TermSource {
   private final WrittenField field;
   private final TermCursor terms;
-  private final DocRenumbering kept;
+  private final CarriedField kept;
   private final int[] frequencies;
   private final PositionWindow window = new PositionWindow(/* readInOrder= */ true);
   private @Nullable Postings postings;
@@ -22,11 +21,11 @@ final class TermCarrier implements TermSource {
   private int size;
   private int nextPosting;
 
-  TermCarrier(DocOrder order, WrittenField field) {
-    this.field = field;
+  TermCarrier(CarriedField kept) {
+    this.kept = kept;
+    field = kept.field;
     terms = field.sortedTerms();
-    kept = new DocRenumbering(order);
-    frequencies = new int[order.size()];
+    frequencies = new int[kept.ranks.length];
   }
 
   @Override
@@ -46,8 +45,13 @@ final class TermCarrier implements TermSource {
     return terms.term();
   }
 
-  /** The term's entry in the old segment. */
-  TermEntry entry() {
+  @Override
+  public PositionsWriter.Source watchedBy(PairFinder finder, int[] docs, int[] counts) {
+    return this;
+  }
+
+  @Override
+  public TermEntry carriedEntry() {
     return ((WrittenPostings) requireNonNull(postings)).term();
   }
 

@@ -62,6 +62,17 @@ public final class TermDictionary {
     return groups.firstBit() / Byte.SIZE - entries + 16L * size;
   }
 
+  int mostPostingsWithoutPairs() {
+    int most = 0;
+    var in = new SectionInput(section, entries);
+    for (int term = 0; term < size; term++) {
+      in.skip(in.readVInt());
+      TermEntry entry = TermEntry.read(in);
+      most = Math.max(most, entry.code() == 0 ? entry.size() : 0);
+    }
+    return most;
+  }
+
   public @Nullable Postings find(HashedTerm term) {
     TermEntry entry = entryOf(term);
     return entry == null ? null : entry.open(field);

@@ -37,24 +37,29 @@ final class TermMerger implements TermSource {
   private int size;
   private int nextPosting;
 
+  /** It leaves out the sources whose fields are null. */
   TermMerger(DocOrder order, @Nullable FieldIndex[] fields) {
     this.order = order;
     terms = new TermQueue(fields);
     postings = new Postings[fields.length];
     windows = new PositionWindow[fields.length];
     inOrder = new boolean[fields.length];
-    int largest = order.size();
+    int kept = 0;
+    int largest = 0;
     for (int source = 0; source < fields.length; source++) {
       inOrder[source] = order.keepsOrderOf(source);
       windows[source] = new PositionWindow(inOrder[source]);
-      largest = Math.max(largest, order.segments().get(source).size());
+      if (fields[source] != null) {
+        kept += order.keptOf(source);
+        largest = Math.max(largest, order.segments().get(source).size());
+      }
     }
-    keys = new long[order.size() + 1];
-    spareKeys = new long[order.size() + 1];
+    keys = new long[kept + 1];
+    spareKeys = new long[kept + 1];
     present = new long[Math.ceilDiv(order.size(), Long.SIZE)];
     presentBefore = new int[present.length];
-    docs = new int[largest];
-    frequencies = new int[order.size()];
+    docs = new int[Math.max(kept, largest)];
+    frequencies = new int[kept];
   }
 
   @Override

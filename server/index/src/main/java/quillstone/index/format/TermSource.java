@@ -1,6 +1,7 @@
 package quillstone.index.format;
 
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Walks over the terms of a new segment's field in order, with each term's postings in the new
@@ -19,4 +20,14 @@ interface TermSource extends PositionsWriter.Source {
 
   /** For a text field. */
   int[] frequencies();
+
+  /** The term's entry in the {@link CarriedField}, if there is one and it keeps the term. */
+  default @Nullable TermEntry carriedEntry() {
+    return null;
+  }
+
+  /** Its positions, of which the finder sees those that are not carried. */
+  default PositionsWriter.Source watchedBy(PairFinder finder, int[] docs, int[] counts) {
+    return finder.watch(this, docs, counts);
+  }
 }

@@ -97,6 +97,11 @@ final class WrittenField implements FieldIndex {
     return pairingBytes;
   }
 
+  /** It reads the whole dictionary. */
+  int mostPostingsWithoutPairs() {
+    return terms.mostPostingsWithoutPairs();
+  }
+
   boolean hasPairTables() {
     return oldestPairs == null;
   }
