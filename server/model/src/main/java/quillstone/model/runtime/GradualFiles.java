@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,10 +74,16 @@ public final class GradualFiles {
 
     /** Frees the file a step at a time, and leaves the device to others for half of the time. */
     public void free() {
+      free(_ -> {});
+    }
+
+    /** Likewise, and tells before each step how many bytes are then left to free. */
+    public void free(LongConsumer onStep) {
       try (var file = channel) {
         for (long left = file == null ? 0 : file.size(); file != null && left > STEP_BYTES; ) {
           long startNanos = System.nanoTime();
           left -= STEP_BYTES;
+          onStep.accept(left);
           file.truncate(left);
           LockSupport.parkNanos(Math.min(System.nanoTime() - startNanos, MAX_REST_NANOS));
         }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
@@ -39,6 +40,7 @@ public final class IndexFolder {
   private final Path path;
   private final DiskGate gate;
   private final IOSupplier<Space> device;
+  private final AtomicLong freeingBytes = new AtomicLong();
   private volatile boolean closed;
 
   public IndexFolder(Path path, DiskGate gate, IOSupplier<Space> device) throws IOException {
@@ -192,7 +194,18 @@ public final class IndexFolder {
 
   /** Removes the file, if it exists. */
   public void delete(String name) throws IOException {
-    unlink(name).free();
+    GradualFiles.Unlinked file = unlink(name);
+    var counted = new AtomicLong();
+    try {
+      file.free(left -> freeingBytes.addAndGet(left - counted.getAndSet(left)));
+    } finally {
+      freeingBytes.addAndGet(-counted.get());
+    }
+  }
+
+  /** The room that files which are being removed have yet to give back. */
+  long freeingBytes() {
+    return freeingBytes.get();
   }
 
   GradualFiles.Unlinked unlink(String name) throws IOException {

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,11 @@ public final class SegmentFileWriter {
   /** Writes a whole file, which carries this number. */
   public interface Content {
     void write(OutputStream stream, long identity) throws IOException;
+
+    /** The same, which tells of each so many bytes that it has written. */
+    default Content reportingTo(LongConsumer onWritten) {
+      return (stream, identity) -> write(new CountingStream(stream, onWritten), identity);
+    }
   }
 
   /** The documents that the order takes from these sources. */
@@ -49,7 +55,8 @@ public final class SegmentFileWriter {
     IntFunction<StoredVersion> document =
         row -> sources.get(order.source(row)).document(order.oldDoc(row));
     return (stream, identity) -> {
-      var counted = new CountingStream(stream);
+      var indexBytes = new AtomicLong();
+      var counted = new CountingStream(stream, indexBytes::addAndGet);
       SegmentWriter.write(
           mapping, numbering, LostRepeats.find(mapping, order, sources, stream), counted);
       var out = new SectionOutput(stream);
@@ -69,7 +76,7 @@ public final class SegmentFileWriter {
           numbering::docOfKey,
           identity,
           out);
-      writeEnd(counted.bytes, stream);
+      writeEnd(indexBytes.get(), stream);
     };
   }
 
@@ -150,16 +157,17 @@ public final class SegmentFileWriter {
   }
 
   private static final class CountingStream extends FilterOutputStream {
-    private long bytes;
+    private final LongConsumer onWritten;
 
-    CountingStream(OutputStream stream) {
+    CountingStream(OutputStream stream, LongConsumer onWritten) {
       super(stream);
+      this.onWritten = onWritten;
     }
 
     @Override
     public void write(byte[] data, int offset, int length) throws IOException {
       out.write(data, offset, length);
-      bytes += length;
+      onWritten.accept(length);
     }
 
     @Override

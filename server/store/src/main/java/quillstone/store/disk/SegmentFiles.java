@@ -119,6 +119,15 @@ public final class SegmentFiles implements AutoCloseable {
     return open.stream().filter(SegmentFile::isRetired).mapToLong(SegmentFile::bytes).sum();
   }
 
+  /** The room that they have yet to give back. */
+  public long returningBytes() {
+    return folder.freeingBytes()
+        + open.stream()
+            .filter(file -> file.isRetired() && wanted.containsKey(file.name()))
+            .mapToLong(SegmentFile::bytes)
+            .sum();
+  }
+
   /** The segments in the folder, those of format 1 included. */
   public List<String> list() throws IOException {
     return folder.list().stream().filter(NAME_IN_ANY_FORMAT.asMatchPredicate()).toList();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import quillstone.index.format.DocOrder;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
@@ -39,16 +40,17 @@ public final class Rewrite {
 
   /** Writes a file of documents and one of tombstones, or as many of those as have content. */
   public static Rewrite write(List<MaskedSource> sources, SegmentFiles folder) throws IOException {
-    return write(sources, 1, folder);
+    return write(sources, 1, folder, _ -> {});
   }
 
-  /** Likewise, but shares the documents among so many files. */
-  public static Rewrite write(List<MaskedSource> sources, int parts, SegmentFiles folder)
+  /** Likewise, but shares the documents among so many files, and tells of the bytes of those. */
+  public static Rewrite write(
+      List<MaskedSource> sources, int parts, SegmentFiles folder, LongConsumer onWritten)
       throws IOException {
     var rewrite = new Rewrite(sources);
     try {
       for (int part = 0; part < parts; part++) {
-        rewrite.writeDocuments(part, parts, folder);
+        rewrite.writeDocuments(part, parts, folder, onWritten);
       }
       if (rewrite.tombstones(Listing.ALL).next() != null) {
         rewrite.files.add(folder.write(SegmentFileWriter.tombstones(rewrite::tombstones)));
@@ -123,12 +125,13 @@ public final class Rewrite {
     return dead;
   }
 
-  private void writeDocuments(int part, int parts, SegmentFiles folder) throws IOException {
+  private void writeDocuments(int part, int parts, SegmentFiles folder, LongConsumer onWritten)
+      throws IOException {
     List<MaskedSource> shares = indexed.stream().map(each -> each.part(part, parts)).toList();
     try (var documents = new LiveDocuments(shares, folder)) {
       if (documents.order().size() > 0) {
         orders.add(documents.order());
-        files.add(folder.write(documents.content()));
+        files.add(folder.write(documents.content().reportingTo(onWritten)));
       }
     }
   }

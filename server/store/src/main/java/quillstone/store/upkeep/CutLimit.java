@@ -29,7 +29,7 @@ public final class CutLimit {
 
   /** As many of the first sources as make one segment, and at least one. */
   public List<MaskedSource> firstOf(List<MaskedSource> sources) {
-    return sources.getFirst().keptVersions() >= SegmentEraser.REWRITTEN_ALONE
+    return sources.getFirst().keptVersions() >= Merger.REWRITTEN_ALONE
         ? sources.subList(0, 1)
         : ofMerge.firstOf(sources);
   }

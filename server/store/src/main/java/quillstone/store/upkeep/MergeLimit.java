@@ -18,6 +18,9 @@ record MergeLimit(
     int tombstones,
     long pinnedBytes,
     long splitBytes) {
+  /** So many are merged within seconds. */
+  static final int SMALL_DOCUMENTS = 1 << 17;
+
   /** Merges of small segments must go on however short memory is, since they free some. */
   private static final long MIN_PINNED_BYTES = 24 << 20;
 
@@ -36,7 +39,7 @@ record MergeLimit(
   /** For the thread that keeps up with flushes meanwhile. */
   static MergeLimit small(long mergeBytes) {
     return new MergeLimit(
-        mergeBytes / 8, Long.MAX_VALUE, 1 << 17, 1 << 20, Long.MAX_VALUE, Long.MAX_VALUE);
+        mergeBytes / 8, Long.MAX_VALUE, SMALL_DOCUMENTS, 1 << 20, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   /**
@@ -49,10 +52,10 @@ record MergeLimit(
    */
   MergeLimit on(Space disk) {
     long erasable = (disk.reserveBytes() - disk.floorBytes()) * 2 / 3;
-    long ample = Math.min((disk.totalBytes() - SMALL_DISK_BYTES) / 6, disk.freeBytes() / 5);
+    long ample = Math.min((disk.totalBytes() - SMALL_DISK_BYTES) / 4, disk.freeBytes() / 25 * 8);
     // A split must leave the room to erase. What was joined within the reserve is never split.
     long leastSplit = Math.clamp(disk.freeBytes() / 10 * 3, erasable, erasable * 5 / 4);
-    long split = Math.max(Math.max(MIN_SPLIT_BYTES, leastSplit), disk.freeBytes() / 7 * 2);
+    long split = Math.max(Math.max(MIN_SPLIT_BYTES, leastSplit), disk.freeBytes() / 5 * 2);
     long joined = Math.max(Math.min(erasable, Math.ceilDiv(split, 5) * 4), ample);
     return new MergeLimit(heapBytes, joined, documents, tombstones, pinnedBytes, split);
   }

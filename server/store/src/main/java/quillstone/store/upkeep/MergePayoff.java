@@ -8,19 +8,21 @@ import quillstone.store.state.MaskedSource;
 /**
  * Whether searches have made a merge worth its cost. Nobody knows how many will come, so it is the
  * rule for renting skis: merge once the separate segments and the dead documents have cost past
- * searches twice what the merge would. So a node with hundreds of searches for each write keeps one
+ * searches about what the merge would. So a node with hundreds of searches for each write keeps one
  * or two segments, and one that is mostly written merges no more for this.
  *
- * <p>The costs are µs on standard documents, from journal/segment-sizes.md. Only their ratio
+ * <p>The costs are µs on standard documents, from journal/few-large-segments.md. Only their ratio
  * matters, and the total cost changes little if that is wrong by half.
  *
  * @param searchesOf how many searches a segment has served
  * @param crowdedOut whether a segment is partly out of memory. Replacing it would then slow
  *     searches for seconds, which no such gain is worth.
+ * @param margin the part of the merge's cost that they must have paid
  */
-record MergePayoff(ToLongFunction<MaskedSource> searchesOf, Predicate<MaskedSource> crowdedOut) {
-  /** A merge also costs disk writes, and memory for its result. */
-  private static final double MARGIN = 2;
+record MergePayoff(
+    ToLongFunction<MaskedSource> searchesOf, Predicate<MaskedSource> crowdedOut, double margin) {
+  /** Under 1, since a merged segment starts afresh though its larger source was paid for too. */
+  static final double USUAL_MARGIN = 0.7;
 
   /** Takes segments of documents, the largest last. */
   boolean pays(List<MaskedSource> bySize) {
@@ -30,21 +32,32 @@ record MergePayoff(ToLongFunction<MaskedSource> searchesOf, Predicate<MaskedSour
         searchesOf.applyAsLong(largest)
             * (searchCost(largest.file().size()) - searchCost(largest.keptVersions()))
             / 2;
-    long documents = largest.keptVersions();
+    long others = 0;
     for (MaskedSource smaller : bySize.subList(0, bySize.size() - 1)) {
-      wasted += searchesOf.applyAsLong(smaller) * searchCost(smaller.file().size());
-      documents += smaller.keptVersions();
+      wasted += searchesOf.applyAsLong(smaller) * costOfBeingApart(smaller.file().size());
+      others += smaller.keptVersions();
     }
-    return wasted >= MARGIN * mergeCost(documents) && !crowdedOut.test(largest);
+    return wasted >= margin * mergeCost(largest.keptVersions(), others)
+        && !crowdedOut.test(largest);
   }
 
   /** The more documents a segment has, the greater the share that a search skips. */
   private static double searchCost(long documents) {
-    return 2.5 + 0.11 * Math.sqrt((double) documents);
+    return 0.11 * Math.sqrt((double) documents);
   }
 
-  /** The second part is for the dictionary, and the third for the file and its commit. */
-  private static double mergeCost(long documents) {
-    return 16.0 * documents + 400 * Math.sqrt((double) documents) + 10_000;
+  /** Mostly that of finding the query's words once more. */
+  private static double costOfBeingApart(long documents) {
+    return 6 + 0.02 * Math.sqrt((double) documents);
+  }
+
+  /**
+   * A source that has most of the documents is carried. The root is for the dictionary, and the
+   * last part for the file and its commit.
+   */
+  private static double mergeCost(long ofLargest, long ofOthers) {
+    long carried = ofLargest > ofOthers ? ofLargest : 0;
+    long all = ofLargest + ofOthers;
+    return 14.0 * carried + 24.0 * (all - carried) + 400 * Math.sqrt((double) all) + 10_000;
   }
 }

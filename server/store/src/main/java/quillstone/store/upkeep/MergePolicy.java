@@ -2,6 +2,7 @@ package quillstone.store.upkeep;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,9 +17,10 @@ import quillstone.store.state.MaskedSource;
 record MergePolicy(
     int fanIn, MergeLimit limit, MergePayoff payoff, long expiredBeforeMillis, long nowMillis) {
   /**
-   * While the node is only written: so many flushes make about the largest segment, in one merge.
+   * While the node is only written. Such a merge takes some ten seconds, so the load's end never
+   * finds the thread busy for long, nor many flushes waiting.
    */
-  static final int LOADING_FAN_IN = 30;
+  static final int LOADING_FAN_IN = 12;
 
   /** While it is searched too, when each segment costs every search. */
   static final int SEARCHED_FAN_IN = 4;
@@ -27,6 +29,9 @@ record MergePolicy(
 
   /** Smaller segments count as this large: their cost is that of having a segment at all. */
   private static final int FLOOR_VERSIONS = 100;
+
+  /** A long merge leaves a segment out that is so much smaller than its second largest. */
+  private static final int SLIGHT = 16;
 
   /** The share of documents that may be superseded before their space is won back. */
   private static final double MAX_WASTE = 1.0 / 3;
@@ -58,6 +63,31 @@ record MergePolicy(
         });
   }
 
+  /**
+   * What a rewrite that must take one segment had best take: one of the hosts, which must be
+   * rewritten too, and all the smaller segments, if it can carry them. None if there is no such
+   * host.
+   */
+  List<MaskedSource> chooseAround(
+      MaskedSource due,
+      Predicate<MaskedSource> isHost,
+      List<MaskedSource> segments,
+      MergeRoom room) {
+    return ofEitherKind(
+        segments,
+        bySize ->
+            smallestOf(bySize)
+                .map(MergePolicy::withoutSlight)
+                .filter(run -> run.contains(due) && due.hasIndex() && isHost.test(run.getLast()))
+                .filter(
+                    run ->
+                        2 * weight(run.getLast())
+                            > run.stream().mapToLong(MergePolicy::weight).sum())
+                .filter(run -> limit.admits(run) && room.spares(run))
+                .findFirst()
+                .orElse(List.of()));
+  }
+
   private List<MaskedSource> due(List<MaskedSource> bySize, MergeRoom room) {
     List<MaskedSource> chosen = room.lendsTo(limit.firstOf(expired(bySize)));
     return chosen.isEmpty() ? room.lendsTo(largestToSplit(bySize)) : chosen;
@@ -86,14 +116,27 @@ record MergePolicy(
 
   /** The most of the smallest segments whose merge searches have earned, or else any one alone. */
   private List<MaskedSource> earned(List<MaskedSource> bySize, MergeRoom room) {
-    return Stream.concat(
-            IntStream.range(1, bySize.size())
-                .mapToObj(i -> bySize.subList(0, bySize.size() + 1 - i)),
-            bySize.stream().map(List::of))
+    return Stream.concat(smallestOf(bySize), bySize.stream().map(List::of))
         .filter(run -> run.getFirst().hasIndex() && payoff.pays(run))
+        .map(MergePolicy::withoutSlight)
         .filter(run -> limit.admits(run) && room.spares(run))
         .findFirst()
         .orElse(List.of());
+  }
+
+  /** All the segments, then all but the largest, and so on down to two. */
+  private static Stream<List<MaskedSource>> smallestOf(List<MaskedSource> bySize) {
+    return IntStream.range(1, bySize.size())
+        .mapToObj(i -> bySize.subList(0, bySize.size() + 1 - i));
+  }
+
+  /** While it ran, they could not be merged with the next flushes. */
+  private static List<MaskedSource> withoutSlight(List<MaskedSource> bySize) {
+    if (bySize.size() < 3 || weight(bySize.getLast()) < MergeLimit.SMALL_DOCUMENTS) {
+      return bySize;
+    }
+    long least = weight(bySize.get(bySize.size() - 2)) / SLIGHT;
+    return bySize.stream().filter(masked -> weight(masked) >= least).toList();
   }
 
   /** A time in the future means that the clock has gone back, and then the age is unknown. */
@@ -114,7 +157,7 @@ record MergePolicy(
     for (int from = 0; from + fanIn <= open.size(); from++) {
       long smaller = weight(open.get(from));
       int to = from + 1;
-      while (to < open.size() && weight(open.get(to)) <= 2 * smaller) {
+      while (to < open.size() && weight(open.get(to)) <= 2 * smaller && !endsRun(open, from, to)) {
         smaller += weight(open.get(to++));
       }
       if (to - from >= fanIn) {
@@ -122,6 +165,19 @@ record MergePolicy(
       }
     }
     return List.of();
+  }
+
+  /**
+   * Many flushes are merged by themselves before they join large segments. They then cost searches
+   * for seconds and not for minutes, and a load does not rewrite its first documents over and over.
+   */
+  private boolean endsRun(List<MaskedSource> bySize, int from, int next) {
+    boolean leap =
+        weight(bySize.get(next))
+            > Math.max(MergeLimit.SMALL_DOCUMENTS, 2 * weight(bySize.get(next - 1)));
+    return fanIn == LOADING_FAN_IN
+        ? leap || next - from == fanIn
+        : leap && next - from >= Math.max(fanIn, SEARCHED_FAN_IN);
   }
 
   private static List<MaskedSource> wasteful(List<MaskedSource> bySize) {

@@ -12,12 +12,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
@@ -41,6 +44,9 @@ public final class Merger implements AutoCloseable {
   /** While a follower answers for the small segments, so many flushes about fill it. */
   private static final int COVERED_FAN_IN = 8;
 
+  /** In a load, so many flushes wait only if the thread for large merges is far behind. */
+  private static final int BEHIND_FAN_IN = 40;
+
   /** From so many segments that could be merged, merges no longer rest. */
   private static final int URGENT_BACKLOG = 24;
 
@@ -61,6 +67,9 @@ public final class Merger implements AutoCloseable {
 
   /** A shard lacks a replica meanwhile, and the thread has the lowest priority anyway. */
   private static final double CUT_URGENCY = 0.75;
+
+  /** Carrying one segment costs half of joining several, so those of this size are not joined. */
+  static final int REWRITTEN_ALONE = 1 << 14;
 
   /** Picks among the segments that no other merge has. */
   private interface Choice {
@@ -88,6 +97,10 @@ public final class Merger implements AutoCloseable {
   /** Why merges keep failing, as of the last choice of one. */
   private volatile Optional<String> lastingFailure = Optional.empty();
 
+  /** Replicas have the same writes and searches, and should not all rewrite at once. */
+  private final double margin =
+      MergePayoff.USUAL_MARGIN * ThreadLocalRandom.current().nextDouble(0.8, 1.25);
+
   private final SegmentSearches searches = new SegmentSearches();
   private final WriteActivity writes = new WriteActivity(System.nanoTime());
 
@@ -97,6 +110,7 @@ public final class Merger implements AutoCloseable {
 
   private long claimedBytes;
   private final AtomicLong writingBytes = new AtomicLong();
+  private final AtomicLong writtenBytes = new AtomicLong();
   private final AtomicInteger exports = new AtomicInteger();
   private volatile long exportedNanos = System.nanoTime() - BETWEEN_EXPORTS_NANOS;
 
@@ -143,9 +157,9 @@ public final class Merger implements AutoCloseable {
   }
 
   /**
-   * Rewrites the first of these segments if the index still has it, with as many of the rest as
-   * fit. It may instead only wait for a merge that has it, or be given up for an export. It fails
-   * if there is no room.
+   * Rewrites the first of these segments if the index still has it, with those of the rest and the
+   * other segments that it is cheap to take along. It may instead only wait for a merge that has
+   * it, or be given up for an export. It fails if there is no room.
    */
   CompletableFuture<Void> rewrite(List<SegmentFile> wanted, ErasureHaste haste) {
     return anySize.run(() -> rewriteHere(wanted, haste));
@@ -218,6 +232,13 @@ public final class Merger implements AutoCloseable {
     return writingBytes.get();
   }
 
+  /**
+   * The room that merges have taken, and give back once their sources have gone. It never blocks.
+   */
+  long borrowedBytes() {
+    return writtenBytes.get() + files.returningBytes();
+  }
+
   /** Why merges keep failing, if they do. It never blocks. */
   public Optional<String> lastingFailure() {
     return lastingFailure;
@@ -275,14 +296,14 @@ public final class Merger implements AutoCloseable {
       // In a load it steps in only if the other thread is behind, or documents would be merged
       // twice.
       int fanIn = fanIn();
-      int least = fanIn == MergePolicy.LOADING_FAN_IN ? fanIn + fanIn / 3 : fanIn;
+      int least = fanIn == MergePolicy.LOADING_FAN_IN ? BEHIND_FAN_IN : fanIn;
       return policy(least, smallLimit).choosePeers(free, room);
     };
   }
 
   private MergePolicy policy(int fanIn, MergeLimit most) {
     long now = System.currentTimeMillis();
-    var payoff = new MergePayoff(searches::of, masked -> masked.file().isCrowdedOut());
+    var payoff = new MergePayoff(searches::of, masked -> masked.file().isCrowdedOut(), margin);
     return new MergePolicy(fanIn, most, payoff, deadText.expiredBeforeMillis(), now);
   }
 
@@ -296,10 +317,19 @@ public final class Merger implements AutoCloseable {
       return List.of();
     }
     MaskedSource first = ready.getFirst();
+    Predicate<MaskedSource> sound =
+        masked -> masked.equals(first) || !failures.hasFailed(masked.file());
+    List<MaskedSource> hosted =
+        policy(MergePolicy.QUIET_FAN_IN, limit)
+            .chooseAround(first, ready::contains, free.stream().filter(sound).toList(), room);
+    if (!hosted.isEmpty() && !failures.hasFailed(first.file())) {
+      return hosted;
+    }
     List<MaskedSource> alike =
         ready.stream()
             .filter(masked -> masked.hasIndex() == first.hasIndex())
-            .filter(masked -> masked.equals(first) || !failures.hasFailed(masked.file()))
+            .filter(sound)
+            .filter(masked -> masked.equals(first) || masked.file().size() < REWRITTEN_ALONE)
             .toList();
     List<MaskedSource> fitting = room.lendsTo(limit.firstOf(alike));
     // The estimate has a margin, so an erasure is given up only if it cannot fit.
@@ -374,16 +404,25 @@ public final class Merger implements AutoCloseable {
 
   private void join(List<MaskedSource> sources, DoubleSupplier urgency, BooleanSupplier unwanted)
       throws IOException {
+    var written = new AtomicLong();
+    LongConsumer onWritten =
+        bytes -> {
+          written.addAndGet(bytes);
+          writtenBytes.addAndGet(bytes);
+        };
     try {
       // So that damage is found before the work is done, and is reported.
       verify(sources);
-      var _ = state.installIfCurrent(pace.run(urgency, unwanted, () -> rewrite(sources)));
+      var _ =
+          state.installIfCurrent(pace.run(urgency, unwanted, () -> rewrite(sources, onWritten)));
       versionsWritten.increment(sources.stream().mapToInt(MaskedSource::keptVersions).sum());
     } catch (CancellationException _) {
       // The policy will choose it again.
     } catch (IOException | RuntimeException e) {
       noteFailure(sources, e);
       throw e;
+    } finally {
+      writtenBytes.addAndGet(-written.get());
     }
   }
 
@@ -401,9 +440,10 @@ public final class Merger implements AutoCloseable {
     }
   }
 
-  private Rewrite rewrite(List<MaskedSource> sources) throws IOException {
+  private Rewrite rewrite(List<MaskedSource> sources, LongConsumer onWritten) throws IOException {
     try {
-      return Rewrite.write(sources, sources.stream().anyMatch(limit::splits) ? 2 : 1, files);
+      return Rewrite.write(
+          sources, sources.stream().anyMatch(limit::splits) ? 2 : 1, files, onWritten);
     } catch (CorruptSectionException | IOException | UncheckedIOException e) {
       verify(sources);
       throw e;
@@ -419,9 +459,7 @@ public final class Merger implements AutoCloseable {
   }
 
   private synchronized List<MaskedSource> claim(Choice choice, Space space) throws IOException {
-    var atRest =
-        new Space(
-            space.freeBytes() + files.retiredBytes() + writingBytes.get(), space.totalBytes());
+    var atRest = new Space(space.freeBytes() + borrowedBytes(), space.totalBytes());
     limit = limit.on(atRest).in(files.pool());
     smallLimit = smallLimit.on(atRest).in(files.pool());
     try (IndexSnapshot snapshot = state.pin()) {

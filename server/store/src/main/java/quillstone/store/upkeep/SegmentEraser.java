@@ -36,12 +36,6 @@ public final class SegmentEraser implements AutoCloseable {
   /** Less than one thread rewrites. */
   private static final double BYTES_PER_NANO = 0.08;
 
-  /**
-   * Rewriting one segment costs a fraction of joining several, so those of this size are not
-   * joined.
-   */
-  static final int REWRITTEN_ALONE = 1 << 14;
-
   private final IndexState state;
   private final SegmentFiles files;
   private final Merger merger;
@@ -77,7 +71,10 @@ public final class SegmentEraser implements AutoCloseable {
             .max()
             .orElse(0);
     // A segment can be many times as large as its sources, but is smaller than its buffer.
-    return state.bufferedBytes() + MergeRoom.erasureBytes(Math.max(largest, merger.writingBytes()));
+    long segmentBytes = Math.max(largest, merger.writingBytes());
+    // A pass waits for the room that merges have borrowed.
+    long returning = Math.min(segmentBytes, merger.borrowedBytes());
+    return state.bufferedBytes() + MergeRoom.erasureBytes(segmentBytes) - returning;
   }
 
   @Override
@@ -104,7 +101,7 @@ public final class SegmentEraser implements AutoCloseable {
         return left;
       }
       merger.awaitExports(() -> haste.canWait() && !thread.isClosed());
-      List<SegmentFile> wanted = nextOf(List.copyOf(tainted.keySet()));
+      List<SegmentFile> wanted = List.copyOf(tainted.keySet());
       try {
         rewrite(wanted, haste);
       } catch (CompletionException e) {
@@ -163,12 +160,6 @@ public final class SegmentEraser implements AutoCloseable {
   private long roomBytes() throws IOException {
     Disk.Space space = files.folder().space();
     return space.freeBytes() - space.reserveBytes();
-  }
-
-  private static List<SegmentFile> nextOf(List<SegmentFile> tainted) {
-    return tainted.getFirst().size() >= REWRITTEN_ALONE
-        ? tainted.subList(0, 1)
-        : tainted.stream().filter(file -> file.size() < REWRITTEN_ALONE).toList();
   }
 
   /** The sources of earlier rewrites and merges take room until the last of them is freed. */

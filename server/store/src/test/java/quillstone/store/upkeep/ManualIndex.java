@@ -99,7 +99,7 @@ final class ManualIndex implements AutoCloseable {
   }
 
   Rewrite writeHalves(MaskedSource source) throws IOException {
-    return Rewrite.write(List.of(source), 2, files);
+    return Rewrite.write(List.of(source), 2, files, _ -> {});
   }
 
   List<MaskedSource> segments() {

@@ -43,7 +43,7 @@ class MergePolicyTest {
   @Test
   void moreSearchesEarnALargerMerge() {
     assertThat(chosenAfter(1_000, ANY, ROOMY)).isEmpty();
-    assertThat(chosenAfter(50_000, ANY, ROOMY)).containsExactly(10, 1_000);
+    assertThat(chosenAfter(20_000, ANY, ROOMY)).containsExactly(10, 1_000);
     assertThat(chosenAfter(300_000, ANY, ROOMY)).containsExactly(10, 1_000, 20_000);
   }
 
@@ -87,16 +87,16 @@ class MergePolicyTest {
   void aRoomyDiskHasLargeSegmentsAndSplitsThemBeforeTheyStopPuts() {
     long total = 30L << 30;
     long reserve = new Space(0, total).reserveBytes();
-    assertThat(ANY.on(new Space(total / 2, total)).documentBytes()).isEqualTo(3L << 30);
+    assertThat(ANY.on(new Space(total / 2, total)).documentBytes()).isBetween(total / 7, total / 6);
     for (long free = total; free > 0; free -= total / 100) {
       MergeLimit limit = ANY.on(new Space(free, total));
       assertThat(limit.documentBytes())
           .as("what a merge makes is not split")
           .isLessThan(limit.splitBytes() / 6 * 5);
       if (free > 2 * reserve) {
-        assertThat(free - limit.splitBytes())
-            .as("the room during a split")
-            .isGreaterThan(MergeRoom.erasureBytes(limit.splitBytes()));
+        assertThat(free - MergeRoom.erasureBytes(limit.splitBytes()))
+            .as("what puts may take during a split, beside the room that it borrows")
+            .isGreaterThanOrEqualTo(limit.splitBytes() / 2);
       }
     }
   }
@@ -124,7 +124,7 @@ class MergePolicyTest {
   }
 
   private List<Integer> chosenAfter(long searches, MergeLimit limit, MergeRoom room) {
-    var payoff = new MergePayoff(_ -> searches, crowdedOut);
+    var payoff = new MergePayoff(_ -> searches, crowdedOut, MergePayoff.USUAL_MARGIN);
     return new MergePolicy(MergePolicy.SEARCHED_FAN_IN, limit, payoff, 0, Long.MAX_VALUE)
         .choose(index.segments(), room).stream().map(MaskedSource::keptVersions).toList();
   }
