@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -104,7 +105,9 @@ class ChangedBlockTest {
     index.apply(changes.puts(5000, "sealed ".repeat(100)));
     index.checkpoint();
     await(index.node.tidy());
-    file = index.segmentFiles().getLast();
+    file =
+        Collections.max(
+            index.segmentFiles(), Comparator.comparingLong(each -> each.toFile().length()));
     offset = IN_POSITIONS;
     index.apply(List.of(changes.takedown("d0")));
     index.checkpoint();
