@@ -25,6 +25,9 @@ import quillstone.index.segment.Postings;
 final class PairWriter implements AutoCloseable {
   private static final int MIN_POSTINGS = 32;
 
+  /** Past a million standard documents, more pairs would cost 4% more memory for 2% less time. */
+  private static final double RAREST_ONE_IN = 16_000;
+
   /** A segment that grows by carrying has about doubled when a word without pairs gets this far. */
   private static final double OUTGROWN_AT = 1.25;
 
@@ -54,12 +57,16 @@ final class PairWriter implements AutoCloseable {
 
   /** Whether a word in so many documents has long been common among so many words. */
   static boolean needsPairs(double postings, long words) {
-    return postings >= OUTGROWN_AT * Math.max(MIN_POSTINGS, Math.sqrt((double) words));
+    return postings >= OUTGROWN_AT * Math.max(MIN_POSTINGS, leastOccurrences(words));
+  }
+
+  private static double leastOccurrences(long words) {
+    return Math.max(Math.sqrt((double) words), words / RAREST_ONE_IN);
   }
 
   /** Turns to the source's word, and gives what its positions must be read through. */
   PositionsWriter.Source start(TermSource source, int[] docs, int[] counts, long occurrences) {
-    boolean common = source.size() >= MIN_POSTINGS && occurrences >= Math.sqrt((double) words);
+    boolean common = source.size() >= MIN_POSTINGS && occurrences >= leastOccurrences(words);
     hasCommonWords |= common;
     old = common ? source.carriedEntry() : null;
     isPaired =
