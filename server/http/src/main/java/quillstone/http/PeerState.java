@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
+import quillstone.transport.thread.SocketBeat;
 
 /**
  * Tells whether the client of a write has closed its connection. The channel alone does not know:
@@ -121,6 +122,7 @@ final class PeerState {
   }
 
   private void afterRound(CompletableFuture<Boolean> open, Runnable next) {
+    SocketBeat.readOnce();
     var _ =
         channel
             .eventLoop()

@@ -22,6 +22,11 @@ public interface Beat {
         }
 
         @Override
+        public Executor patientlyTo(Loop loop) {
+          return loop;
+        }
+
+        @Override
         public void suggest(long leastNanos, long mostNanos) {}
       };
 
@@ -29,13 +34,16 @@ public interface Beat {
   long periodNanos();
 
   /**
-   * Runs tasks on the loop, in order. One that a request gives as it is read waits for the rest of
-   * its beat, and {@code afterBatch} then follows the last. Any other goes at once.
+   * Runs tasks on the loop. One that a request gives as it is read waits for the rest of its beat,
+   * and {@code afterBatch} then follows the last. Any other goes at once.
    */
   Executor to(Loop loop, Runnable afterBatch);
 
+  /** The same, but beside searches several beats may share a batch. */
+  Executor patientlyTo(Loop loop);
+
   /**
-   * Holds for a moment.
+   * Each batch of searches calls it, and it holds for a moment.
    *
    * @param leastNanos the time between two batches that the network can afford
    * @param mostNanos the wait that the requests' deadlines can afford

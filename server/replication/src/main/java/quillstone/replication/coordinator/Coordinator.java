@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import quillstone.control.Controllers;
@@ -28,12 +29,16 @@ import quillstone.replication.message.Request.Intent;
 
 /** Admits clients' writes and reads, up to a limit, and hands them to the loop. */
 public final class Coordinator {
+  /** A write with less time than this waits for one beat at most. */
+  private static final long LEAST_PATIENT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
   private final Loop loop;
 
   private final Controllers controllers;
   private final long largeCallBytes;
   private final LoadPacer pacer;
   private final Executor smallCalls;
+  private final Executor patientCalls;
 
   /** One for each kind of call, so that no load leaves a takedown or a read without room. */
   private final Map<Intent, Allowance> allowances = new EnumMap<>(Intent.class);
@@ -59,6 +64,7 @@ public final class Coordinator {
     }
     this.quorums = new CompletableFuture<>();
     this.smallCalls = beat.to(loop, () -> {});
+    this.patientCalls = beat.patientlyTo(loop);
     loop.execute(() -> quorums.complete(onLoop.apply(pacer)));
   }
 
@@ -147,9 +153,12 @@ public final class Coordinator {
             : writes.stream().map(write -> write.withRouting(null)).toList();
     var documentCall =
         DocumentCall.toWrite(storable, collection, allowance, deadline, terms.requester());
-    return documentCall.requestBytes() > largeCallBytes
-        ? admit(documentCall, loop, Quorums::enqueue)
-        : admitSmall(documentCall);
+    if (documentCall.requestBytes() > largeCallBytes) {
+      return admit(documentCall, loop, Quorums::enqueue);
+    }
+    return terms.timeoutNanos() < LEAST_PATIENT_NANOS
+        ? admitSmall(documentCall)
+        : admit(documentCall, patientCalls, Quorums::readVersions);
   }
 
   private CompletableFuture<List<Outcome>> read(
@@ -191,8 +200,8 @@ public final class Coordinator {
           () -> {
             quorums.resultNow().refresh();
             documentCall.start(loop, next -> begin.accept(quorums.resultNow(), next));
+            documentCall.requester().onHangUp(() -> loop.execute(documentCall::giveUp));
           });
-      documentCall.requester().onHangUp(() -> onLoop.execute(documentCall::giveUp));
     } else {
       documentCall.giveUp();
     }

@@ -21,7 +21,7 @@ final class Follower {
   private static final int HANDOVER_PERIODS = 5;
 
   /** An urged pull passes over so many changes about as quickly as over none. */
-  private static final int CHANGES_PER_PULL = 64;
+  private static final int CHANGES_PER_PULL = 192;
 
   private final ReplicaContext local;
   private final Scope scope;

@@ -1,6 +1,5 @@
 package quillstone.transport.thread;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
@@ -18,10 +17,17 @@ final class BeatPacer {
 
   // The period grows from the shortest to the longest between these loads.
   private static final double BUSY_LOAD = 0.3;
-  private static final double FULL_LOAD = 0.7;
+  private static final double FULL_LOAD = 0.6;
 
-  /** A request may wait this long for each other that begins before it is answered. */
-  private static final long NANOS_PER_COMPANION = MICROSECONDS.toNanos(2_000);
+  // For each other that begins before it is answered, a request may wait this long: while cores are
+  // idle, and once they are full.
+  private static final long NANOS_PER_COMPANION = MILLISECONDS.toNanos(2);
+  private static final long NANOS_PER_COMPANION_WHEN_FULL = MILLISECONDS.toNanos(5);
+
+  // Beside searches, patient tasks go at one of so many beats, and at least this often. A write is
+  // twelve messages and three fsyncs, which only writes to the same copyset can share.
+  private static final int PATIENT_BEATS = 4;
+  private static final long LONGEST_PATIENT_NANOS = 2 * LONGEST_NANOS;
 
   /** Or a few requests that wait for minutes would speak for all. */
   private static final long MOST_COMPANIONS = 32;
@@ -32,6 +38,7 @@ final class BeatPacer {
   static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
   private long periodNanos;
+  private boolean searched;
   private double load;
   private double company;
   private long begun;
@@ -74,6 +81,7 @@ final class BeatPacer {
     if (passedNanos >= WINDOW_NANOS) {
       company = answers == 0 ? company : (double) companions / answers;
       periodNanos = choose((double) (begun - begunBefore) / passedNanos);
+      searched = mostNanos > 0;
       windowNanos = nowNanos;
       begunBefore = begun;
       answers = 0;
@@ -84,13 +92,18 @@ final class BeatPacer {
     return periodNanos;
   }
 
+  long patientPeriodNanos() {
+    return searched ? Math.min(PATIENT_BEATS * periodNanos, LONGEST_PATIENT_NANOS) : periodNanos;
+  }
+
   private long choose(double requestsPerNano) {
     double fullness = Math.clamp((load - BUSY_LOAD) / (FULL_LOAD - BUSY_LOAD), 0, 1);
     double wantedNanos =
         SHORTEST_NANOS * Math.pow((double) LONGEST_NANOS / SHORTEST_NANOS, fullness);
+    double eachNanos =
+        NANOS_PER_COMPANION + fullness * (NANOS_PER_COMPANION_WHEN_FULL - NANOS_PER_COMPANION);
     double allowedNanos =
-        Math.min(
-            company * NANOS_PER_COMPANION, (double) (mostNanos == 0 ? LONGEST_NANOS : mostNanos));
+        Math.min(company * eachNanos, (double) (mostNanos == 0 ? LONGEST_NANOS : mostNanos));
     long nanos = LONGEST_NANOS;
     while (nanos >= SHORTEST_NANOS
         && (nanos > allowedNanos || (nanos > wantedNanos && nanos / 2 >= leastNanos))) {

@@ -51,6 +51,7 @@ final class BeatReader implements IoHandler {
 
   private long beatNanos;
   private boolean readingForBeat;
+  private boolean readWanted;
   private boolean inSockets;
   private int transfers;
 
@@ -74,6 +75,10 @@ final class BeatReader implements IoHandler {
     transfers += begun ? 1 : -1;
   }
 
+  void readOnce() {
+    readWanted = true;
+  }
+
   /** Any thread may call it. */
   void adoptPeriod() {
     try {
@@ -92,7 +97,7 @@ final class BeatReader implements IoHandler {
       }
       return served;
     }
-    if (nextBeat == null || transfers > 0) {
+    if (nextBeat == null || transfers > 0 || readWanted) {
       return serve(context);
     }
     // Set first, so that either this sees a new task, or its giver sees whom to wake.
@@ -116,6 +121,7 @@ final class BeatReader implements IoHandler {
 
   private int serve(IoHandlerContext context) {
     inSockets = true;
+    readWanted = false;
     try {
       return sockets.run(context);
     } finally {
@@ -130,7 +136,7 @@ final class BeatReader implements IoHandler {
     long periodNanos = beat.periodNanos();
     if (periodNanos == 0) {
       nextBeat = null;
-      beat.handOver();
+      beat.noteStopped();
       return;
     }
     long nowNanos = System.nanoTime();

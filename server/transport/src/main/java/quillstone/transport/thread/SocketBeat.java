@@ -1,6 +1,7 @@
 package quillstone.transport.thread;
 
 import io.netty.channel.IoHandlerFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -16,11 +17,13 @@ import quillstone.model.runtime.Loop;
 public final class SocketBeat implements Beat {
   private final List<BeatReader> readers = new CopyOnWriteArrayList<>();
   private final List<Batch> batches = new CopyOnWriteArrayList<>();
+  private final List<Batch> patientBatches = new CopyOnWriteArrayList<>();
   private volatile long periodNanos;
 
   // Guarded by this object's lock.
   private final BeatPacer pacer = new BeatPacer(System.nanoTime());
   private long latestBeatNanos = System.nanoTime();
+  private long patientBeatNanos = latestBeatNanos;
   private int unfinished;
 
   SocketBeat() {}
@@ -43,6 +46,13 @@ public final class SocketBeat implements Beat {
   public Executor to(Loop loop, Runnable afterBatch) {
     var batch = new Batch(loop, afterBatch);
     batches.add(batch);
+    return batch;
+  }
+
+  @Override
+  public Executor patientlyTo(Loop loop) {
+    var batch = new Batch(loop, () -> {});
+    patientBatches.add(batch);
     return batch;
   }
 
@@ -77,6 +87,14 @@ public final class SocketBeat implements Beat {
     }
   }
 
+  /** Has the calling thread serve its sockets after its present tasks, as any other would. */
+  public static void readOnce() {
+    BeatReader reader = BeatReader.current();
+    if (reader != null) {
+      reader.readOnce();
+    }
+  }
+
   /** A thread has read all that it had at this beat. One that is late holds the others up once. */
   synchronized void noteRead(long beatNanos) {
     boolean overdue = unfinished > 0 && beatNanos != latestBeatNanos;
@@ -87,12 +105,27 @@ public final class SocketBeat implements Beat {
     unfinished -= beatNanos == latestBeatNanos ? 1 : 0;
     review();
     if (unfinished <= 0 || overdue) {
-      handOver();
+      batches.forEach(Batch::handOver);
+      handOverPatient();
     }
   }
 
-  void handOver() {
+  /** Hands over all that waits, since no beat will follow. */
+  synchronized void noteStopped() {
     batches.forEach(Batch::handOver);
+    patientBatches.forEach(Batch::handOver);
+  }
+
+  private void handOverPatient() {
+    long period = Math.max(1, pacer.patientPeriodNanos());
+    boolean due = Math.floorDiv(latestBeatNanos, period) != Math.floorDiv(patientBeatNanos, period);
+    patientBeatNanos = latestBeatNanos;
+    for (Batch batch : patientBatches) {
+      // A client that writes alone would wait in vain, and each time.
+      if (due || batch.lastSize == 1) {
+        batch.handOver();
+      }
+    }
   }
 
   private void review() {
@@ -110,6 +143,9 @@ public final class SocketBeat implements Beat {
     private final Runnable afterBatch;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
+    /** Guarded by the beat's lock. */
+    private int lastSize = 1;
+
     Batch(Loop loop, Runnable afterBatch) {
       this.loop = loop;
       this.afterBatch = afterBatch;
@@ -117,26 +153,23 @@ public final class SocketBeat implements Beat {
 
     @Override
     public void execute(Runnable task) {
-      tasks.add(task);
       BeatReader reader = BeatReader.current();
-      if (reader == null || !reader.isCollecting()) {
-        loop.execute(this::runAll);
+      if (reader != null && reader.isCollecting()) {
+        tasks.add(task);
+      } else {
+        loop.execute(task);
       }
     }
 
     void handOver() {
-      if (!tasks.isEmpty()) {
-        loop.execute(
-            () -> {
-              runAll();
-              afterBatch.run();
-            });
-      }
-    }
-
-    private void runAll() {
+      var taken = new ArrayList<Runnable>();
       for (Runnable task; (task = tasks.poll()) != null; ) {
-        task.run();
+        taken.add(task);
+      }
+      if (!taken.isEmpty()) {
+        lastSize = taken.size();
+        taken.add(afterBatch);
+        loop.execute(() -> taken.forEach(Runnable::run));
       }
     }
   }

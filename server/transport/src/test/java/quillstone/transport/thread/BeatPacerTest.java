@@ -25,10 +25,18 @@ class BeatPacerTest {
   @Test
   void thePeriodGrowsWithTheLoad() {
     assertThat(serveCrowd()).isEqualTo(BeatPacer.LONGEST_NANOS / 8);
-    pacer.noteLoad(0.5);
+    pacer.noteLoad(0.45);
     assertThat(serveCrowd()).isEqualTo(BeatPacer.LONGEST_NANOS / 4);
     pacer.noteLoad(0.9);
     assertThat(serveCrowd()).isEqualTo(BeatPacer.LONGEST_NANOS);
+  }
+
+  @Test
+  void writesShareSeveralBeatsOnlyBesideSearches() {
+    assertThat(serveCrowd()).isEqualTo(pacer.patientPeriodNanos() / 4);
+    pacer.noteLoad(1);
+    assertThat(serveCrowd()).isEqualTo(pacer.patientPeriodNanos() / 2);
+    assertThat(serve(50, MILLIS / 2, 0, 0)).isEqualTo(pacer.patientPeriodNanos());
   }
 
   @Test
@@ -57,7 +65,7 @@ class BeatPacerTest {
 
       long periodNanos = serve(clients, gapNanos, random.nextLong(50 * MILLIS), mostNanos);
 
-      assertThat(periodNanos).isBetween(0L, Math.min(mostNanos, 2 * MILLIS * (clients - 1)));
+      assertThat(periodNanos).isBetween(0L, Math.min(mostNanos, 5 * MILLIS * (clients - 1)));
       assertThat(periodNanos == 0 || periodNanos > gapNanos).isTrue();
     }
   }
@@ -70,7 +78,9 @@ class BeatPacerTest {
   private long serve(int clients, long gapNanos, long leastNanos, long mostNanos) {
     for (long endNanos = nowNanos + 1_000 * MILLIS; nowNanos < endNanos; nowNanos += gapNanos) {
       underWay.add(pacer.noteRequest());
-      pacer.suggest(leastNanos, mostNanos);
+      if (mostNanos > 0) {
+        pacer.suggest(leastNanos, mostNanos);
+      }
       while (underWay.size() >= clients) {
         pacer.noteAnswer(underWay.remove());
       }

@@ -32,6 +32,7 @@ class SocketBeatTest {
   private final ThreadLoop loop = new ThreadLoop("test-loop", Throwable::printStackTrace);
   private final AtomicInteger batches = new AtomicInteger();
   private final Executor toLoop = beat.to(loop, batches::incrementAndGet);
+  private final Executor patiently = beat.patientlyTo(loop);
   private final List<Socket> clients = new ArrayList<>();
   private final Random random = new Random(1);
 
@@ -53,6 +54,7 @@ class SocketBeatTest {
     for (double load : new double[] {1, 0, 0.5}) {
       beat.noteMachineLoad(load);
       for (int enough = batches.get() + 5; batches.get() < enough; ) {
+        beat.suggest(0, Long.MAX_VALUE);
         LongStream.generate(beat::noteRequest)
             .limit(2_000)
             .boxed()
@@ -86,7 +88,9 @@ class SocketBeatTest {
         new ChannelInitializer<Channel>() {
           @Override
           protected void initChannel(Channel channel) {
-            channel.pipeline().addLast(new Echo());
+            channel
+                .pipeline()
+                .addLast(new Echo(channel.id().hashCode() % 2 == 0 ? toLoop : patiently));
           }
         };
     InetAddress host = InetAddress.getLoopbackAddress();
@@ -99,7 +103,13 @@ class SocketBeatTest {
     }
   }
 
-  private final class Echo extends ChannelInboundHandlerAdapter {
+  private static final class Echo extends ChannelInboundHandlerAdapter {
+    private final Executor toLoop;
+
+    Echo(Executor toLoop) {
+      this.toLoop = toLoop;
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       var bytes = (ByteBuf) message;

@@ -33,5 +33,10 @@ public record FixedBeat(long periodNanos) implements Beat {
   }
 
   @Override
+  public Executor patientlyTo(Loop loop) {
+    return to(loop, () -> {});
+  }
+
+  @Override
   public void suggest(long leastNanos, long mostNanos) {}
 }
