@@ -1,5 +1,7 @@
 package quillstone.api.document;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.function.BiFunction;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -68,7 +70,13 @@ public final class GetApi {
                 "GET",
                 "/{index}/_doc/{id}",
                 Access.READ,
-                request -> indices.attempt(names -> get(request, names)))
+                request -> indices.attempt(names -> get(request, names, GetApi::documentOf)))
+            .taking(PARAMETERS),
+        Route.of(
+                "GET",
+                "/{index}/_source/{id}",
+                Access.READ,
+                request -> indices.attempt(names -> get(request, names, GetApi::sourceOf)))
             .taking(PARAMETERS),
         Route.of(
                 "GET POST",
@@ -78,7 +86,7 @@ public final class GetApi {
             .taking(PARAMETERS));
   }
 
-  private static CompletableFuture<Response> get(Request request, IndexNames names) {
+  private static CompletableFuture<Response> get(Request request, IndexNames names, BiFunction<Wanted, Outcome.Found, Response> show) {
     Parameters url = request.parameters();
     Options.parse("get", request.body()).finish();
     Wanted wanted =
@@ -95,11 +103,29 @@ public final class GetApi {
               if (!(outcomes.getFirst() instanceof Outcome.Found found)) {
                 return WriteResult.errorOf(outcomes.getFirst()).toResponse();
               }
-              int status = found.change().action() == Action.PUT ? 200 : 404;
-              return Response.json(status, json -> writeFields(json, wanted, found))
+              return show.apply(wanted, found)
                   .expecting(bytesOf(wanted, found))
                   .dueBy(due.getAsLong());
             });
+  }
+
+  private static Response documentOf(Wanted wanted, Outcome.Found found) {
+    int status = found.change().action() == Action.PUT ? 200 : 404;
+    return Response.json(status, json -> writeFields(json, wanted, found));
+  }
+
+  private static Response sourceOf(Wanted wanted, Outcome.Found found) {
+    if (!wanted.source.wanted()) {
+      return ApiException.badRequest("[_source] cannot be false here").toResponse();
+    }
+    if (found.change().action() != Action.PUT) {
+      return new ApiException(404, "resource_not_found_exception", "[" + wanted.id + "]: document missing").toResponse();
+    }
+    return Response.jsonValue(
+        200,
+        json ->
+            json.writeRawValue(
+                new String(wanted.source.shownOf(found.change().body(), wanted.index.spec().mapping()), UTF_8)));
   }
 
   /** Only the controllers' latest names can show that an index is absent. */

@@ -1,5 +1,6 @@
 package quillstone.api.mapping;
 
+import quillstone.http.ApiException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static quillstone.api.mapping.AnalysisSettings.ANALYZER;
 import static quillstone.api.mapping.AnalysisSettings.NORMALIZER;
@@ -158,9 +159,8 @@ final class FieldJson {
       case "long", "integer", "short", "byte" -> Mapping.Type.LONG;
       case "double", "float" -> Mapping.Type.DOUBLE;
       default ->
-          throw options.invalid(
-              "type",
-              "text, keyword, wildcard, boolean, date, date_nanos, long, integer, short, byte, double or float");
+          throw ApiException.badRequest(
+              "[%s] has the [type] [%s], which is not supported".formatted(options.name(), name.length() > 40 ? name.substring(0, 40) : name));
     };
   }
 

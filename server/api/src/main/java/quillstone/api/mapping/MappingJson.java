@@ -223,6 +223,7 @@ public final class MappingJson {
         node.put("ignore_malformed", field.ignoreMalformed());
       }
     }
+    mapping.rules().aliases().forEach((name, target) -> property(root, name, leaves).put("type", "alias").put("path", target));
     for (String path : mapping.disabled()) {
       if (!paths.contains(path)) {
         property(root, path, leaves).put("type", "object").put("enabled", false);
@@ -275,6 +276,9 @@ public final class MappingJson {
       ObjectNode settings = root.withObject("/index/mapping");
       late.names().forEach(settings.putArray(MappingReader.LATE)::add);
       late.onceUnmapped().forEach(settings.putArray(MappingReader.ONCE_UNMAPPED)::add);
+    }
+    for (String name : mapping.rules().defaultFields()) {
+      root.withObject("/index/query").withArrayProperty("default_field").add(name);
     }
     if (mapping.allowsUnmapped()) {
       root.withObject("/index/query/parse").put("allow_unmapped_fields", "true");

@@ -48,6 +48,7 @@ final class MappingReader {
 
   static final String TOO_MANY = "Limit of total fields [" + MAX_FIELDS + "] has been exceeded";
   private static final String ALLOW_UNMAPPED = "query.parse.allow_unmapped_fields";
+  private static final String DEFAULT_FIELD = "query.default_field";
   private static final String SIMILARITY = "similarity.default.";
 
   /**
@@ -89,6 +90,8 @@ final class MappingReader {
   private final boolean ignoresMalformed;
   private final boolean isAddition;
   private List<String> hidden = List.of();
+  private final Map<String, String> aliases = new HashMap<>();
+  private final List<String> defaultFields = new ArrayList<>();
   private long nameChars;
 
   MappingReader(Options root, Reading reading) {
@@ -106,6 +109,8 @@ final class MappingReader {
     root = addition;
     isAddition = true;
     hidden = base.rules().hidden();
+    aliases.putAll(base.rules().aliases());
+    defaultFields.addAll(base.rules().defaultFields());
     settings = Options.empty("settings");
     analysis = AnalysisSettings.of(base);
     ignoresMalformed = base.rules().ignoresMalformed();
@@ -153,6 +158,10 @@ final class MappingReader {
               + " and every shard has three replicas");
     }
     SHARD_SETTINGS.forEach(settings::node);
+    defaultFields.addAll(faults.orElse(List.of(), () -> settings.texts(DEFAULT_FIELD)));
+    if (defaultFields.size() > MAX_FIELDS || String.join("", defaultFields).length() > MAX_OPTION_CHARS) {
+      faults.add("[" + DEFAULT_FIELD + "] names too many fields");
+    }
     readMappings(mappings);
     if (objects.containsValue(Dynamic.TRUE)) {
       refuseGuardsOfGrowth();
@@ -218,7 +227,7 @@ final class MappingReader {
     objects.remove("", Dynamic.FALSE);
     var rules =
         new FieldRules(
-            objects, options.isEmpty() ? "" : options.toString(), ignoresMalformed, null, hidden);
+            objects, options.isEmpty() ? "" : options.toString(), ignoresMalformed, null, hidden, aliases, defaultFields);
     return new Mapping(
         fields,
         k1,
@@ -326,7 +335,12 @@ final class MappingReader {
       faults.add("field [" + path + "] has no [type], such as text or keyword");
       return;
     }
-    if (!property.text("type", "object").equals("object")) {
+    if (property.text("type", "").equals("alias")) {
+      String target = property.required("path");
+      if (!aliases.computeIfAbsent(path, _ -> target).equals(target)) {
+        faults.add("[path] of [" + path + "] cannot be changed");
+      }
+    } else if (!property.text("type", "object").equals("object")) {
       addField(property, path);
       Options subFields = faults.object(property, "fields");
       for (String key : subFields.otherKeys()) {
@@ -387,7 +401,7 @@ final class MappingReader {
 
   private void checkTogether() {
     List<Field> all = Stream.concat(fields.stream(), unindexed.stream()).toList();
-    if (all.size() > MAX_FIELDS || objects.size() + disabled.size() > MAX_FIELDS) {
+    if (all.size() + aliases.size() > MAX_FIELDS || objects.size() + disabled.size() > MAX_FIELDS) {
       faults.add(TOO_MANY);
       return;
     }
@@ -423,6 +437,21 @@ final class MappingReader {
                   .formatted(path, target));
         }
       }
+    }
+    aliases.forEach((name, target) -> checkAlias(name, target, names, nested));
+  }
+
+  private void checkAlias(String name, String target, Set<String> names, PathSet nested) {
+    if (!Mapping.isFieldName(name)
+        || names.contains(name)
+        || objects.containsKey(name)
+        || disabled.contains(name)
+        || nested.anyIn(name) != null
+        || Stream.concat(names.stream(), aliases.keySet().stream()).anyMatch(it -> name.startsWith(it + "."))) {
+      faults.add("[" + name + "] is an alias, so it needs a name that no field, object or document has");
+    }
+    if (!unreadable.contains(target) && fields.stream().noneMatch(it -> it.name().equals(target))) {
+      faults.add("[path] of [%s] must name an indexed field, not [%s]".formatted(name, target));
     }
   }
 

@@ -1,5 +1,9 @@
 package quillstone.api.query;
 
+import quillstone.api.mapping.NamedAnalyzers;
+import quillstone.model.schema.analysis.AnalyzerSpec;
+import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,13 +14,18 @@ import quillstone.http.Values;
 import quillstone.model.schema.DateFormat;
 import quillstone.model.schema.Mapping;
 
-/** What all clauses of one request share. */
+/**
+ * What all clauses of one request share.
+ *
+ * @param reading gives a field as the clause at hand reads its text
+ */
 record Context(
     Mapping mapping,
     FieldExpansion expansion,
     TextQueries text,
     DateMath dates,
-    RegularExpressions regexps) {
+    RegularExpressions regexps,
+    UnaryOperator<Mapping.Field> reading) {
   static final int MAX_SLOP = 1_000_000;
 
   /** Some clients send these with any clause of words, where they may change nothing. */
@@ -39,17 +48,18 @@ record Context(
         expansion,
         new TextQueries(expansion),
         new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, nowMillis, /* periods= */ false),
-        regexps);
+        regexps, UnaryOperator.identity());
   }
 
   /** The fields that a clause names, or all. With all of them it is lenient by default. */
   Fields fields(List<String> specs, Values options) {
-    List<String> named = specs.isEmpty() ? List.of("*") : specs;
+    List<String> named = specs.isEmpty() ? defaultFields() : specs;
     boolean all = false;
     for (String spec : named) {
       all |= spec.equals("*") || spec.startsWith("*^");
     }
-    return Fields.matching(this, named, options.flag("lenient", all));
+    // The setting may be older than some of its fields.
+    return Fields.matching(specs.isEmpty() && !all ? allowingUnmapped() : this, named, options.flag("lenient", all));
   }
 
   /**
@@ -63,7 +73,35 @@ record Context(
 
   /** The same, where a name that the mapping lacks is a field that no document has. */
   Context allowingUnmapped() {
-    return new Context(mapping.allowingUnmapped(), expansion, text, dates, regexps);
+    return new Context(mapping.allowingUnmapped(), expansion, text, dates, regexps, reading);
+  }
+
+  /** The same, where text fields read a query by the analyzers that a clause names. */
+  Context analyzedBy(Values options) {
+    AnalyzerSpec ofWords = analyzer(options, "analyzer");
+    AnalyzerSpec ofQuotes = analyzer(options, "quote_analyzer");
+    if (ofWords == null && ofQuotes == null) {
+      return this;
+    }
+    AnalyzerSpec ofPhrases = ofQuotes == null ? ofWords : ofQuotes;
+    return new Context(
+        mapping, expansion, text, dates, regexps,
+        field ->
+            field.type() != Mapping.Type.TEXT
+                ? field
+                : field.withAnalysis(field.analysis(), field.analyzer(), ofWords == null ? field.searchAnalyzer() : ofWords, ofPhrases));
+  }
+
+  private @Nullable AnalyzerSpec analyzer(Values options, String key) {
+    String name = QueryLimits.shortOption(options, key);
+    // The union of several indices has no settings, and each of them reads the query again.
+    return name == null || expansion.indexNames().equals(List.of("")) ? null : NamedAnalyzers.of(mapping, name);
+  }
+
+  /** What a clause searches that names no field. */
+  List<String> defaultFields() {
+    List<String> named = mapping.rules().defaultFields();
+    return named.isEmpty() ? List.of("*") : named;
   }
 
   /** For a name or pattern that fits no field. Throws unless it is to be ignored. */

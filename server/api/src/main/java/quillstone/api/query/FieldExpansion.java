@@ -1,5 +1,8 @@
 package quillstone.api.query;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +34,7 @@ public final class FieldExpansion {
   private final Set<String> regexps = new HashSet<>();
   private final MissingFields missing = new MissingFields();
   private int fieldsAtHand = 1;
+  private Supplier<List<String>> indexNames = List::of;
   private int rules;
   private int clauses;
   private long chars;
@@ -55,7 +59,36 @@ public final class FieldExpansion {
           "a query, or a highlight, may have at most " + MAX_PATTERNS + " patterns of fields");
     }
     var glob = new Glob(pattern);
-    return mapping.fields().stream().filter(field -> glob.matches(field.name())).toList();
+    List<Field> own = mapping.fields().stream().filter(field -> glob.matches(field.name())).toList();
+    return mapping.rules().aliases().isEmpty()
+        ? own
+        : Stream.concat(own.stream(), aliasesFitting(glob).flatMap(it -> fitting(it).stream())).distinct().toList();
+  }
+
+  /** The same by the names under which an answer shows them, which may be aliases. */
+  public Map<String, Field> named(String pattern) {
+    var named = new LinkedHashMap<String, Field>();
+    if (pattern.indexOf('*') < 0) {
+      fitting(pattern).forEach(field -> named.put(pattern, field));
+    } else {
+      var glob = new Glob(pattern);
+      fitting(pattern).stream().filter(it -> glob.matches(it.name())).forEach(it -> named.put(it.name(), it));
+      aliasesFitting(glob).forEach(alias -> named.putAll(named(alias)));
+    }
+    return named;
+  }
+
+  private Stream<String> aliasesFitting(Glob glob) {
+    return mapping.rules().aliases().keySet().stream().filter(glob::matches);
+  }
+
+  /** The index's own name and then its aliases, or none where a query cannot ask for them. */
+  List<String> indexNames() {
+    return indexNames.get();
+  }
+
+  void nameIndex(Supplier<List<String>> names) {
+    indexNames = names;
   }
 
   MissingFields missing() {

@@ -23,6 +23,9 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
   /** The document's id, which queries may treat as a keyword. */
   static final Field ID = Field.of("_id", Mapping.Type.KEYWORD);
 
+  /** The index's names, which a clause asks of as it would of a keyword. */
+  private static final Field INDEX = Field.of("_index", Mapping.Type.KEYWORD);
+
   private static final Pattern BOOST = Pattern.compile("\\d{1,6}(\\.\\d*)?|\\.\\d+");
 
   /** The field with exactly this name. */
@@ -51,7 +54,8 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
   }
 
   /** Each field's sub-field with this suffix where it has one, as for quoted text. */
-  Fields withSuffix(Mapping mapping, String suffix) {
+  Fields withSuffix(Context context, String suffix) {
+    Mapping mapping = context.mapping();
     if (suffix.isEmpty()) {
       return this;
     }
@@ -64,7 +68,7 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
     boosts.forEach(
         (field, boost) -> {
           Field exact = mapping.field(field.name() + suffix);
-          suffixed.merge(exact == null ? field : exact, boost, (a, b) -> a * b);
+          suffixed.merge(exact == null ? field : context.reading().apply(exact), boost, (a, b) -> a * b);
         });
     return new Fields(expansion, suffixed, lenient);
   }
@@ -108,7 +112,8 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
 
   private @Nullable Query attempt(Field field, Function<Field, ? extends @Nullable Query> build) {
     try {
-      return build.apply(field);
+      Query query = build.apply(field);
+      return field.equals(INDEX) && query != null ? IndexQueries.decided(query, expansion.indexNames()) : query;
     } catch (InvalidValueException e) {
       if (lenient) {
         return Queries.NONE;
@@ -126,7 +131,7 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
       if (fitting.isEmpty()) {
         context.takeAsEmpty(pattern);
       }
-      return fitting;
+      return fitting.stream().map(context.reading()).toList();
     }
     Field field = lookUp(context, pattern);
     return field == null ? List.of() : List.of(field);
@@ -136,6 +141,9 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
     if (name.equals(ID.name())) {
       return ID;
     }
+    if (name.equals(INDEX.name()) && !context.expansion().indexNames().isEmpty()) {
+      return INDEX;
+    }
     if (name.isEmpty() || name.startsWith("_")) {
       throw ApiException.badRequest("queries on field [" + name + "] are not supported");
     }
@@ -143,7 +151,7 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
     if (field == null) {
       context.takeAsEmpty(name);
     }
-    return field;
+    return field == null ? null : context.reading().apply(field);
   }
 
   private static float boostOf(String text) {

@@ -29,7 +29,7 @@ record MatchClauses(Context context) {
    * slop.
    */
   Query multiMatch(Options options) {
-    Fields fields = context.fields(options.texts("fields"), options);
+    Fields fields = context.analyzedBy(options).fields(options.texts("fields"), options);
     MatchMode.Type type = MatchMode.Type.of(options);
     if (!type.takesFuzziness() && options.text(Fuzziness.OPTION) != null) {
       throw ApiException.badRequest("[fuzziness] cannot go with the type [" + type.spelled() + "]");
@@ -45,7 +45,7 @@ record MatchClauses(Context context) {
   }
 
   private Query words(String field, MatchMode.Type type, Options options) {
-    Fields fields = Fields.named(context, field, options.flag("lenient", false));
+    Fields fields = Fields.named(context.analyzedBy(options), field, options.flag("lenient", false));
     boolean all = Context.isAnd(options, "operator");
     return search(fields, type, 0, all, Queries.minimumOf(options), 0, options);
   }
@@ -55,7 +55,7 @@ record MatchClauses(Context context) {
       throw ApiException.malformed("[" + options.name() + "] does not support [fuzziness]");
     }
     int slop = options.count("slop", 0, Context.MAX_SLOP);
-    return search(Fields.named(context, field, false), type, 0, false, null, slop, options);
+    return search(Fields.named(context.analyzedBy(options), field, false), type, 0, false, null, slop, options);
   }
 
   private Query search(

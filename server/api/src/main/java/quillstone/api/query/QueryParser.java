@@ -1,5 +1,6 @@
 package quillstone.api.query;
 
+import java.util.function.Supplier;
 import static quillstone.api.query.Queries.ALL;
 import static quillstone.api.query.Queries.NONE;
 
@@ -19,7 +20,7 @@ import quillstone.model.search.Rescoring;
 /** Reads one request's query. */
 public final class QueryParser {
   /** The URL parameters that {@link #parse(Parameters)} reads. */
-  public static final String PARAMETERS = "q df default_operator lenient analyze_wildcard";
+  public static final String PARAMETERS = "q df default_operator lenient analyze_wildcard analyzer";
 
   private final Context context;
   private final MatchClauses matches;
@@ -48,7 +49,6 @@ public final class QueryParser {
   private @Nullable Rescoring rescoring;
   private boolean provisional;
   private Mapping searched;
-  private String indexName = "";
 
   /** Starts on a request for which {@code now} is this time. */
   public QueryParser(Mapping mapping, long nowMillis) {
@@ -79,14 +79,14 @@ public final class QueryParser {
     return this;
   }
 
-  /** Tells it the index's own name. */
-  public QueryParser on(String index) {
-    indexName = index;
+  /** Tells it the index's own name, and then its aliases. */
+  public QueryParser on(Supplier<List<String>> names) {
+    context.expansion().nameIndex(names);
     return this;
   }
 
   public String indexName() {
-    return indexName;
+    return context.expansion().indexNames().getFirst();
   }
 
   /** The documents that none of some further queries match. */
@@ -103,7 +103,7 @@ public final class QueryParser {
             regexps(),
             likenesses)
         .among(searched)
-        .on(indexName);
+        .on(context.expansion()::indexNames);
   }
 
   /** The fields of all the indices that the request names. */
@@ -122,7 +122,7 @@ public final class QueryParser {
 
   /** Reads {@code ?q=}. */
   public Query parse(Parameters url) {
-    return QueryLimits.normalized(() -> ended(QueryString.fromUrl(context, url)));
+    return QueryLimits.normalized(() -> ended(QueryString.fromUrl(context.analyzedBy(url), url)));
   }
 
   /** Reads a further query of the request, whose scores play no part. */
@@ -230,17 +230,34 @@ public final class QueryParser {
   private Query functionScore(Options body) {
     body.refuseNull("query");
     Rescoring functions = new ScoreFunctions(context, this).parse(body);
-    if (functions != null && share == Share.PART) {
-      throw ApiException.badRequest(
-          "[function_score] must give a hit's whole score: put it around the other scored clauses");
-    }
-    if (functions != null && share == Share.WHOLE) {
-      rescoring = functions;
+    if (functions != null) {
+      rescore(body, functions);
     }
     JsonNode query = body.node("query");
     return query == null
         ? ALL
         : clause("query", query, functions == null ? Share.WHOLE : Share.PART);
+  }
+
+  private Query boosting(Options body) {
+    var _ = body.required("negative_boost");
+    var demotion =
+        new Rescoring.ScoreFunction(
+            parseUnscored("negative", body.requiredNode("negative")),
+            body.real("negative_boost", 1, Queries.MAX_BOOST),
+            null);
+    rescore(body, new Rescoring(List.of(demotion), Rescoring.Mode.FIRST, Rescoring.Mode.MULTIPLY, Float.MAX_VALUE));
+    return clause("positive", body.requiredNode("positive"), Share.PART);
+  }
+
+  private void rescore(Options clause, Rescoring functions) {
+    if (share == Share.PART) {
+      throw ApiException.badRequest(
+          "[%s] must give a hit's whole score: put it around the other scored clauses".formatted(clause.name()));
+    }
+    if (share == Share.WHOLE) {
+      rescoring = functions;
+    }
   }
 
   /** Reads a clause that gives this much of the score of the one around it. */
@@ -287,8 +304,8 @@ public final class QueryParser {
       case "ids" -> finished(body, ValueQueries.ids(body.texts("values")));
       case "exists" -> finished(body, ValueQueries.exists(context, body.required("field")));
       case "multi_match" -> finished(body, matches.multiMatch(body));
-      case "query_string" -> finished(body, QueryString.fromClause(context, body));
-      case "simple_query_string" -> finished(body, SimpleQueryString.fromClause(context, body));
+      case "query_string" -> finished(body, QueryString.fromClause(context.analyzedBy(body), body));
+      case "simple_query_string" -> finished(body, SimpleQueryString.fromClause(context.analyzedBy(body), body));
       case "search_box" ->
           finished(
               body,
@@ -305,6 +322,7 @@ public final class QueryParser {
               new Query.ConstantScore(
                   clause("filter", body.requiredNode("filter"), Share.NOTHING)));
       case "function_score" -> finished(body, functionScore(body));
+      case "boosting" -> finished(body, boosting(body));
       case "more_like_this" -> finished(body, moreLikeThis(body));
       case "match_all" -> finished(body, ALL);
       case "match_none" -> finished(body, NONE);

@@ -135,7 +135,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     // Regular expressions have a bound of their own.
     var _ = options.node("max_determinized_states");
     var _ = options.choice("enable_position_increments", "true");
-    String field = defaultField == null && specs.isEmpty() ? "*" : defaultField;
+    String field = defaultField == null && specs.isEmpty() ? unnamed(context) : defaultField;
     return withMinimum(
         new QueryString(context, field, specs, options, LooseWords.areWanted(options), ofBox)
             .read(options, text),
@@ -144,8 +144,12 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   static quillstone.model.search.Query fromUrl(Context context, Parameters url) {
     return new QueryString(
-            context, url.text("df", "*"), List.of(), url, /* loose= */ false, /* ofBox= */ null)
+            context, url.text("df") == null ? unnamed(context) : url.text("df"), List.of(), url, /* loose= */ false, /* ofBox= */ null)
         .read(url, CurlyQuotes.straighten(QueryLimits.checkedText(url.required("q"), "(")));
+  }
+
+  private static @Nullable String unnamed(Context context) {
+    return context.defaultFields().equals(List.of("*")) ? "*" : null;
   }
 
   /** Here alone, OpenSearch looks inside boosts for the clauses that the minimum counts. */
@@ -208,7 +212,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     }
     int bounded = Math.clamp(slop, 0, Context.MAX_SLOP);
     return best(
-        fieldsOf(name).withSuffix(context.mapping(), quoteSuffix),
+        fieldsOf(name).withSuffix(context, quoteSuffix),
         text.length(),
         each ->
             isNoDateThere(name, each, text)

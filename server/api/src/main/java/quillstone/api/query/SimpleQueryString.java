@@ -25,7 +25,7 @@ final class SimpleQueryString extends SimpleQueryParser {
     this.context = context;
     this.loose = LooseWords.areWanted(options);
     this.fields = context.queryStringFields(options.texts("fields"), options);
-    this.quotedFields = fields.withSuffix(context.mapping(), Context.quoteSuffix(options));
+    this.quotedFields = fields.withSuffix(context, Context.quoteSuffix(options));
     this.all = Context.isAnd(options, "default_operator");
     this.analyzeWildcard = options.flag("analyze_wildcard", false);
     this.fuzziness = Fuzziness.ofQueryString(options);

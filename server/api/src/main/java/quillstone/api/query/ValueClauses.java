@@ -1,5 +1,10 @@
 package quillstone.api.query;
 
+import quillstone.model.schema.Mapping.Field;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.List;
 import quillstone.api.input.Options;
@@ -10,19 +15,22 @@ import quillstone.model.search.Query;
 
 /** The options of {@code term}, {@code terms}, {@code prefix}, {@code wildcard}, {@code range}. */
 record ValueClauses(Context context) {
+  private static final Pattern SIGN = Pattern.compile("\\p{Punct}");
+  private static final Pattern WILDCARD_PIECE = Pattern.compile("(?s)\\\\?(.)");
+
   Query term(String name, Options options) {
-    String value = exactValue(options);
-    return field(name).each(field -> ValueQueries.term(field, value, context.dates()));
+    String value = options.required("value");
+    return inAnyCase(name, options, literal(value), field -> ValueQueries.term(field, value, context.dates()));
   }
 
   Query prefix(String name, Options options) {
-    String value = exactValue(options);
-    return field(name).each(field -> ValueQueries.prefix(field, value));
+    String value = options.required("value");
+    return inAnyCase(name, options, () -> literal(value).get() + ".*", field -> ValueQueries.prefix(field, value));
   }
 
   Query wildcard(String name, Options options) {
-    String value = exactValue(options);
-    return field(name).each(field -> ValueQueries.wildcard(field, value));
+    String value = options.required(options.node("wildcard") == null ? "value" : "wildcard");
+    return inAnyCase(name, options, () -> regexpOf(value), field -> ValueQueries.wildcard(field, value));
   }
 
   Query regexp(String name, Options options) {
@@ -71,9 +79,32 @@ record ValueClauses(Context context) {
     return Fields.named(context, name, false);
   }
 
-  private static String exactValue(Options options) {
-    var _ = options.choice("case_insensitive", "false");
-    return options.required("value");
+  /** With {@code case_insensitive}, the clause is that regular expression. */
+  private Query inAnyCase(
+      String name, Options options, Supplier<String> regexp, Function<Field, Query> exactly) {
+    boolean anyCase = options.flag("case_insensitive", false);
+    return field(name)
+        .each(
+            field ->
+                anyCase && field.type().isTextual()
+                    ? RegularExpressions.query(context, field, regexp.get(), options)
+                    : exactly.apply(field));
+  }
+
+  private static Supplier<String> literal(String text) {
+    return () -> SIGN.matcher(text).replaceAll("\\\\$0");
+  }
+
+  private static String regexpOf(String wildcard) {
+    return WILDCARD_PIECE
+        .matcher(wildcard)
+        .replaceAll(
+            piece ->
+                switch (piece.group()) {
+                  case "*" -> ".*";
+                  case "?" -> ".";
+                  default -> Matcher.quoteReplacement(literal(piece.group(1)).get());
+                });
   }
 
   private static Bound bound(Options options, String strict, String plain, String includeFlag) {

@@ -28,10 +28,11 @@ record Grouping(Mapping.Field field, List<InnerHits> innerHits) {
     String name = options.required("field");
     Mapping.Field field = mapping.field(name);
     if (field == null
+        || !field.name().equals(name)
         || !List.of(Mapping.Type.KEYWORD, Mapping.Type.LONG, Mapping.Type.DOUBLE)
             .contains(field.type())) {
       throw ApiException.badRequest(
-          "[collapse] needs a keyword or number field, not [" + name + "]");
+          "[collapse] needs a keyword or number field by its own name, not [" + name + "]");
     }
     List<JsonNode> nodes = options.nodes("inner_hits");
     if (nodes.size() > MAX_INNER_HITS) {

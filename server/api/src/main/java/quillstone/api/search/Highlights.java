@@ -1,5 +1,6 @@
 package quillstone.api.search;
 
+import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -34,17 +35,17 @@ record Highlights(Mapping mapping, QueryParser queries) {
         Highlight own = settings(patterns.object(pattern), shared);
         boolean onlyListed =
             patterns.object(pattern).text("type", options.text("type", "")).equals("fvh");
-        List<Mapping.Field> fitting = expansion.fitting(pattern);
+        Map<String, Mapping.Field> fitting = expansion.named(pattern);
         if (fitting.isEmpty()) {
           UnmappedFields.requireIgnored(mapping, pattern);
         }
-        for (Mapping.Field field : fitting) {
+        fitting.forEach((name, field) -> {
           if (field.type().isTextual()) {
-            byField.put(field.name(), of(field.name(), own, onlyListed));
-          } else if (pattern.equals(field.name())) {
+            byField.put(name, of(name, own, onlyListed));
+          } else if (pattern.equals(name)) {
             throw notText(pattern);
           }
-        }
+        });
       }
     }
     return List.copyOf(byField.values());

@@ -1,5 +1,6 @@
 package quillstone.api.search;
 
+import java.util.stream.Collectors;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -50,6 +51,9 @@ record HitFields(JsonNode specs, @Nullable String extra, SourceChoice shown) {
     }
   }
 
+  /** A field, and how its dates are written. */
+  record Shown(Field field, DateFormat dates) {}
+
   /** Null if the search asks for none. */
   static @Nullable HitFields parse(Mapping mapping, Options body, SourceChoice shown) {
     var expansion = new FieldExpansion(mapping);
@@ -80,7 +84,7 @@ record HitFields(JsonNode specs, @Nullable String extra, SourceChoice shown) {
       return SourceChoice.ALL;
     }
     // Values also stand at the paths that are copied to their fields.
-    Set<String> valuePaths = mapping.fieldsByPath(formatsIn(mapping)::containsKey).keySet();
+    Set<String> valuePaths = mapping.fieldsByPath(fieldsOf(formatsIn(mapping))::contains).keySet();
     List<String> paths =
         Stream.concat(shown.includes().stream(), valuePaths.stream()).distinct().toList();
     return paths.size() > MAX_FETCHED_PATHS
@@ -88,34 +92,37 @@ record HitFields(JsonNode specs, @Nullable String extra, SourceChoice shown) {
         : new SourceChoice(true, paths, List.of());
   }
 
-  private Map<Field, DateFormat> formatsIn(Mapping mapping) {
+  private static Set<Field> fieldsOf(Map<String, Shown> formats) {
+    return formats.values().stream().map(Shown::field).collect(Collectors.toSet());
+  }
+
+  private Map<String, Shown> formatsIn(Mapping mapping) {
     var expansion = new FieldExpansion(mapping);
-    var formats = new LinkedHashMap<Field, DateFormat>();
+    var formats = new LinkedHashMap<String, Shown>();
     for (JsonNode node : specs.isArray() ? specs : List.of(specs)) {
       Spec spec = Spec.of(node);
-      for (Field field : expansion.fitting(spec.pattern)) {
-        formats.put(field, spec.format == null ? field.dates() : spec.format);
-      }
+      expansion.named(spec.pattern).forEach((name, field) ->
+        formats.put(name, new Shown(field, spec.format == null ? field.dates() : spec.format)));
     }
     Field another = extra == null ? null : mapping.field(extra);
     if (another != null) {
-      formats.putIfAbsent(another, DateFormat.DEFAULT);
+      formats.putIfAbsent(another.name(), new Shown(another, DateFormat.DEFAULT));
     }
     return formats;
   }
 
   /** What writes them for the hits of one index. */
   Writer writerFor(Mapping mapping) {
-    Map<Field, DateFormat> formats = formatsIn(mapping);
+    Map<String, Shown> formats = formatsIn(mapping);
     return new Writer(
         formats,
         shown.wanted() ? new SourceFilter(shown.includes(), shown.excludes()) : null,
-        new SourceParser(mapping, formats::containsKey));
+        new SourceParser(mapping, fieldsOf(formats)::contains));
   }
 
   /** It takes some 300 bytes for each field. Its filter is null if no source is shown. */
   record Writer(
-      Map<Field, DateFormat> formats, @Nullable SourceFilter filter, SourceParser parser) {
+      Map<String, Shown> formats, @Nullable SourceFilter filter, SourceParser parser) {
     /** Writes a hit's {@code _source}, if that is wanted, and its {@code fields}, if it has any. */
     void write(JsonGenerator json, byte[] source) throws IOException {
       if (filter != null) {
@@ -128,11 +135,11 @@ record HitFields(JsonNode specs, @Nullable String extra, SourceChoice shown) {
       }
       json.writeObjectFieldStart("fields");
       for (var entry : formats.entrySet()) {
-        List<Value> found = values.byField.get(entry.getKey());
+        List<Value> found = values.byField.get(entry.getValue().field);
         if (found != null) {
-          json.writeArrayFieldStart(entry.getKey().name());
+          json.writeArrayFieldStart(entry.getKey());
           for (Value value : found) {
-            writeValue(json, entry.getKey().type(), entry.getValue(), value);
+            writeValue(json, entry.getValue().field.type(), entry.getValue().dates, value);
           }
           json.writeEndArray();
         }

@@ -22,7 +22,7 @@ public final class MappingUnions {
           : new Leniency(false, mapping.rules(), mapping.unindexed());
     }
 
-    Mapping over(Map<String, Mapping.Field> fields, List<String> disabled) {
+    Mapping over(Map<String, Mapping.Field> fields, List<String> disabled, Map<String, String> aliases) {
       var indexed = new LinkedHashMap<>(fields);
       unindexed.forEach(field -> indexed.remove(field.name()));
       return new Mapping(
@@ -34,7 +34,7 @@ public final class MappingUnions {
           unindexed,
           "",
           List.of(),
-          rules);
+          rules.withAliases(aliases));
     }
   }
 
@@ -42,10 +42,12 @@ public final class MappingUnions {
   public static List<Mapping> of(List<Index> indices) {
     var fields = new LinkedHashMap<String, Mapping.Field>();
     var disabled = new LinkedHashSet<String>();
+    var aliases = new LinkedHashMap<String, String>();
     var leniencies = new LinkedHashSet<Leniency>();
     for (Index index : indices) {
       Mapping mapping = index.spec().mapping();
       mapping.fields().forEach(field -> fields.putIfAbsent(field.name(), field));
+      mapping.rules().aliases().forEach(aliases::putIfAbsent);
       disabled.addAll(mapping.disabled());
       leniencies.add(Leniency.of(mapping));
     }
@@ -54,6 +56,6 @@ public final class MappingUnions {
             .anyMatch(field -> fields.containsKey(field.name()))) {
       leniencies.addFirst(Leniency.ANY);
     }
-    return leniencies.stream().map(each -> each.over(fields, List.copyOf(disabled))).toList();
+    return leniencies.stream().map(each -> each.over(fields, List.copyOf(disabled), aliases)).toList();
   }
 }

@@ -1,5 +1,6 @@
 package quillstone.api.search;
 
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,14 +28,14 @@ import quillstone.model.search.Slice;
 /**
  * Reads a search's body and URL. Where both give an option, the URL wins.
  *
- * @param index the own name of the one that it reads for, or empty
+ * @param index gives the name of the one that it reads for, and then its aliases
  * @param searched has the fields of all the indices that the request names
  * @param filter the JSON of a query that every hit must match too, or empty
  * @param secret whether what that hides must count for nothing in scores
  * @param clockMillis this node's time, read once for all those indices
  */
 record SearchParser(
-    String index,
+    Supplier<List<String>> index,
     Mapping declared,
     Mapping searched,
     String filter,
@@ -72,7 +73,7 @@ record SearchParser(
 
   /** For a search of one index. */
   SearchParser(
-      String index,
+      Supplier<List<String>> index,
       Mapping declared,
       String filter,
       boolean secret,
@@ -199,7 +200,7 @@ record SearchParser(
     }
     var parser =
         new QueryParser(declared.asOf(known).allowingUnmapped(), nowMillis, regexps, likenesses)
-            .among(searched);
+            .among(searched).on(index);
     Query first = limited(query(parser, url, body, listed));
     if (first.equals(search.query())) {
       return ScoreCursor.resume(search, cursor);
@@ -284,7 +285,7 @@ record SearchParser(
   /** A search that counts every match and returns none. */
   SearchRequest count(Parameters url, Options body, SearchPolicy policy) {
     var parser =
-        new QueryParser(mappingFor(url, body), clockMillis, regexps, likenesses).among(searched);
+        new QueryParser(mappingFor(url, body), clockMillis, regexps, likenesses).among(searched).on(index);
     Query query = limited(query(parser, url, body));
     body.finish();
     var search = new Search(query, 0, List.of(), null, COUNT_ALL, List.of(), Fetch.NOTHING);

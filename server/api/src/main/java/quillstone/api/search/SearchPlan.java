@@ -1,5 +1,7 @@
 package quillstone.api.search;
 
+import java.util.stream.Stream;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -42,7 +44,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
       SearchRequest request =
           parse.apply(
               new SearchParser(
-                  only.name(),
+                  () -> namesOf(only),
                   only.spec().mapping(),
                   only.filter(),
                   only.secret(),
@@ -64,7 +66,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
                 union ->
                     parse.apply(
                         new SearchParser(
-                            "",
+                            () -> List.of(""),
                             union,
                             union,
                             "",
@@ -87,7 +89,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
       SearchRequest own =
           parse.apply(
               new SearchParser(
-                  index.name(),
+                  () -> namesOf(index),
                   index.spec().mapping().allowingUnmapped(),
                   all,
                   index.filter(),
@@ -108,6 +110,13 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
         indices,
         whole.joining(requests),
         PlaceCheck.around(new JoinedSearches(parts, gate), whole, indices.size()));
+  }
+
+  private static List<String> namesOf(Index index) {
+    Set<String> aliases = index.entry().aliases().keySet();
+    return aliases.isEmpty()
+        ? List.of(index.name())
+        : Stream.concat(Stream.of(index.name()), aliases.stream()).toList();
   }
 
   int shardCount() {

@@ -204,6 +204,9 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
   }
 
   private static SortedField key(Mapping mapping, String name, Options options) {
+    if (name.equals("_script") || name.equals("_geo_distance")) {
+      throw ApiException.badRequest("a sort by [" + name + "] is not supported: index the value as a field");
+    }
     boolean score = name.equals(SortKey.SCORE);
     boolean descending =
         options.text("order") == null

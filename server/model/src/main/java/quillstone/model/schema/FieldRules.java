@@ -18,15 +18,17 @@ import quillstone.model.wire.Tag;
  * @param ignoresMalformed the default of new fields
  * @param late read it by {@link LateFields#of}
  * @param hidden the paths of {@code _source.excludes}: stored, and left out of every answer
+ * @param aliases further names of fields, each with the field's own
+ * @param defaultFields what a clause that names no field searches, or empty for all
  */
 public record FieldRules(
     Map<String, Dynamic> objects,
     String options,
     boolean ignoresMalformed,
     @Added(1) @Nullable LateFields late,
-    @Added(2) List<String> hidden) {
+    @Added(2) List<String> hidden, @Added(3) Map<String, String> aliases, @Added(4) List<String> defaultFields) {
   /** Unknown fields are only stored. */
-  public static final FieldRules NONE = new FieldRules(Map.of(), "", false, null, List.of());
+  public static final FieldRules NONE = new FieldRules(Map.of(), "", false, null, List.of(), Map.of(), List.of());
 
   /** What becomes of a document with an unknown field. */
   public enum Dynamic {
@@ -47,10 +49,16 @@ public record FieldRules(
   public FieldRules {
     objects = Collections.unmodifiableMap(new TreeMap<>(objects));
     hidden = List.copyOf(hidden);
+    aliases = Collections.unmodifiableMap(new TreeMap<>(aliases));
+    defaultFields = List.copyOf(defaultFields);
   }
 
   public FieldRules with(@Nullable LateFields other) {
-    return new FieldRules(objects, options, ignoresMalformed, other, hidden);
+    return new FieldRules(objects, options, ignoresMalformed, other, hidden, aliases, defaultFields);
+  }
+
+  public FieldRules withAliases(Map<String, String> others) {
+    return new FieldRules(objects, options, ignoresMalformed, late, hidden, others, defaultFields);
   }
 
   /** The rule for an unknown field of this path, which is never {@link Dynamic#INHERITED}. */

@@ -208,7 +208,7 @@ public record Mapping(
       return withAnalysis(Analysis.CUSTOM, custom, searchAnalyzer, quoteAnalyzer);
     }
 
-    Field withAnalysis(
+    public Field withAnalysis(
         Analysis other,
         @Nullable AnalyzerSpec own,
         @Nullable AnalyzerSpec ofQueries,
@@ -466,9 +466,11 @@ public record Mapping(
     return disabled.stream().anyMatch(path -> name.equals(path) || PathSet.isIn(name, path));
   }
 
-  /** The field's place in the mapping, or -1. */
+  /** The place in the mapping of the field with this name or alias, or -1. */
   public int numberOf(String name) {
-    return FieldList.of(fields).numberOf(name);
+    int number = FieldList.of(fields).numberOf(name);
+    String own = number < 0 && fieldRules != null ? fieldRules.aliases().get(name) : null;
+    return own == null ? number : FieldList.of(fields).numberOf(own);
   }
 
   public @Nullable Field field(String name) {

@@ -37,7 +37,7 @@ public final class Readings {
 
   /** A new mapping, or one with new fields, as every node of this feature version can read it. */
   public static Mapping atFeatureVersion(int version, Mapping latest) {
-    if (version < FeatureVersion.THIRD_READING && !latest.rules().hidden().isEmpty()) {
+    if (version < FeatureVersion.THIRD_READING && hasLaterOptions(latest)) {
       throw new IllegalArgumentException(
           "nodes of the earlier release would misread this mapping: upgrade every node first");
     }
@@ -67,6 +67,14 @@ public final class Readings {
   public static boolean needRevision(List<Field> fields, List<Field> stored) {
     return (takesDefaultOfPhrases(fields) && !takesDefaultOfPhrases(stored))
         || fields.stream().flatMap(Readings::specsOf).anyMatch(AnalyzerSpec::isRevised);
+  }
+
+  private static boolean hasLaterOptions(Mapping mapping) {
+    FieldRules rules = mapping.rules();
+    return !rules.hidden().isEmpty()
+        || !rules.aliases().isEmpty()
+        || !rules.defaultFields().isEmpty()
+        || mapping.declared().stream().flatMap(Readings::specsOf).distinct().anyMatch(AnalyzerSpec::hasLaterParts);
   }
 
   private static boolean takesDefaultOfPhrases(List<Field> fields) {

@@ -160,6 +160,7 @@ class MatchFinderTest {
         "'tokenizer':{'type':'whitespace'},'filter':[{'type':'lowercase'},{'type':'word_delimiter','preserve_original':true},{'type':'pattern_replace','pattern':'^0*'},{'type':'stop'},{'type':'stemmer'}]",
         "'tokenizer':{'type':'whitespace'},'filter':[{'type':'stop'},{'type':'word_delimiter'}]",
         "'tokenizer':{'type':'whitespace'},'filter':[{'type':'word_delimiter_graph','catenate_all':true},{'type':'flatten_graph'}]",
+        "'tokenizer':{'type':'standard'},'filter':[{'type':'icu_transform','id':'Any-Latin'},{'type':'pattern_capture','patterns':'(s.)'}]",
         "'tokenizer':{'type':'letter'},'filter':[{'type':'keyword_repeat'},{'type':'reverse'},{'type':'length','min':3}]",
         "'tokenizer':{'type':'standard'},'filter':[{'type':'cjk_bigram'},{'type':'synonym','synonyms':'seal, order'},{'type':'edge_ngram','max_gram':6}]",
         "'tokenizer':{'type':'standard'},'char_filter':{'type':'folded'},'filter':[{'type':'folded'},{'type':'kstem'}]",

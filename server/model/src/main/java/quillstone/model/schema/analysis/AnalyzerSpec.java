@@ -34,12 +34,25 @@ public record AnalyzerSpec(String name, String definition) {
 
   /** Whether {@link #analyzer} would first have to build a long definition. */
   public boolean isSlowToBuild() {
-    return definition.length() > QUICK_CHARS && !BuiltAnalyzers.SHARED.has(this);
+    return !isShort() && !BuiltAnalyzers.SHARED.has(this);
+  }
+
+  public boolean isShort() {
+    return definition.length() <= QUICK_CHARS;
   }
 
   /** Whether a node of release 5c2822c0 may make other terms by it. See {@link Revision}. */
   public boolean isRevised() {
     return Revision.isMarked(definition);
+  }
+
+  /** Whether it has a part that release 622e13dd lacks. */
+  public boolean hasLaterParts() {
+    var settings = PartSettings.parse(definition);
+    return (settings.has("tokenizer") && settings.part("tokenizer").isAnyOf("icu_tokenizer", "path_hierarchy"))
+        || settings.parts("char_filter").stream().anyMatch(it -> it.isAnyOf("icu_normalizer"))
+        || settings.parts("filter").stream()
+            .anyMatch(it -> it.isAnyOf("icu_transform", "pattern_capture", "unique"));
   }
 
   /** Whether it may put several terms at one position, other than {@link OkinaForms}. */

@@ -135,6 +135,14 @@ public final class ChainAnalyzer extends Analyzer {
     return filters.stream().anyMatch(filter -> filter.kind() == Kind.STACKING);
   }
 
+  /** This one without the filter {@code unique}, or else null. */
+  @Nullable ChainAnalyzer keepingRepeats() {
+    var others = filters.stream().filter(filter -> !filter.equals(UniqueTerms.PART)).toList();
+    return others.size() == filters.size()
+        ? null
+        : new ChainAnalyzer(charFilters, tokenizer, others, finish, false, null);
+  }
+
   /** See {@link WordAnalyzer}. */
   boolean goesWordByWord() {
     Tokenizer source = tokenizer.apply(new WorkBudget());

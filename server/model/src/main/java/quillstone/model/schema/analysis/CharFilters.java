@@ -29,6 +29,7 @@ final class CharFilters {
                         (in, budget) -> new HTMLStripCharFilter(Rescans.ofMarkup(in, budget), kept))
                     .spanningWords(true);
               }
+              case "icu_normalizer" -> IcuParts.normalizing(settings);
               case "mapping" -> mapping(settings);
               case "pattern_replace" -> PatternParts.charFilter(settings);
               case "folded" ->

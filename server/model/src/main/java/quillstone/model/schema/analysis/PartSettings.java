@@ -43,6 +43,10 @@ final class PartSettings {
     return new PartSettings(JsonNodeFactory.instance.objectNode().put("type", type), false, false);
   }
 
+  boolean isAnyOf(String... types) {
+    return List.of(types).contains(node.path("type").asText());
+  }
+
   boolean isOfSynonyms() {
     return node.path("type").asText().startsWith("synonym");
   }

@@ -35,6 +35,28 @@ public final class Rescans {
     return CHARGED.isBound() ? new OpenMarkup(text, budget) : text;
   }
 
+  /** The input for a filter of characters that runs this normalizer. */
+  static Reader ofMarks(Reader text, Normalizer2 normalizer, WorkBudget budget) {
+    return new CharFilter(text) {
+      private int run;
+
+      @Override
+      public int read(char[] chars, int from, int length) throws IOException {
+        int count = input.read(chars, from, length);
+        for (int i = from; i < from + count; i++) {
+          run = normalizer.hasBoundaryBefore(chars[i]) && !Character.isSurrogate(chars[i]) ? 0 : run + 1;
+          budget.spend(run);
+        }
+        return count;
+      }
+
+      @Override
+      protected int correct(int offset) {
+        return offset;
+      }
+    };
+  }
+
   /** A filter that runs this normalizer. */
   static Part<TokenStream> normalizing(Normalizer2 normalizer, UnaryOperator<TokenStream> filter) {
     return new Part<>(

@@ -75,6 +75,12 @@ final class TokenFilters {
         Part<TokenStream> both = Part.of(Kind.STACKING, in -> new ASCIIFoldingFilter(in, true));
         yield settings.flag("preserve_original", false) ? both.withPlain(plain) : plain;
       }
+      case "icu_transform" -> IcuParts.transforming(settings);
+      case "pattern_capture" -> CapturedTerms.of(settings);
+      case "unique" ->
+          settings.flag("only_on_same_position", false)
+              ? ofLucene(Kind.LINEAR, "removeDuplicates")
+              : UniqueTerms.PART;
       case "trim" -> ofLucene(Kind.ENDS, type);
       case "reverse" -> ofLucene(Kind.ENDS, "reverseString");
       case "pattern_replace" -> PatternParts.filter(settings);

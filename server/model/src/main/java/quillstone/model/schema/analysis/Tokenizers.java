@@ -1,5 +1,8 @@
 package quillstone.model.schema.analysis;
 
+import org.apache.lucene.analysis.path.ReversePathHierarchyTokenizer;
+import org.apache.lucene.analysis.path.PathHierarchyTokenizer;
+import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
 import com.ibm.icu.text.UnicodeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -37,10 +40,25 @@ final class Tokenizers {
         yield _ -> new KeywordTokenizer();
       }
       case "letter" -> _ -> new LetterTokenizer();
+      case "icu_tokenizer" -> _ -> new ICUTokenizer();
+      case "path_hierarchy" -> paths(settings);
       case "pattern" -> PatternParts.tokenizer(settings);
       case "ngram", "edge_ngram" -> grams(settings, type.equals("edge_ngram"));
       default -> throw settings.invalid("is no [tokenizer] that is supported");
     };
+  }
+
+  private static Function<WorkBudget, Tokenizer> paths(PartSettings settings) {
+    var _ = settings.has("buffer_size");
+    String delimiter = settings.text("delimiter", "/");
+    String replacement = settings.text("replacement", delimiter);
+    if (delimiter.length() != 1 || replacement.length() != 1) {
+      throw settings.invalid("takes one character as [delimiter], and one as [replacement]");
+    }
+    int skip = settings.number("skip", 0, 0, Integer.MAX_VALUE);
+    return settings.flag("reverse", false)
+        ? _ -> new ReversePathHierarchyTokenizer(delimiter.charAt(0), replacement.charAt(0), skip)
+        : _ -> new PathHierarchyTokenizer(delimiter.charAt(0), replacement.charAt(0), skip);
   }
 
   private static int longest(PartSettings settings) {

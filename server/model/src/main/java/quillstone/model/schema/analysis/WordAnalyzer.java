@@ -29,7 +29,7 @@ public final class WordAnalyzer {
   public record Word(List<Term> terms, int positions) {}
 
   /** What is worked out once for an analyzer. It must not hold that, which is its weak key. */
-  private record Facts(String neighbour, long seed) {}
+  private record Facts(String neighbour, long seed, @Nullable Analyzer withRepeats) {}
 
   private static final SecureRandom SEEDS = new SecureRandom();
   private static final LoadingCache<Analyzer, Optional<Facts>> FACTS =
@@ -39,11 +39,11 @@ public final class WordAnalyzer {
   private final Facts facts;
 
   private WordAnalyzer(Analyzer analyzer, Facts facts) {
-    this.analyzer = analyzer;
+    this.analyzer = facts.withRepeats == null ? analyzer : facts.withRepeats;
     this.facts = facts;
   }
 
-  /** Null if a word's terms may depend on other words. */
+  /** Null if a word's terms may depend on other words. It keeps what {@code unique} would drop. */
   public static @Nullable WordAnalyzer of(Analyzer analyzer) {
     return FACTS.get(analyzer).map(facts -> new WordAnalyzer(analyzer, facts)).orElse(null);
   }
@@ -78,7 +78,9 @@ public final class WordAnalyzer {
     return new Word(own, own.isEmpty() ? 0 : own.getLast().position + 1);
   }
 
-  private static Optional<Facts> factsOf(Analyzer analyzer) {
+  private static Optional<Facts> factsOf(Analyzer given) {
+    Analyzer withRepeats = given instanceof ChainAnalyzer chain ? chain.keepingRepeats() : null;
+    Analyzer analyzer = withRepeats == null ? given : withRepeats;
     if (analyzer instanceof ThaiAnalyzer
         || (analyzer instanceof ChainAnalyzer chain && !chain.goesWordByWord())) {
       return Optional.empty();
@@ -86,7 +88,7 @@ public final class WordAnalyzer {
     return Stream.of("zq", "zqzqzq", "123456")
         .filter(word -> takesOnePosition(analyzer, word))
         .findFirst()
-        .map(word -> new Facts(word, SEEDS.nextLong()));
+        .map(word -> new Facts(word, SEEDS.nextLong(), withRepeats));
   }
 
   private static boolean takesOnePosition(Analyzer analyzer, String word) {

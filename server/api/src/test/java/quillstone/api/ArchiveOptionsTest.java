@@ -1,0 +1,117 @@
+package quillstone.api;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Each of these options must answer as a longer request without it does. */
+class ArchiveOptionsTest {
+  private static final List<String> WORDS =
+      List.of("Lease", "leases", "RENT", "rented", "a.b", "a*b", "(w)", "Élan", "élan", "1@d");
+
+  private static MappedIndex index;
+  private final Random random = new Random(1);
+
+  @BeforeAll
+  static void load() throws IOException {
+    index =
+        MappedIndex.of(
+            """
+            {'settings': {'query.default_field': ['title^2', 'later']}, 'mappings': {'properties': {
+              'title': {'type': 'text', 'fields': {'asked': {'type': 'text', 'search_analyzer': 'english'}}},
+              'code': {'type': 'keyword', 'fields': {'lower': {'type': 'keyword', 'normalizer': 'lowercase'}}},
+              'name': {'type': 'alias', 'path': 'title'}, 'tag': {'type': 'alias', 'path': 'code'}}}}""");
+    var test = new ArchiveOptionsTest();
+    for (int id = 0; id < 60; id++) {
+      index.call(
+          "PUT /archive/_doc/" + id,
+          "{'title': '%s', 'code': '%s'}".formatted(test.words(4), test.words(1)));
+    }
+    index.call("POST /archive/_takedown/7", "");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    index.close();
+  }
+
+  @Test
+  void anOptionAnswersAsItsLongerForm() throws IOException {
+    for (int round = 0; round < 40; round++) {
+      String word = words(1);
+      String lower = word.toLowerCase(Locale.ROOT);
+      String plain = words(2).replaceAll("[^\\w ]", "") + " rent";
+      for (String type : List.of("match", "match_phrase", "match_bool_prefix")) {
+        assertSame(
+            "{'%s': {'title': {'query': '%s', 'analyzer': 'english'}}}".formatted(type, plain),
+            "{'%s': {'title.asked': '%s'}}".formatted(type, plain));
+      }
+      for (String type : List.of("multi_match", "query_string", "simple_query_string")) {
+        assertSame(
+            "{'%s': {'query': '%s', 'analyzer': 'english'}}".formatted(type, plain),
+            "{'%s': {'query': '%s', 'fields': ['title.asked^2']}}".formatted(type, plain));
+        assertSame(
+            "{'%s': {'query': '%s', 'fields': ['na*']}}".formatted(type, plain),
+            "{'%s': {'query': '%s', 'fields': ['title']}}".formatted(type, plain));
+      }
+      for (String type : List.of("term", "prefix", "wildcard")) {
+        String end = type.equals("wildcard") && random.nextBoolean() ? "?" : "";
+        assertSame(
+            "{'%s': {'tag': {'value': '%s', 'case_insensitive': true}}}".formatted(type, word + end),
+            "{'%s': {'code.lower': '%s'}}".formatted(type, lower + end));
+      }
+      assertSame(
+          "{'boosting': {'positive': {'match': {'name': '%s'}}, 'negative': {'term': {'code': '%s'}}, 'negative_boost': 0.2}}"
+              .formatted(plain, word),
+          "{'function_score': {'query': {'match': {'title': '%s'}}, 'functions': [{'filter': {'term': {'code': '%s'}}, 'weight': 0.2}]}}"
+              .formatted(plain, word));
+    }
+  }
+
+  @Test
+  void aQueryOnTheIndexHoldsForAllOrNone() throws IOException {
+    assertSame("{'terms': {'_index': ['other', 'arch*']}}", "{'match_all': {}}");
+    assertSame("{'query_string': {'query': '_index:archive'}}", "{'match_all': {}}");
+    assertSame("{'prefix': {'_index': 'rch'}}", "{'match_none': {}}");
+  }
+
+  @Test
+  void anAnswerShowsAFieldByTheAliasThatAskedForIt() throws IOException {
+    String search =
+        "{'size': 1, 'sort': '%s', 'fields': ['%1$s'], 'aggs': {'a': {'terms': {'field': '%1$s'}}}}";
+    var byAlias = index.call("POST /archive/_search", search.formatted("tag"));
+    var byName = index.call("POST /archive/_search", search.formatted("code"));
+
+    assertThat(byAlias.at("/aggregations")).isNotEmpty().isEqualTo(byName.at("/aggregations"));
+    assertThat(byAlias.at("/hits/hits/0/fields/tag")).isNotEmpty().isEqualTo(byName.at("/hits/hits/0/fields/code"));
+  }
+
+  @Test
+  void aSourceIsReadByItself() throws IOException {
+    assertThat(index.call("GET /archive/_source/1?_source=code", "").body())
+        .isEqualTo("{\"code\": " + index.call("GET /archive/_doc/1", "").at("/_source/code") + "}");
+    assertThat(index.call("GET /archive/_source/7", "").status()).isEqualTo(404);
+  }
+
+  private String words(int count) {
+    return random.ints(count, 0, WORDS.size()).mapToObj(WORDS::get).collect(joining(" "));
+  }
+
+  private static void assertSame(String query, String longer) throws IOException {
+    assertThat(hitsOf(query)).as(query).isEqualTo(hitsOf(longer));
+  }
+
+  private static JsonNode hitsOf(String query) throws IOException {
+    var reply = index.call("POST /archive/_search", "{'size': 99, 'query': " + query + "}");
+    assertThat(reply.status()).as(reply.body()).isEqualTo(200);
+    return reply.at("/hits");
+  }
+}
