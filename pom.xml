@@ -14,6 +14,7 @@
   </licenses>
 
   <modules>
+    <module>server/analysis</module>
     <module>server/model</module>
     <module>server/transport</module>
     <module>server/control</module>
@@ -57,6 +58,11 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>quillstone</groupId>
+        <artifactId>quillstone-analysis</artifactId>
+        <version>${project.version}</version>
+      </dependency>
       <dependency>
         <groupId>quillstone</groupId>
         <artifactId>quillstone-model</artifactId>

@@ -65,7 +65,8 @@ class ArchiveOptionsTest {
       for (String type : List.of("term", "prefix", "wildcard")) {
         String end = type.equals("wildcard") && random.nextBoolean() ? "?" : "";
         assertSame(
-            "{'%s': {'tag': {'value': '%s', 'case_insensitive': true}}}".formatted(type, word + end),
+            "{'%s': {'tag': {'value': '%s', 'case_insensitive': true}}}"
+                .formatted(type, word + end),
             "{'%s': {'code.lower': '%s'}}".formatted(type, lower + end));
       }
       assertSame(
@@ -91,7 +92,9 @@ class ArchiveOptionsTest {
     var byName = index.call("POST /archive/_search", search.formatted("code"));
 
     assertThat(byAlias.at("/aggregations")).isNotEmpty().isEqualTo(byName.at("/aggregations"));
-    assertThat(byAlias.at("/hits/hits/0/fields/tag")).isNotEmpty().isEqualTo(byName.at("/hits/hits/0/fields/code"));
+    assertThat(byAlias.at("/hits/hits/0/fields/tag"))
+        .isNotEmpty()
+        .isEqualTo(byName.at("/hits/hits/0/fields/code"));
   }
 
   @Test

@@ -12,12 +12,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quillstone.analysis.AnalyzerSpec;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.Mapping;
-import quillstone.model.schema.analysis.AnalyzerSpec;
 import quillstone.model.store.SoleCollection;
 
 /** A socket's thread prepares only the searches that are quick to prepare. */

@@ -5,12 +5,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.AnalyzerSpec;
+import quillstone.analysis.InvalidValueException;
 import quillstone.control.state.ClusterState;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
-import quillstone.model.schema.InvalidValueException;
-import quillstone.model.schema.analysis.AnalyzerSpec;
 
 /**
  * Builds long analyzers as soon as a coordinator hears of them, which takes longer than a first

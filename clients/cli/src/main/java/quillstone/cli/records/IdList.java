@@ -15,12 +15,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.InvalidValueException;
 import quillstone.api.document.Receipt;
 import quillstone.api.input.Names;
 import quillstone.cli.text.JsonLines;
 import quillstone.cli.text.TextLines;
 import quillstone.cli.text.TextLines.BadLineException;
-import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Json;
 
 /**

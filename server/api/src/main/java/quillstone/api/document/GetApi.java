@@ -1,7 +1,7 @@
 package quillstone.api.document;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.function.BiFunction;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,6 +10,7 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +87,8 @@ public final class GetApi {
             .taking(PARAMETERS));
   }
 
-  private static CompletableFuture<Response> get(Request request, IndexNames names, BiFunction<Wanted, Outcome.Found, Response> show) {
+  private static CompletableFuture<Response> get(
+      Request request, IndexNames names, BiFunction<Wanted, Outcome.Found, Response> show) {
     Parameters url = request.parameters();
     Options.parse("get", request.body()).finish();
     Wanted wanted =
@@ -119,13 +121,17 @@ public final class GetApi {
       return ApiException.badRequest("[_source] cannot be false here").toResponse();
     }
     if (found.change().action() != Action.PUT) {
-      return new ApiException(404, "resource_not_found_exception", "[" + wanted.id + "]: document missing").toResponse();
+      return new ApiException(
+              404, "resource_not_found_exception", "[" + wanted.id + "]: document missing")
+          .toResponse();
     }
     return Response.jsonValue(
         200,
         json ->
             json.writeRawValue(
-                new String(wanted.source.shownOf(found.change().body(), wanted.index.spec().mapping()), UTF_8)));
+                new String(
+                    wanted.source.shownOf(found.change().body(), wanted.index.spec().mapping()),
+                    UTF_8)));
   }
 
   /** Only the controllers' latest names can show that an index is absent. */

@@ -9,10 +9,10 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.InvalidValueException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Version;
 import quillstone.model.document.Write;
-import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Json;
 
 /**

@@ -2,10 +2,10 @@ package quillstone.api.document;
 
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import quillstone.analysis.AnalysisDeadline;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
 import quillstone.model.document.Requester;
-import quillstone.model.schema.analysis.AnalysisDeadline;
 
 /** Ends the analysis of new documents with a 429 once their time is up or their client has gone. */
 final class TimedAnalysis {

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.InvalidValueException;
 import quillstone.api.index.Index;
 import quillstone.api.input.Names;
 import quillstone.api.mapping.PutValidator;
@@ -14,7 +15,6 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Condition;
 import quillstone.model.document.Write;
 import quillstone.model.schema.DocumentRoom;
-import quillstone.model.schema.InvalidValueException;
 
 /** Builds valid writes, from a URL's parameters and from a bulk's action lines alike. */
 final class Writes {

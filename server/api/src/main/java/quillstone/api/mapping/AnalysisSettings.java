@@ -1,6 +1,6 @@
 package quillstone.api.mapping;
 
-import static quillstone.model.schema.analysis.Revision.OF_PHRASES;
+import static quillstone.analysis.Revision.OF_PHRASES;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -17,14 +17,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import quillstone.analysis.AnalyzerSpec;
+import quillstone.analysis.ChainAnalyzer;
+import quillstone.analysis.InvalidValueException;
+import quillstone.analysis.Revision;
+import quillstone.analysis.ThirdReading;
 import quillstone.api.input.Options;
-import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Readings;
-import quillstone.model.schema.analysis.AnalyzerSpec;
-import quillstone.model.schema.analysis.ChainAnalyzer;
-import quillstone.model.schema.analysis.Revision;
-import quillstone.model.schema.analysis.ThirdReading;
 
 /** The analyzers, normalizers and parts that an index's settings name. */
 final class AnalysisSettings {

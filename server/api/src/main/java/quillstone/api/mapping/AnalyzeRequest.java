@@ -19,15 +19,15 @@ import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
 import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+import quillstone.analysis.AnalyzerSpec;
+import quillstone.analysis.InvalidValueException;
+import quillstone.analysis.Rescans;
+import quillstone.analysis.ThirdReading;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
 import quillstone.http.Response;
 import quillstone.model.schema.Analyzers;
-import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
-import quillstone.model.schema.analysis.AnalyzerSpec;
-import quillstone.model.schema.analysis.Rescans;
-import quillstone.model.schema.analysis.ThirdReading;
 
 /** {@code _analyze}: the terms that an analyzer makes of a text. */
 public final class AnalyzeRequest {

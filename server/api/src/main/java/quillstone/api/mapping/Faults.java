@@ -3,9 +3,9 @@ package quillstone.api.mapping;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Supplier;
+import quillstone.analysis.InvalidValueException;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
-import quillstone.model.schema.InvalidValueException;
 
 /** Gathers all that is wrong with a mapping, so that its author need not try once for each. */
 final class Faults {

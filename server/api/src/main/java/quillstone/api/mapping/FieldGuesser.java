@@ -15,10 +15,10 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.InvalidValueException;
 import quillstone.api.input.Options;
 import quillstone.model.schema.DateFormat;
 import quillstone.model.schema.Glob;
-import quillstone.model.schema.InvalidValueException;
 
 /** Chooses the definition of an unknown field by its first value, as OpenSearch does. Immutable. */
 final class FieldGuesser {

@@ -1,6 +1,5 @@
 package quillstone.api.mapping;
 
-import quillstone.http.ApiException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static quillstone.api.mapping.AnalysisSettings.ANALYZER;
 import static quillstone.api.mapping.AnalysisSettings.NORMALIZER;
@@ -12,16 +11,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.AnalyzerSpec;
+import quillstone.analysis.InvalidValueException;
 import quillstone.api.input.Options;
+import quillstone.http.ApiException;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.DateFormat;
-import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Analysis;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.schema.Numbers;
 import quillstone.model.schema.SourceParser;
-import quillstone.model.schema.analysis.AnalyzerSpec;
 
 /** Reads and writes the type and options of one field. */
 final class FieldJson {
@@ -160,7 +160,8 @@ final class FieldJson {
       case "double", "float" -> Mapping.Type.DOUBLE;
       default ->
           throw ApiException.badRequest(
-              "[%s] has the [type] [%s], which is not supported".formatted(options.name(), name.length() > 40 ? name.substring(0, 40) : name));
+              "[%s] has the [type] [%s], which is not supported"
+                  .formatted(options.name(), name.length() > 40 ? name.substring(0, 40) : name));
     };
   }
 

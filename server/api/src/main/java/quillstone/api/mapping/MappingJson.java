@@ -223,7 +223,12 @@ public final class MappingJson {
         node.put("ignore_malformed", field.ignoreMalformed());
       }
     }
-    mapping.rules().aliases().forEach((name, target) -> property(root, name, leaves).put("type", "alias").put("path", target));
+    mapping
+        .rules()
+        .aliases()
+        .forEach(
+            (name, target) ->
+                property(root, name, leaves).put("type", "alias").put("path", target));
     for (String path : mapping.disabled()) {
       if (!paths.contains(path)) {
         property(root, path, leaves).put("type", "object").put("enabled", false);

@@ -159,7 +159,8 @@ final class MappingReader {
     }
     SHARD_SETTINGS.forEach(settings::node);
     defaultFields.addAll(faults.orElse(List.of(), () -> settings.texts(DEFAULT_FIELD)));
-    if (defaultFields.size() > MAX_FIELDS || String.join("", defaultFields).length() > MAX_OPTION_CHARS) {
+    if (defaultFields.size() > MAX_FIELDS
+        || String.join("", defaultFields).length() > MAX_OPTION_CHARS) {
       faults.add("[" + DEFAULT_FIELD + "] names too many fields");
     }
     readMappings(mappings);
@@ -227,7 +228,13 @@ final class MappingReader {
     objects.remove("", Dynamic.FALSE);
     var rules =
         new FieldRules(
-            objects, options.isEmpty() ? "" : options.toString(), ignoresMalformed, null, hidden, aliases, defaultFields);
+            objects,
+            options.isEmpty() ? "" : options.toString(),
+            ignoresMalformed,
+            null,
+            hidden,
+            aliases,
+            defaultFields);
     return new Mapping(
         fields,
         k1,
@@ -447,8 +454,10 @@ final class MappingReader {
         || objects.containsKey(name)
         || disabled.contains(name)
         || nested.anyIn(name) != null
-        || Stream.concat(names.stream(), aliases.keySet().stream()).anyMatch(it -> name.startsWith(it + "."))) {
-      faults.add("[" + name + "] is an alias, so it needs a name that no field, object or document has");
+        || Stream.concat(names.stream(), aliases.keySet().stream())
+            .anyMatch(it -> name.startsWith(it + "."))) {
+      faults.add(
+          "[" + name + "] is an alias, so it needs a name that no field, object or document has");
     }
     if (!unreadable.contains(target) && fields.stream().noneMatch(it -> it.name().equals(target))) {
       faults.add("[path] of [%s] must name an indexed field, not [%s]".formatted(name, target));

@@ -1,8 +1,8 @@
 package quillstone.api.mapping;
 
 import java.util.stream.Stream;
-import quillstone.model.schema.analysis.AnalyzerSpec;
-import quillstone.model.schema.InvalidValueException;
+import quillstone.analysis.AnalyzerSpec;
+import quillstone.analysis.InvalidValueException;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping;
 
@@ -14,7 +14,8 @@ public final class NamedAnalyzers {
   public static AnalyzerSpec of(Mapping mapping, String name) {
     return mapping.fields().stream()
         .filter(field -> field.type() == Mapping.Type.TEXT)
-        .flatMap(field -> Stream.of(field.analyzer(), field.searchAnalyzer(), field.quoteAnalyzer()))
+        .flatMap(
+            field -> Stream.of(field.analyzer(), field.searchAnalyzer(), field.quoteAnalyzer()))
         .filter(spec -> spec != null && spec.name().equals(name))
         .findFirst()
         .orElseGet(() -> unused(mapping, name));
@@ -25,7 +26,8 @@ public final class NamedAnalyzers {
       AnalysisSettings settings = AnalysisSettings.of(mapping);
       if (!new AnalyzerSpec(name, settings.definition(AnalysisSettings.ANALYZER, name)).isShort()) {
         throw ApiException.badRequest(
-            "analyzer [%s] is long, so a query may name it only if some field uses it".formatted(name));
+            "analyzer [%s] is long, so a query may name it only if some field uses it"
+                .formatted(name));
       }
       return settings.spec(AnalysisSettings.ANALYZER, name);
     } catch (InvalidValueException e) {

@@ -4,7 +4,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 
 /**
- * How an index's analysis settings are read. See {@link quillstone.model.schema.analysis.Revision}.
+ * How an index's analysis settings are read. See {@link quillstone.analysis.Revision}.
  *
  * @param revises false if all are read as release 5c2822c0 read them
  * @param third whether they have the third reading, unless the settings say which

@@ -1,14 +1,14 @@
 package quillstone.api.query;
 
-import quillstone.api.mapping.NamedAnalyzers;
-import quillstone.model.schema.analysis.AnalyzerSpec;
-import org.jspecify.annotations.Nullable;
-import java.util.function.UnaryOperator;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import quillstone.analysis.AnalyzerSpec;
 import quillstone.api.input.Options;
+import quillstone.api.mapping.NamedAnalyzers;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.Values;
 import quillstone.model.schema.DateFormat;
@@ -48,7 +48,8 @@ record Context(
         expansion,
         new TextQueries(expansion),
         new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, nowMillis, /* periods= */ false),
-        regexps, UnaryOperator.identity());
+        regexps,
+        UnaryOperator.identity());
   }
 
   /** The fields that a clause names, or all. With all of them it is lenient by default. */
@@ -59,7 +60,8 @@ record Context(
       all |= spec.equals("*") || spec.startsWith("*^");
     }
     // The setting may be older than some of its fields.
-    return Fields.matching(specs.isEmpty() && !all ? allowingUnmapped() : this, named, options.flag("lenient", all));
+    return Fields.matching(
+        specs.isEmpty() && !all ? allowingUnmapped() : this, named, options.flag("lenient", all));
   }
 
   /**
@@ -85,17 +87,27 @@ record Context(
     }
     AnalyzerSpec ofPhrases = ofQuotes == null ? ofWords : ofQuotes;
     return new Context(
-        mapping, expansion, text, dates, regexps,
+        mapping,
+        expansion,
+        text,
+        dates,
+        regexps,
         field ->
             field.type() != Mapping.Type.TEXT
                 ? field
-                : field.withAnalysis(field.analysis(), field.analyzer(), ofWords == null ? field.searchAnalyzer() : ofWords, ofPhrases));
+                : field.withAnalysis(
+                    field.analysis(),
+                    field.analyzer(),
+                    ofWords == null ? field.searchAnalyzer() : ofWords,
+                    ofPhrases));
   }
 
   private @Nullable AnalyzerSpec analyzer(Values options, String key) {
     String name = QueryLimits.shortOption(options, key);
     // The union of several indices has no settings, and each of them reads the query again.
-    return name == null || expansion.indexNames().equals(List.of("")) ? null : NamedAnalyzers.of(mapping, name);
+    return name == null || expansion.indexNames().equals(List.of(""))
+        ? null
+        : NamedAnalyzers.of(mapping, name);
   }
 
   /** What a clause searches that names no field. */

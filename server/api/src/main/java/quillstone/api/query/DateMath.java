@@ -10,10 +10,10 @@ import java.time.temporal.ChronoUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.InvalidValueException;
 import quillstone.http.ApiException;
 import quillstone.model.schema.DateFormat;
 import quillstone.model.schema.Dates;
-import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 
 /**

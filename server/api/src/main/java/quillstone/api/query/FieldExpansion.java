@@ -1,13 +1,13 @@
 package quillstone.api.query;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.stream.Stream;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.query.ValueQueries.Bound;
 import quillstone.http.ApiException;
@@ -59,10 +59,13 @@ public final class FieldExpansion {
           "a query, or a highlight, may have at most " + MAX_PATTERNS + " patterns of fields");
     }
     var glob = new Glob(pattern);
-    List<Field> own = mapping.fields().stream().filter(field -> glob.matches(field.name())).toList();
+    List<Field> own =
+        mapping.fields().stream().filter(field -> glob.matches(field.name())).toList();
     return mapping.rules().aliases().isEmpty()
         ? own
-        : Stream.concat(own.stream(), aliasesFitting(glob).flatMap(it -> fitting(it).stream())).distinct().toList();
+        : Stream.concat(own.stream(), aliasesFitting(glob).flatMap(it -> fitting(it).stream()))
+            .distinct()
+            .toList();
   }
 
   /** The same by the names under which an answer shows them, which may be aliases. */
@@ -72,7 +75,9 @@ public final class FieldExpansion {
       fitting(pattern).forEach(field -> named.put(pattern, field));
     } else {
       var glob = new Glob(pattern);
-      fitting(pattern).stream().filter(it -> glob.matches(it.name())).forEach(it -> named.put(it.name(), it));
+      fitting(pattern).stream()
+          .filter(it -> glob.matches(it.name()))
+          .forEach(it -> named.put(it.name(), it));
       aliasesFitting(glob).forEach(alias -> named.putAll(named(alias)));
     }
     return named;

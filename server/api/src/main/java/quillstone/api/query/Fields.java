@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.InvalidValueException;
 import quillstone.http.ApiException;
-import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.Query;
@@ -68,7 +68,8 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
     boosts.forEach(
         (field, boost) -> {
           Field exact = mapping.field(field.name() + suffix);
-          suffixed.merge(exact == null ? field : context.reading().apply(exact), boost, (a, b) -> a * b);
+          suffixed.merge(
+              exact == null ? field : context.reading().apply(exact), boost, (a, b) -> a * b);
         });
     return new Fields(expansion, suffixed, lenient);
   }
@@ -113,7 +114,9 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
   private @Nullable Query attempt(Field field, Function<Field, ? extends @Nullable Query> build) {
     try {
       Query query = build.apply(field);
-      return field.equals(INDEX) && query != null ? IndexQueries.decided(query, expansion.indexNames()) : query;
+      return field.equals(INDEX) && query != null
+          ? IndexQueries.decided(query, expansion.indexNames())
+          : query;
     } catch (InvalidValueException e) {
       if (lenient) {
         return Queries.NONE;

@@ -1,7 +1,7 @@
 package quillstone.api.query;
 
 import java.util.List;
-import quillstone.model.schema.InvalidValueException;
+import quillstone.analysis.InvalidValueException;
 import quillstone.model.schema.Glob;
 import quillstone.model.search.Query;
 
@@ -11,7 +11,9 @@ final class IndexQueries {
 
   /** As in OpenSearch, a value may be an alias, and may have stars. */
   static Query decided(Query query, List<String> names) {
-    return patternsOf(query).stream().map(Glob::new).anyMatch(glob -> names.stream().anyMatch(glob::matches))
+    return patternsOf(query).stream()
+            .map(Glob::new)
+            .anyMatch(glob -> names.stream().anyMatch(glob::matches))
         ? Queries.ALL
         : Queries.NONE;
   }

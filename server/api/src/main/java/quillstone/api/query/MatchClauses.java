@@ -45,7 +45,8 @@ record MatchClauses(Context context) {
   }
 
   private Query words(String field, MatchMode.Type type, Options options) {
-    Fields fields = Fields.named(context.analyzedBy(options), field, options.flag("lenient", false));
+    Fields fields =
+        Fields.named(context.analyzedBy(options), field, options.flag("lenient", false));
     boolean all = Context.isAnd(options, "operator");
     return search(fields, type, 0, all, Queries.minimumOf(options), 0, options);
   }
@@ -55,7 +56,14 @@ record MatchClauses(Context context) {
       throw ApiException.malformed("[" + options.name() + "] does not support [fuzziness]");
     }
     int slop = options.count("slop", 0, Context.MAX_SLOP);
-    return search(Fields.named(context.analyzedBy(options), field, false), type, 0, false, null, slop, options);
+    return search(
+        Fields.named(context.analyzedBy(options), field, false),
+        type,
+        0,
+        false,
+        null,
+        slop,
+        options);
   }
 
   private Query search(

@@ -1,6 +1,5 @@
 package quillstone.api.query;
 
-import java.util.function.Supplier;
 import static quillstone.api.query.Queries.ALL;
 import static quillstone.api.query.Queries.NONE;
 
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
@@ -246,14 +246,18 @@ public final class QueryParser {
             parseUnscored("negative", body.requiredNode("negative")),
             body.real("negative_boost", 1, Queries.MAX_BOOST),
             null);
-    rescore(body, new Rescoring(List.of(demotion), Rescoring.Mode.FIRST, Rescoring.Mode.MULTIPLY, Float.MAX_VALUE));
+    rescore(
+        body,
+        new Rescoring(
+            List.of(demotion), Rescoring.Mode.FIRST, Rescoring.Mode.MULTIPLY, Float.MAX_VALUE));
     return clause("positive", body.requiredNode("positive"), Share.PART);
   }
 
   private void rescore(Options clause, Rescoring functions) {
     if (share == Share.PART) {
       throw ApiException.badRequest(
-          "[%s] must give a hit's whole score: put it around the other scored clauses".formatted(clause.name()));
+          "[%s] must give a hit's whole score: put it around the other scored clauses"
+              .formatted(clause.name()));
     }
     if (share == Share.WHOLE) {
       rescoring = functions;
@@ -305,7 +309,8 @@ public final class QueryParser {
       case "exists" -> finished(body, ValueQueries.exists(context, body.required("field")));
       case "multi_match" -> finished(body, matches.multiMatch(body));
       case "query_string" -> finished(body, QueryString.fromClause(context.analyzedBy(body), body));
-      case "simple_query_string" -> finished(body, SimpleQueryString.fromClause(context.analyzedBy(body), body));
+      case "simple_query_string" ->
+          finished(body, SimpleQueryString.fromClause(context.analyzedBy(body), body));
       case "search_box" ->
           finished(
               body,

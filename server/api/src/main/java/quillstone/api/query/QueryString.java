@@ -144,7 +144,12 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   static quillstone.model.search.Query fromUrl(Context context, Parameters url) {
     return new QueryString(
-            context, url.text("df") == null ? unnamed(context) : url.text("df"), List.of(), url, /* loose= */ false, /* ofBox= */ null)
+            context,
+            url.text("df") == null ? unnamed(context) : url.text("df"),
+            List.of(),
+            url,
+            /* loose= */ false,
+            /* ofBox= */ null)
         .read(url, CurlyQuotes.straighten(QueryLimits.checkedText(url.required("q"), "(")));
   }
 

@@ -14,15 +14,15 @@ import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.FoldingAnalyzer;
+import quillstone.analysis.InvalidValueException;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Analyzers.Token;
-import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.schema.Readings;
 import quillstone.model.schema.TermSpelling;
-import quillstone.model.schema.analysis.FoldingAnalyzer;
 import quillstone.model.search.ProximityRule;
 import quillstone.model.search.Query;
 

@@ -1,16 +1,16 @@
 package quillstone.api.query;
 
-import quillstone.model.schema.Mapping.Field;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.ArrayList;
-import java.util.List;
 import quillstone.api.input.Options;
 import quillstone.api.query.ValueQueries.Bound;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Analyzers;
+import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.Query;
 
 /** The options of {@code term}, {@code terms}, {@code prefix}, {@code wildcard}, {@code range}. */
@@ -20,17 +20,23 @@ record ValueClauses(Context context) {
 
   Query term(String name, Options options) {
     String value = options.required("value");
-    return inAnyCase(name, options, literal(value), field -> ValueQueries.term(field, value, context.dates()));
+    return inAnyCase(
+        name, options, literal(value), field -> ValueQueries.term(field, value, context.dates()));
   }
 
   Query prefix(String name, Options options) {
     String value = options.required("value");
-    return inAnyCase(name, options, () -> literal(value).get() + ".*", field -> ValueQueries.prefix(field, value));
+    return inAnyCase(
+        name,
+        options,
+        () -> literal(value).get() + ".*",
+        field -> ValueQueries.prefix(field, value));
   }
 
   Query wildcard(String name, Options options) {
     String value = options.required(options.node("wildcard") == null ? "value" : "wildcard");
-    return inAnyCase(name, options, () -> regexpOf(value), field -> ValueQueries.wildcard(field, value));
+    return inAnyCase(
+        name, options, () -> regexpOf(value), field -> ValueQueries.wildcard(field, value));
   }
 
   Query regexp(String name, Options options) {

@@ -1,11 +1,11 @@
 package quillstone.api.search;
 
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.api.query.FieldExpansion;
@@ -39,13 +39,14 @@ record Highlights(Mapping mapping, QueryParser queries) {
         if (fitting.isEmpty()) {
           UnmappedFields.requireIgnored(mapping, pattern);
         }
-        fitting.forEach((name, field) -> {
-          if (field.type().isTextual()) {
-            byField.put(name, of(name, own, onlyListed));
-          } else if (pattern.equals(name)) {
-            throw notText(pattern);
-          }
-        });
+        fitting.forEach(
+            (name, field) -> {
+              if (field.type().isTextual()) {
+                byField.put(name, of(name, own, onlyListed));
+              } else if (pattern.equals(name)) {
+                throw notText(pattern);
+              }
+            });
       }
     }
     return List.copyOf(byField.values());

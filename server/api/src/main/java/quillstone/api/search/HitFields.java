@@ -1,6 +1,5 @@
 package quillstone.api.search;
 
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
@@ -101,8 +101,12 @@ record HitFields(JsonNode specs, @Nullable String extra, SourceChoice shown) {
     var formats = new LinkedHashMap<String, Shown>();
     for (JsonNode node : specs.isArray() ? specs : List.of(specs)) {
       Spec spec = Spec.of(node);
-      expansion.named(spec.pattern).forEach((name, field) ->
-        formats.put(name, new Shown(field, spec.format == null ? field.dates() : spec.format)));
+      expansion
+          .named(spec.pattern)
+          .forEach(
+              (name, field) ->
+                  formats.put(
+                      name, new Shown(field, spec.format == null ? field.dates() : spec.format)));
     }
     Field another = extra == null ? null : mapping.field(extra);
     if (another != null) {
@@ -121,8 +125,7 @@ record HitFields(JsonNode specs, @Nullable String extra, SourceChoice shown) {
   }
 
   /** It takes some 300 bytes for each field. Its filter is null if no source is shown. */
-  record Writer(
-      Map<String, Shown> formats, @Nullable SourceFilter filter, SourceParser parser) {
+  record Writer(Map<String, Shown> formats, @Nullable SourceFilter filter, SourceParser parser) {
     /** Writes a hit's {@code _source}, if that is wanted, and its {@code fields}, if it has any. */
     void write(JsonGenerator json, byte[] source) throws IOException {
       if (filter != null) {

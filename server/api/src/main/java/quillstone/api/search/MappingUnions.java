@@ -22,7 +22,8 @@ public final class MappingUnions {
           : new Leniency(false, mapping.rules(), mapping.unindexed());
     }
 
-    Mapping over(Map<String, Mapping.Field> fields, List<String> disabled, Map<String, String> aliases) {
+    Mapping over(
+        Map<String, Mapping.Field> fields, List<String> disabled, Map<String, String> aliases) {
       var indexed = new LinkedHashMap<>(fields);
       unindexed.forEach(field -> indexed.remove(field.name()));
       return new Mapping(
@@ -56,6 +57,8 @@ public final class MappingUnions {
             .anyMatch(field -> fields.containsKey(field.name()))) {
       leniencies.addFirst(Leniency.ANY);
     }
-    return leniencies.stream().map(each -> each.over(fields, List.copyOf(disabled), aliases)).toList();
+    return leniencies.stream()
+        .map(each -> each.over(fields, List.copyOf(disabled), aliases))
+        .toList();
   }
 }

@@ -9,6 +9,8 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import quillstone.analysis.AnalysisDeadline;
+import quillstone.analysis.Rescans;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.IndexSelection;
@@ -18,8 +20,6 @@ import quillstone.http.Caller;
 import quillstone.http.Request;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.schema.Mapping;
-import quillstone.model.schema.analysis.AnalysisDeadline;
-import quillstone.model.schema.analysis.Rescans;
 import quillstone.model.search.Answer;
 
 /**

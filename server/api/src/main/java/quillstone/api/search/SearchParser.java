@@ -1,10 +1,10 @@
 package quillstone.api.search;
 
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.aggregation.SearchAggregations;
 import quillstone.api.input.Options;
@@ -200,7 +200,8 @@ record SearchParser(
     }
     var parser =
         new QueryParser(declared.asOf(known).allowingUnmapped(), nowMillis, regexps, likenesses)
-            .among(searched).on(index);
+            .among(searched)
+            .on(index);
     Query first = limited(query(parser, url, body, listed));
     if (first.equals(search.query())) {
       return ScoreCursor.resume(search, cursor);
@@ -285,7 +286,9 @@ record SearchParser(
   /** A search that counts every match and returns none. */
   SearchRequest count(Parameters url, Options body, SearchPolicy policy) {
     var parser =
-        new QueryParser(mappingFor(url, body), clockMillis, regexps, likenesses).among(searched).on(index);
+        new QueryParser(mappingFor(url, body), clockMillis, regexps, likenesses)
+            .among(searched)
+            .on(index);
     Query query = limited(query(parser, url, body));
     body.finish();
     var search = new Search(query, 0, List.of(), null, COUNT_ALL, List.of(), Fetch.NOTHING);

@@ -1,14 +1,14 @@
 package quillstone.api.search;
 
-import java.util.stream.Stream;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import quillstone.api.index.Index;
 import quillstone.api.query.LikenessSource;
 import quillstone.api.query.RegularExpressions;

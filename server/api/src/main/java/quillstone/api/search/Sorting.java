@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.InvalidValueException;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
-import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Value;
@@ -205,7 +205,8 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
 
   private static SortedField key(Mapping mapping, String name, Options options) {
     if (name.equals("_script") || name.equals("_geo_distance")) {
-      throw ApiException.badRequest("a sort by [" + name + "] is not supported: index the value as a field");
+      throw ApiException.badRequest(
+          "a sort by [" + name + "] is not supported: index the value as a field");
     }
     boolean score = name.equals(SortKey.SCORE);
     boolean descending =

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import quillstone.analysis.AnalysisDeadline;
+import quillstone.analysis.Rescans;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexSelection;
 import quillstone.api.index.Indices;
@@ -18,8 +20,6 @@ import quillstone.http.Lane;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
-import quillstone.model.schema.analysis.AnalysisDeadline;
-import quillstone.model.schema.analysis.Rescans;
 
 /** {@code _validate/query}, which reads a query and runs nothing. */
 record ValidationApi(Indices indices, Supplier<SearchDefaults> defaults) {

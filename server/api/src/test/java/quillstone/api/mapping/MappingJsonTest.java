@@ -210,7 +210,7 @@ class MappingJsonTest {
           {'properties':{'a':{'type':'text','null_value':'none'}}} | [null_value]
           {'properties':{'a':{'type':'text','copy_to':'b'}}} | [copy_to] of [a]
           {'properties':{'a':{'type':'text','fields':{'b':{'type':'text','copy_to':'a'}}}}} | [copy_to]
-          {'settings':{'query.default_field':'a'},'properties':{'a':{'type':'text'}}} | [query.default_field]
+          {'settings':{'default_pipeline':'a'},'properties':{'a':{'type':'text'}}} | [default_pipeline]
           {'properties':{'_id':{'type':'keyword'}}} | may not start with _
           {'properties':{'a':{'type':'text'},'a.b':{'type':'text'}}} | clashes
           {'properties':{'a':{'type':'text'},'b':{}}} | field [b] has no [type]

@@ -45,7 +45,12 @@ class SearchParserTest {
 
   private static Query underEmbargo(String body, @Nullable ScrollId scroll) {
     return new SearchParser(
-            () -> List.of("archive"), MAPPING, RELEASED, false, new RegularExpressions(), LikenessSource.NOTHING)
+            () -> List.of("archive"),
+            MAPPING,
+            RELEASED,
+            false,
+            new RegularExpressions(),
+            LikenessSource.NOTHING)
         .search(
             new Parameters(Map.of()),
             Options.parse("search", body.getBytes(UTF_8)),

@@ -2,11 +2,11 @@ package quillstone.control.state;
 
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.AnalyzerSpec;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Mapping;
-import quillstone.model.schema.analysis.AnalyzerSpec;
 
 /**
  * The heap that a catalog takes on a node, which holds all of it, and several copies while it

@@ -1,11 +1,11 @@
 package quillstone.index.analysis;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static quillstone.model.schema.analysis.FoldingAnalyzer.GRAVE;
+import static quillstone.analysis.FoldingAnalyzer.GRAVE;
 
 import java.util.function.Consumer;
 import org.apache.lucene.util.BitUtil;
-import quillstone.model.schema.analysis.FoldingAnalyzer;
+import quillstone.analysis.FoldingAnalyzer;
 
 /**
  * Cuts plain ASCII into the terms of the standard or the folded analyzer, many times as fast. No

@@ -17,14 +17,14 @@ import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
 import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
-import quillstone.model.schema.analysis.AnalyzerSpec;
-import quillstone.model.schema.analysis.ChainAnalyzer;
-import quillstone.model.schema.analysis.FoldingAnalyzer;
+import quillstone.analysis.AnalyzerSpec;
+import quillstone.analysis.ChainAnalyzer;
+import quillstone.analysis.FoldingAnalyzer;
+import quillstone.analysis.InvalidValueException;
 
 /** Cuts text into terms as OpenSearch does, for indexing and for queries alike. Thread-safe. */
 public final class Analyzers {
-  /** The positions left empty between a field's values, so that no phrase spans two. */
-  public static final int POSITION_GAP = 100;
+  public static final int POSITION_GAP = ChainAnalyzer.POSITION_GAP;
 
   private static final Analyzer STANDARD = new StandardAnalyzer();
   private static final Analyzer ENGLISH = new EnglishAnalyzer();

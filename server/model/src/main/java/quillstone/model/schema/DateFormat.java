@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import quillstone.analysis.InvalidValueException;
 
 /** A {@code format} for dates: one of OpenSearch's names, or a pattern of Java's. */
 public interface DateFormat {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
+import quillstone.analysis.InvalidValueException;
 
 /**
  * Dates of one fixed form. A missing month or day is the first. Every part that is read counts:

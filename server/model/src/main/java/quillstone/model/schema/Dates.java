@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.InvalidValueException;
 
 /**
  * Dates in OpenSearch's default format, {@code strict_date_optional_time||epoch_millis}, or with a

@@ -10,8 +10,9 @@ import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.internal.hppc.LongHashSet;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import quillstone.analysis.AnalysisDeadline;
+import quillstone.analysis.InvalidValueException;
 import quillstone.model.schema.Mapping.Field;
-import quillstone.model.schema.analysis.AnalysisDeadline;
 
 /**
  * Works out the heap that a node needs to index one document, with each value counted once for

@@ -26,9 +26,12 @@ public record FieldRules(
     String options,
     boolean ignoresMalformed,
     @Added(1) @Nullable LateFields late,
-    @Added(2) List<String> hidden, @Added(3) Map<String, String> aliases, @Added(4) List<String> defaultFields) {
+    @Added(2) List<String> hidden,
+    @Added(3) Map<String, String> aliases,
+    @Added(4) List<String> defaultFields) {
   /** Unknown fields are only stored. */
-  public static final FieldRules NONE = new FieldRules(Map.of(), "", false, null, List.of(), Map.of(), List.of());
+  public static final FieldRules NONE =
+      new FieldRules(Map.of(), "", false, null, List.of(), Map.of(), List.of());
 
   /** What becomes of a document with an unknown field. */
   public enum Dynamic {
@@ -54,7 +57,8 @@ public record FieldRules(
   }
 
   public FieldRules with(@Nullable LateFields other) {
-    return new FieldRules(objects, options, ignoresMalformed, other, hidden, aliases, defaultFields);
+    return new FieldRules(
+        objects, options, ignoresMalformed, other, hidden, aliases, defaultFields);
   }
 
   public FieldRules withAliases(Map<String, String> others) {

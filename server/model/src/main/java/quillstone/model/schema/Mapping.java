@@ -13,8 +13,8 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quillstone.model.schema.analysis.AnalyzerSpec;
-import quillstone.model.schema.analysis.FoldingAnalyzer;
+import quillstone.analysis.AnalyzerSpec;
+import quillstone.analysis.FoldingAnalyzer;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 

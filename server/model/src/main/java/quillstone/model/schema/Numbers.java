@@ -2,6 +2,7 @@ package quillstone.model.schema;
 
 import java.math.BigDecimal;
 import org.apache.lucene.util.NumericUtils;
+import quillstone.analysis.InvalidValueException;
 
 /** Numbers as they are written in JSON or in a string, and as they are indexed. */
 public final class Numbers {

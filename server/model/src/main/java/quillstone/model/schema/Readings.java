@@ -3,12 +3,12 @@ package quillstone.model.schema;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.AnalyzerSpec;
+import quillstone.analysis.Revision;
+import quillstone.analysis.ThirdReading;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.schema.Mapping.Analysis;
 import quillstone.model.schema.Mapping.Field;
-import quillstone.model.schema.analysis.AnalyzerSpec;
-import quillstone.model.schema.analysis.Revision;
-import quillstone.model.schema.analysis.ThirdReading;
 
 /**
  * Which release's reading of analyzers a mapping has. Its fields tell, and all have the same. A
@@ -74,7 +74,10 @@ public final class Readings {
     return !rules.hidden().isEmpty()
         || !rules.aliases().isEmpty()
         || !rules.defaultFields().isEmpty()
-        || mapping.declared().stream().flatMap(Readings::specsOf).distinct().anyMatch(AnalyzerSpec::hasLaterParts);
+        || mapping.declared().stream()
+            .flatMap(Readings::specsOf)
+            .distinct()
+            .anyMatch(AnalyzerSpec::hasLaterParts);
   }
 
   private static boolean takesDefaultOfPhrases(List<Field> fields) {

@@ -17,8 +17,9 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
+import quillstone.analysis.InvalidValueException;
+import quillstone.analysis.Rescans;
 import quillstone.model.schema.Mapping.Field;
-import quillstone.model.schema.analysis.Rescans;
 
 /**
  * Reads the values of a mapping's fields out of a JSON source. Thread-safe.

@@ -4,9 +4,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.ChainAnalyzer;
+import quillstone.analysis.FoldingAnalyzer;
 import quillstone.model.schema.Mapping.Field;
-import quillstone.model.schema.analysis.ChainAnalyzer;
-import quillstone.model.schema.analysis.FoldingAnalyzer;
 
 /**
  * How a field spells the text of a query that is neither cut nor stemmed: a term, a prefix, a

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.analysis.InvalidValueException;
 import quillstone.model.schema.Mapping.Analysis;
 import quillstone.model.schema.Mapping.Field;
 

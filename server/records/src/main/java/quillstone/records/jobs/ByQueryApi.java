@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import quillstone.analysis.InvalidValueException;
 import quillstone.api.document.Receipt;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.IndexSelection;
@@ -32,7 +33,6 @@ import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
-import quillstone.model.schema.InvalidValueException;
 import quillstone.model.search.Query;
 
 /** Deletes, takes down or indexes again all that a query matches. */

@@ -8,7 +8,7 @@ import static quillstone.search.highlight.ByteLanes.first;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.apache.lucene.util.BitUtil;
-import quillstone.model.schema.analysis.FoldingAnalyzer;
+import quillstone.analysis.FoldingAnalyzer;
 
 /**
  * The values of one field of a source, with {@link #BETWEEN_VALUES} between them. It has a byte for

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.WordAnalyzer;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
-import quillstone.model.schema.analysis.WordAnalyzer;
 import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
 

@@ -11,9 +11,9 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.WordAnalyzer;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
-import quillstone.model.schema.analysis.WordAnalyzer;
 import quillstone.search.account.SearchAccount;
 
 /** Analyzes one {@linkplain MatchFinder stretch} of a text after another, and counts positions. */

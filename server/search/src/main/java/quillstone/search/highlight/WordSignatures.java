@@ -1,7 +1,7 @@
 package quillstone.search.highlight;
 
 import java.util.List;
-import quillstone.model.schema.analysis.WordAnalyzer.Term;
+import quillstone.analysis.WordAnalyzer.Term;
 
 /**
  * Remembers, for the whole process, roughly which terms each word has. A <em>signature</em> has a

@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import quillstone.model.schema.analysis.WordAnalyzer;
+import quillstone.analysis.WordAnalyzer;
 import quillstone.search.account.SearchAccount;
 
 /**

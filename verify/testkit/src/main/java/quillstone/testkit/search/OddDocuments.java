@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import quillstone.model.schema.InvalidValueException;
+import quillstone.analysis.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Analysis;
 import quillstone.model.schema.Mapping.Field;
