@@ -17,11 +17,18 @@ final class CpuBudget {
   /** No ordinary step takes a turn nearly so far past its end. */
   private static final long OVERRUN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** One search in fifty takes longer, and those behind it then have as long again to wait. */
+  private static final long LONG_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** Hears, on the search's own thread and once in a turn, that the turn has become long. */
+  static final ScopedValue<Runnable> ON_LONG_TURN = ScopedValue.newInstance();
+
   private static final int RETRY_FACTOR = 4;
 
   private long nanos;
   private long leastNextNanos;
   private boolean measuring;
+  private boolean isLong;
   private long endCpuNanos;
   private long startNanos;
 
@@ -32,6 +39,7 @@ final class CpuBudget {
     nanos = Math.max(offeredNanos, leastNextNanos);
     leastNextNanos = 0;
     measuring = false;
+    isLong = false;
     startNanos = System.nanoTime();
     earliestEndNanos = startNanos + UNMEASURED_NANOS;
   }
@@ -53,6 +61,10 @@ final class CpuBudget {
 
   boolean isSpent() {
     long now = System.nanoTime();
+    if (!isLong && now - startNanos >= LONG_NANOS && ON_LONG_TURN.isBound()) {
+      isLong = true;
+      ON_LONG_TURN.get().run();
+    }
     if (now - earliestEndNanos < 0) {
       return false;
     }

@@ -172,6 +172,7 @@ final class SearchScheduler implements AutoCloseable {
     lock.lock();
     try {
       ScopedValue.where(ReadWatcher.OF_THREAD, watcher)
+          .where(CpuBudget.ON_LONG_TURN, this::relieve)
           .call(
               () -> {
                 takeTurns(watcher, spare);
@@ -216,6 +217,18 @@ final class SearchScheduler implements AutoCloseable {
     lock.lock();
     try {
       if (needsHelp() || costlyMayRun()) {
+        wakeOne();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** A thread has met a dear search, so those that were left for it to do next need another. */
+  private void relieve() {
+    lock.lock();
+    try {
+      if (!fresh.isEmpty()) {
         wakeOne();
       }
     } finally {

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -53,6 +54,34 @@ class SearchSchedulerTest {
 
     assertThat(mostRunning).hasValueBetween(1, 2);
     assertThat(givenUp).as("declined at the close").hasValue(50);
+  }
+
+  /** So little waits behind it that no second thread is woken at first. */
+  @Test
+  void aDearSearchDoesNotKeepTheRestOfItsBatchWaiting() throws InterruptedException {
+    var cheap = new CountDownLatch(1);
+    var stop = new AtomicBoolean();
+    BooleanSupplier dear =
+        () -> {
+          var budget = new CpuBudget();
+          budget.startTurn(TimeUnit.HOURS.toNanos(1));
+          while (cheap.getCount() > 0 && !stop.get() && !budget.isSpent()) {
+            Thread.onSpinWait();
+          }
+          return true;
+        };
+    BooleanSupplier behind =
+        () -> {
+          cheap.countDown();
+          return true;
+        };
+    try (var scheduler = new SearchScheduler(8, 2, new SimpleMeterRegistry())) {
+      scheduler.submit(List.of(work(dear).getFirst(), work(behind).getFirst()));
+      boolean wasServed = cheap.await(1, TimeUnit.MINUTES);
+      stop.set(true);
+
+      assertThat(wasServed).isTrue();
+    }
   }
 
   @Test
