@@ -1,5 +1,7 @@
 package quillstone.engine;
 
+import quillstone.model.search.WordSlices;
+import quillstone.model.search.WordCounts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -328,13 +330,17 @@ class AgainstBruteForceTest {
   /** The twenty rounds go through all the slices. */
   private void checkWords(TestIndex index, Collection<Change> truth, ShardSet shards, int round) {
     List<Change> documents = in(shards, truth);
-    for (int slice = round; slice < Vocabulary.SLICES; slice += 20) {
-      var listed = (Finding.Listed) check(index, new Task.ListWords(slice), shards, documents);
-      WordList words = listed.vocabulary().words();
-      WordList some = words.select(IntStream.range(0, Math.min(40, words.size())).toArray());
-      if (some.size() > 0) {
-        check(index, new Task.CountWords(some), shards, documents);
+    for (int slice = round; slice < WordSlices.COUNT; slice += 20) {
+      var whole = new Task.Tally(slice, new byte[0], Integer.MAX_VALUE);
+      var found = (Finding.Tallied) check(index, whole, shards, documents);
+      var joined = new WordCounts.Builder(found.totals().size());
+      for (byte[] from = new byte[0]; from != null; ) {
+        var some = (Finding.Tallied) index.run(new Task.Tally(slice, from, 1 + round), shards);
+        some.addTo(joined, 1);
+        from = some.end();
       }
+      Findings.assertAgree(
+          whole, found, new Finding.Tallied(found.totals(), List.of(joined.build()), null));
     }
   }
 

@@ -241,8 +241,7 @@ final class JobExecution implements ScheduledWork {
             case Task.Measure measure -> new TermSurvey(mapping, measure.terms(), snapshot, shards);
             case Task.Expand expand ->
                 new TermExpander(context.collection(), expand, snapshot, shards, account);
-            case Task.ListWords list -> new WordLister(mapping, list.slice(), snapshot, shards);
-            case Task.CountWords count -> new WordCounter(mapping, count.words(), snapshot, shards);
+            case Task.Tally tally -> new WordTally(mapping, tally, snapshot, shards);
           };
     }
     return task;

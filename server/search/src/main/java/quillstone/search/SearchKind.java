@@ -36,8 +36,7 @@ record SearchKind(int features, int terms, int shards, int patience) {
       case Task.Rank rank -> census.count(rank.search());
       case Task.Read read -> census.add(read.keys().size(), READS_BODIES);
       case Task.Expand expand -> census.add(expand.size(), MEASURES | EXPANDS);
-      case Task.ListWords _ -> census.add(0, TALLIES | EXPANDS);
-      case Task.CountWords _ -> census.add(0, TALLIES);
+      case Task.Tally _ -> census.add(0, TALLIES);
     }
     return new SearchKind(
         census.features,

@@ -1,5 +1,6 @@
 package quillstone.search;
 
+import quillstone.model.search.WordSlices;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -81,7 +82,7 @@ public final class SearchWarmUp implements AutoCloseable {
           i++) {
         hits += warmUp.searchOnce().hits().size();
         if (i % SEARCHES_PER_CENSUS == 0) {
-          warmUp.takeCensus(i / SEARCHES_PER_CENSUS % Vocabulary.SLICES);
+          warmUp.takeCensus(i / SEARCHES_PER_CENSUS % WordSlices.COUNT);
         }
       }
       return hits;
@@ -95,12 +96,13 @@ public final class SearchWarmUp implements AutoCloseable {
     tier.close();
   }
 
-  /** The first queries set off a census of the common words, which reads every dictionary. */
+  /** The first queries set off a census of the words, which reads every dictionary. */
   private void takeCensus(int slice) {
-    Mapping mapping = COLLECTION.mapping();
-    ShardSet shards = snapshot.held().minus(ShardSet.of(slice));
-    var listed = (Finding.Listed) finish(new WordLister(mapping, slice, snapshot, shards));
-    var _ = finish(new WordCounter(mapping, listed.vocabulary().words(), snapshot, shards));
+    ShardSet late = ShardSet.of(slice % COLLECTION.shardCount());
+    for (ShardSet shards : List.of(snapshot.held(), snapshot.held().minus(late), late)) {
+      var tally = new Task.Tally(slice, new byte[0], 1 << random.nextInt(4, 12));
+      var _ = finish(new WordTally(COLLECTION.mapping(), tally, snapshot, shards));
+    }
   }
 
   /** Hedges come with a floor, and for a few shards that another search has left out. */

@@ -1,5 +1,7 @@
 package quillstone.model.search;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -135,20 +137,55 @@ public sealed interface Finding {
   @Tag(2)
   record Measured(Statistics statistics) implements Finding {}
 
-  @Tag(4)
-  record Listed(Vocabulary vocabulary) implements Finding {
+  /**
+   * The live holders of every word of a {@link Task.Tally} that has any, up to some word.
+   *
+   * @param totals of the fields that were counted, in the order of the counts
+   * @param parts to be added up. Each is merged with one of about its size, so that hundreds of
+   *     leaves take few passes over their words
+   * @param end the first word that some shard has not counted, or null if the slice is done. The
+   *     parts may go further, and are incomplete there
+   */
+  @Tag(6)
+  @SuppressWarnings("ArrayRecordComponent") // No two are compared.
+  record Tallied(Map<String, Statistics.Field> totals, List<WordCounts> parts, byte @Nullable [] end)
+      implements Finding {
     @Override
     public long heapBytes() {
-      return vocabulary.words().heapBytes() + (long) Long.BYTES * vocabulary.holders().length;
+      return parts.stream().mapToLong(WordCounts::heapBytes).sum();
     }
-  }
 
-  @Tag(5)
-  record Counted(Map<String, WordCounts> fields) implements Finding {
-    private Counted plus(Counted other) {
-      var all = new LinkedHashMap<>(fields);
-      other.fields.forEach((name, counts) -> all.merge(name, counts, WordCounts::plus));
-      return new Counted(all);
+    /** Adds the words before the end that have so many holders in some field. */
+    public void addTo(WordCounts.Builder table, long least) {
+      WordCounts none = WordCounts.none(totals.size());
+      WordCounts smaller =
+          parts.reversed().stream()
+              .limit(Math.max(0, parts.size() - 1))
+              .reduce((a, b) -> a.plus(b, end))
+              .orElse(none);
+      table.addSums(parts.isEmpty() ? none : parts.getFirst(), smaller, end, least);
+    }
+
+    private Finding plus(Tallied other) {
+      if (parts.isEmpty() || other.parts.isEmpty()) {
+        return parts.isEmpty() ? other : this;
+      }
+      if (!List.copyOf(totals.keySet()).equals(List.copyOf(other.totals.keySet()))) {
+        return new Rejected("the mapping is changing");
+      }
+      var sums = new LinkedHashMap<>(totals);
+      other.totals.forEach((name, field) -> sums.merge(name, field, Statistics.Field::plus));
+      boolean endsFirst =
+          end != null && (other.end == null || Arrays.compareUnsigned(end, other.end) <= 0);
+      byte[] firstEnd = endsFirst ? end : other.end;
+      var stack = new ArrayList<>(parts);
+      for (WordCounts part : other.parts) {
+        while (!stack.isEmpty() && 3L * stack.getLast().size() <= 4L * part.size()) {
+          part = stack.removeLast().plus(part, firstEnd);
+        }
+        stack.add(part);
+      }
+      return new Tallied(sums, stack, firstEnd);
     }
   }
 
@@ -197,8 +234,7 @@ public sealed interface Finding {
               Collections.nCopies(rank.search().facets().size(), FacetCounts.EMPTY));
       case Task.Read _ -> Ranked.of(List.of());
       case Task.Measure _, Task.Expand _ -> new Measured(Statistics.NONE);
-      case Task.ListWords _ -> new Listed(Vocabulary.EMPTY);
-      case Task.CountWords _ -> new Counted(Map.of());
+      case Task.Tally _ -> new Tallied(Map.of(), List.of(), null);
     };
   }
 
@@ -216,8 +252,7 @@ public sealed interface Finding {
       }
       case Task.Measure _, Task.Expand _ ->
           new Measured(((Measured) a).statistics.plus(((Measured) b).statistics));
-      case Task.ListWords _ -> new Listed(((Listed) a).vocabulary.plus(((Listed) b).vocabulary));
-      case Task.CountWords _ -> ((Counted) a).plus((Counted) b);
+      case Task.Tally _ -> ((Tallied) a).plus((Tallied) b);
     };
   }
 }

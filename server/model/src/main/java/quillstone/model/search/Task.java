@@ -25,13 +25,17 @@ public sealed interface Task {
   @Tag(2)
   record Measure(List<Query.Term> terms) implements Task {}
 
-  /** Lists the words of one {@link Vocabulary} slice, and answers with {@link Finding.Listed}. */
-  @Tag(3)
-  record ListWords(int slice) implements Task {}
+  // Tags 3 and 4 were the census of feature version 7. A node declines a task that it cannot read.
 
-  /** Counts these words in each text field, and answers with {@link Finding.Counted}. */
-  @Tag(4)
-  record CountWords(WordList words) implements Task {}
+  /**
+   * Counts the words of one of the {@link WordSlices}, and answers with {@link Finding.Tallied}.
+   *
+   * @param from the first word, in UTF-8
+   * @param words about how many to count
+   */
+  @Tag(7)
+  @SuppressWarnings("ArrayRecordComponent") // No two are compared.
+  record Tally(int slice, byte[] from, int words) implements Task {}
 
   /**
    * Fetches the text of those of these documents that are live. It answers with {@link

@@ -1,5 +1,6 @@
 package quillstone.model.wire;
 
+import quillstone.model.search.WordCounts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
@@ -67,9 +68,10 @@ class RecordedBytesTest {
 
   @Test
   void words() {
-    var words = new WordList.Builder();
-    List.of("seal", "sealed", "search", "écrou").forEach(word -> words.add(new BytesRef(word)));
-    expect(WordList.CODEC, words.build(), "0800087365616c080465640606726368000cc3a963726f75");
+    var words = new WordCounts.Builder(2);
+    List.of("seal", "sealed").forEach(word -> words.add(new BytesRef(word), new long[] {1, 300}));
+    assertThat(HexFormat.of().formatHex(words.build().packed()))
+        .isEqualTo("00047365616c01ac020402656401ac02");
   }
 
   private static <T> void expect(Codec<T> codec, T value, String recorded) {

@@ -70,7 +70,7 @@ final class StandInShards implements Prover, ShardSearcher {
       case Task.Measure(List<Query.Term> terms) -> measure(terms, shards.size());
       case Task.Rank rank -> rank(rank, shards);
       case Task.Read read -> read(read, shards);
-      case Task.Expand _, Task.ListWords _, Task.CountWords _ -> Finding.empty(task);
+      case Task.Expand _, Task.Tally _ -> Finding.empty(task);
     };
   }
 

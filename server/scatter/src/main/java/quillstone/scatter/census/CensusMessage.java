@@ -1,5 +1,6 @@
 package quillstone.scatter.census;
 
+import quillstone.model.wire.Added;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
@@ -16,9 +17,13 @@ sealed interface CensusMessage {
   /** The shards of the collection that is counted. */
   ShardSet collection();
 
-  /** Asks for a census that is not due for a collection with these totals. */
+  /**
+   * Asks for a census that is not due for a collection with these totals.
+   *
+   * @param copyOnly whether the asker is taking it itself, and only wants one meanwhile
+   */
   @Tag(1)
-  record Request(long id, ShardSet collection, int slice, Map<String, Statistics.Field> totals)
+  record Request(long id, ShardSet collection, int slice, Map<String, Statistics.Field> totals, @Added(1) boolean copyOnly)
       implements CensusMessage {}
 
   /**
@@ -26,7 +31,7 @@ sealed interface CensusMessage {
    *
    * @param census with its times counted from the reply, or null if it is being taken
    */
-  @Tag(2)
+  @Tag(3)
   record Reply(long id, ShardSet collection, int slice, @Nullable Census census)
       implements CensusMessage {}
 }

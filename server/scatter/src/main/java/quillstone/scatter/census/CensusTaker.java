@@ -1,5 +1,12 @@
 package quillstone.scatter.census;
 
+import java.util.List;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import quillstone.model.search.Statistics;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -26,222 +33,188 @@ import quillstone.scatter.message.Part;
 /** Takes the censuses that this coordinator is asked for, one small round at a time. */
 final class CensusTaker {
   /**
-   * The words that two of so many documents hold are about 450,000, and serve 96 queries in 100.
+   * How to count a slice.
+   *
+   * @param least as in {@link Census}
+   * @param first whether the table has none of it yet
    */
-  private static final long SAMPLE_DOCUMENTS = 500_000;
+  record Order(long least, boolean first) {}
 
-  private static final int MIN_HOLDERS = 2;
+  /** They cost a leaf a millisecond or two, so that no query waits long behind them. */
+  private static final int ROUND_WORDS = 2048;
 
-  /** Four times the usual slice. The commonest prefix of a language needs three. */
-  private static final int MAX_SLICE_WORDS = 32_768;
+  /** A slice's rounds double in size after each so many, up to three times, so that it ends. */
+  private static final int ROUNDS_PER_SIZE = 16;
 
-  /** They cost a leaf about a millisecond, so that no query waits long behind them. */
-  private static final int ROUND_WORDS = 512;
+  private static final int MAX_DOUBLINGS = 3;
+  private static final int SLICES_AT_ONCE = 2;
 
   /** All coordinators together start a round at most this often. */
-  private static final long ROUND_GAP_NANOS = MILLISECONDS.toNanos(6);
+  private static final long ROUND_GAP_NANOS = MILLISECONDS.toNanos(4);
 
-  /** A busy leaf lists words with the time that searches leave, and a second try would too. */
+  /** A busy leaf may count with only the time that searches leave, and a second try would too. */
   private static final long ROUND_NANOS = SECONDS.toNanos(30);
 
   /** Leaves that take longer over a slice's first census are cold or busy, and are given rests. */
-  private static final long BRISK_NANOS = MILLISECONDS.toNanos(25);
+  private static final long BRISK_NANOS = MILLISECONDS.toNanos(60);
 
   private static final long MAX_REST_NANOS = SECONDS.toNanos(1);
   private static final long REST_AFTER_FAILURE_NANOS = SECONDS.toNanos(2);
 
-  // A census is renewed at a random age between these, so that the slices' work spreads out.
-  private static final long MIN_RENEWAL_NANOS = SECONDS.toNanos(28);
-  private static final long MAX_RENEWAL_NANOS = SECONDS.toNanos(45);
+  // The next census should end at a random age between these, so that the slices' work spreads out.
+  private static final long MIN_RENEWAL_NANOS = SECONDS.toNanos(32);
+  private static final long MAX_RENEWAL_NANOS = SECONDS.toNanos(46);
 
   private final Loop loop;
   private final Dispatcher dispatcher;
   private final ShardSet collection;
   private final EvidenceSource evidence;
-  private final @Nullable Census[] table;
+  private final IntFunction<Order> orders;
+  private final ObjIntConsumer<Census> table;
   private final IntSupplier takers;
-
-  /** The slices that wait, behind the one in hand, each with the size of the collection. */
-  private final LinkedHashMap<Integer, Long> wanted = new LinkedHashMap<>();
+  private final LinkedHashSet<Integer> waiting = new LinkedHashSet<>();
+  private final Set<Integer> inHand = new HashSet<>();
 
   private long nextRoundNanos;
   private boolean resting;
 
-  /** It puts each census in the table. There are so many {@code takers} in the cluster. */
+  /** It gives each census to the table. There are so many {@code takers} in the cluster. */
   CensusTaker(
       Loop loop,
       Dispatcher dispatcher,
       ShardSet collection,
       EvidenceSource evidence,
-      @Nullable Census[] table,
+      IntFunction<Order> orders,
+      ObjIntConsumer<Census> table,
       IntSupplier takers) {
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.collection = collection;
     this.evidence = evidence;
+    this.orders = orders;
     this.table = table;
     this.takers = takers;
     nextRoundNanos = loop.nanos();
   }
 
   /** Returns false if it has just failed to reach some shards, so that another should try. */
-  boolean take(int slice, long documents) {
-    if (!resting && wanted.put(slice, documents) == null && wanted.size() == 1) {
+  boolean take(int slice) {
+    if (!resting && !inHand.contains(slice)) {
+      waiting.add(slice);
       startNext();
     }
     return !resting;
   }
 
   boolean isBusy() {
-    return !wanted.isEmpty();
+    return !inHand.isEmpty();
   }
 
   private void startNext() {
-    if (wanted.isEmpty()) {
-      return;
+    if (!waiting.isEmpty() && inHand.size() < SLICES_AT_ONCE) {
+      int slice = waiting.removeFirst();
+      inHand.add(slice);
+      new Counting(slice, orders.apply(slice)).countFrom(new byte[0]);
     }
-    int slice = wanted.firstEntry().getKey();
-    long documents = wanted.firstEntry().getValue();
-    Census last = table[slice];
-    if (last != null && last.hasUsableList(documents, loop.nanos())) {
-      new Counting(slice, last.words(), last.listedNanos(), last.listedDocuments()).proceed();
-    } else {
-      list(slice, documents);
-    }
-  }
-
-  private void list(int slice, long documents) {
-    int shards = collection.size();
-    int size = (int) Math.min(shards, Math.ceilDiv(SAMPLE_DOCUMENTS * shards, documents));
-    int first = collection.next(0) + loop.random().nextInt(shards - size + 1);
-    long least =
-        MIN_HOLDERS * Math.max(1, documents * size / Math.max(1, shards) / SAMPLE_DOCUMENTS);
-    scatter(
-        new Task.ListWords(slice),
-        ShardSet.range(first, first + size),
-        finding -> {
-          var common = ((Finding.Listed) finding).vocabulary().commonest(MAX_SLICE_WORDS, least);
-          new Counting(slice, common.words(), loop.nanos(), documents).proceed();
-        });
-  }
-
-  /** Runs the task when the pace allows, and goes on only if every one of the shards answers. */
-  private void scatter(Task task, ShardSet shards, Consumer<Finding> then) {
-    long waitNanos = Math.max(0, nextRoundNanos - loop.nanos());
-    nextRoundNanos = loop.nanos() + waitNanos + ROUND_GAP_NANOS * takers.getAsInt();
-    long startNanos = loop.nanos() + waitNanos;
-    var listener =
-        new WholeRound(
-            task,
-            shards,
-            finding -> {
-              restIfSlow(loop.nanos() - startNanos);
-              then.accept(finding);
-            });
-    Consumer<Evidence> submit =
-        proof ->
-            dispatcher.submit(
-                new Gather(
-                    new EncodedTask(task),
-                    shards,
-                    () -> proof,
-                    loop.nanos() + ROUND_NANOS,
-                    /* urgent= */ false,
-                    listener));
-    loop.schedule(
-        waitNanos,
-        () -> loop.when(evidence.gather(), submit, _ -> submit.accept(new Evidence.ByPeer())));
-  }
-
-  /** Queries survey until a first census is done, but a renewal must not outlast the last one. */
-  private void restIfSlow(long tookNanos) {
-    if (tookNanos > BRISK_NANOS && table[wanted.firstEntry().getKey()] == null) {
-      long restedNanos = loop.nanos() + Math.min(MAX_REST_NANOS, 2 * (tookNanos - BRISK_NANOS));
-      nextRoundNanos += Math.max(0, restedNanos - nextRoundNanos);
-    }
-  }
-
-  private void fail() {
-    wanted.clear();
-    resting = true;
-    loop.schedule(REST_AFTER_FAILURE_NANOS, () -> resting = false);
   }
 
   /** One slice's words, as they are being counted. */
   private final class Counting {
     private final int slice;
-    private final WordList words;
-    private final long listedNanos;
-    private final long listedDocuments;
+    private final Order order;
     private final long startNanos = loop.nanos();
-    private final Map<String, WordCounts> fields = new LinkedHashMap<>();
-    private int counted;
+    private Map<String, Statistics.Field> totals = Map.of();
+    private WordCounts.Builder words = new WordCounts.Builder(0);
+    private int rounds;
 
-    Counting(int slice, WordList words, long listedNanos, long listedDocuments) {
+    Counting(int slice, Order order) {
       this.slice = slice;
-      this.words = words;
-      this.listedNanos = listedNanos;
-      this.listedDocuments = listedDocuments;
+      this.order = order;
     }
 
-    void proceed() {
-      if (counted == words.size()) {
-        finish();
+    /** Runs the next round when the pace allows. */
+    void countFrom(byte[] word) {
+      int size = ROUND_WORDS << Math.min(MAX_DOUBLINGS, rounds / ROUNDS_PER_SIZE);
+      var task = new Task.Tally(slice, word, size);
+      long waitNanos = Math.max(0, nextRoundNanos - loop.nanos());
+      long sentNanos = loop.nanos() + waitNanos;
+      nextRoundNanos = sentNanos + ROUND_GAP_NANOS * takers.getAsInt();
+      var listener = new WholeRound(task, found -> add(found, loop.nanos() - sentNanos));
+      Consumer<Evidence> submit =
+          proof ->
+              dispatcher.submit(
+                  new Gather(
+                      new EncodedTask(task),
+                      collection,
+                      () -> proof,
+                      loop.nanos() + ROUND_NANOS,
+                      /* urgent= */ false,
+                      listener));
+      loop.schedule(
+          waitNanos,
+          () -> loop.when(evidence.gather(), submit, _ -> submit.accept(new Evidence.ByPeer())));
+    }
+
+    /** Invariant: a word is left out only if every shard has counted past it. */
+    private void add(Finding.@Nullable Tallied found, long tookNanos) {
+      if (found != null && rounds++ == 0) {
+        totals = found.totals();
+        words = new WordCounts.Builder(totals.size());
+      }
+      if (found == null || !fieldsOf(found.totals()).equals(fieldsOf(totals))) {
+        fail();
         return;
       }
-      int end = Math.min(words.size(), counted + ROUND_WORDS);
-      scatter(
-          new Task.CountWords(words.select(IntStream.range(counted, end).toArray())),
-          collection,
-          finding -> {
-            ((Finding.Counted) finding).fields().forEach(this::add);
-            counted = end;
-            proceed();
-          });
-    }
-
-    private void add(String field, WordCounts some) {
-      if (counted == 0) {
-        fields.put(field, new WordCounts(some.totals(), new long[words.size()]));
+      found.addTo(words, order.least());
+      // Queries survey until a first census is done, but a renewal must not outlast the last one.
+      if (order.first() && tookNanos > BRISK_NANOS) {
+        long restedNanos = loop.nanos() + Math.min(MAX_REST_NANOS, tookNanos - BRISK_NANOS);
+        nextRoundNanos += Math.max(0, restedNanos - nextRoundNanos);
       }
-      WordCounts all = fields.get(field);
-      if (all != null) {
-        System.arraycopy(some.holders(), 0, all.holders(), counted, some.holders().length);
+      if (found.end() != null) {
+        countFrom(found.end());
+      } else {
+        finish();
       }
     }
 
-    /** A word that no live document holds any more leaves the list. */
     private void finish() {
-      int[] held = IntStream.range(0, words.size()).filter(this::isHeld).toArray();
-      fields.replaceAll((_, counts) -> counts.select(held));
-      long renewalNanos = startNanos + loop.random().nextLong(MIN_RENEWAL_NANOS, MAX_RENEWAL_NANOS);
-      table[slice] =
+      long tookNanos = loop.nanos() - startNanos;
+      long lifeNanos = loop.random().nextLong(MIN_RENEWAL_NANOS, MAX_RENEWAL_NANOS) - tookNanos;
+      table.accept(
           new Census(
-              words.select(held), fields, startNanos, renewalNanos, listedNanos, listedDocuments);
-      wanted.remove(slice);
+              fieldsOf(totals),
+              List.copyOf(totals.values()),
+              words.build(),
+              order.least(),
+              startNanos,
+              // Its copies are asked for after its end, and must not be due by then.
+              startNanos + Math.max(lifeNanos, tookNanos + REST_AFTER_FAILURE_NANOS)),
+          slice);
+      inHand.remove(slice);
       startNext();
     }
 
-    private boolean isHeld(int word) {
-      for (WordCounts counts : fields.values()) {
-        if (counts.holders()[word] > 0) {
-          return true;
-        }
-      }
-      return false;
+    private void fail() {
+      inHand.remove(slice);
+      waiting.clear();
+      resting = true;
+      loop.schedule(REST_AFTER_FAILURE_NANOS, () -> resting = false);
+    }
+
+    private static List<String> fieldsOf(Map<String, Statistics.Field> totals) {
+      return List.copyOf(totals.keySet());
     }
   }
 
-  /** Joins the parts of one round. */
+  /** Joins the parts of one round. It gives null unless every shard has answered. */
   private final class WholeRound implements Gather.Listener {
     private final Task task;
-    private final ShardSet shards;
-    private final Consumer<Finding> then;
+    private final Consumer<Finding.@Nullable Tallied> then;
     private Part all;
 
-    WholeRound(Task task, ShardSet shards, Consumer<Finding> then) {
+    WholeRound(Task task, Consumer<Finding.@Nullable Tallied> then) {
       this.task = task;
-      this.shards = shards;
       this.then = then;
       all = Part.none(task);
     }
@@ -263,11 +236,8 @@ final class CensusTaker {
 
     @Override
     public void ended() {
-      if (all.shards().equals(shards) && !(all.finding() instanceof Finding.Rejected)) {
-        then.accept(all.finding());
-      } else {
-        fail();
-      }
+      boolean whole = all.shards().equals(collection);
+      then.accept(whole && all.finding() instanceof Finding.Tallied found ? found : null);
     }
   }
 }

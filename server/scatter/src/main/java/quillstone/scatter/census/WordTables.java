@@ -13,12 +13,14 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.scatter.dispatch.Dispatcher;
 
-/** A coordinator's {@link CommonWords} of each collection that is searched. Owned by its loop. */
+/** A coordinator's {@link WordTable} of each collection that is searched. Owned by its loop. */
 public final class WordTables {
-  private final Map<ShardSet, CommonWords> tables = new HashMap<>();
-  private final AtomicInteger words = new AtomicInteger();
+  /** The words of 2 billion standard documents, about 400 MB, then fit a heap of 8 GB. */
+  private static final int HEAP_SHARE = 20;
+
+  private final Map<ShardSet, WordTable> tables = new HashMap<>();
   private final Supplier<ShardMap> maps;
-  private final Function<ShardSet, CommonWords> newTable;
+  private final Function<ShardSet, WordTable> newTable;
 
   /** Any thread may call it. */
   public WordTables(
@@ -28,10 +30,11 @@ public final class WordTables {
       Dispatcher dispatcher,
       EvidenceSource evidence,
       MeterRegistry meters) {
+    var room = new TableRoom(Runtime.getRuntime().maxMemory() / HEAP_SHARE);
     this.maps = maps;
     newTable =
-        collection -> new CommonWords(collection, loop, network, maps, dispatcher, evidence, words);
-    var _ = meters.gauge("quillstone.search.common.words", words);
+        collection -> new WordTable(collection, loop, network, maps, dispatcher, evidence, room);
+    var _ = meters.gauge("quillstone.search.common.words", room, TableRoom::words);
     network.listen(
         CensusMessage.PROTOCOL,
         loop,
@@ -39,7 +42,7 @@ public final class WordTables {
   }
 
   /** The table of the collection that has these shards. */
-  public CommonWords of(ShardSet collection) {
+  public WordTable of(ShardSet collection) {
     if (!tables.containsKey(collection)) {
       // That of a deleted collection empties by itself, as any does that is not renewed.
       ShardSet live = maps.get().allShards();

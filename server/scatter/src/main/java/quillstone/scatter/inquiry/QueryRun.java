@@ -466,7 +466,7 @@ final class QueryRun {
                 cutTerms);
           }
           case Finding.Rejected(String reason) -> new Answer.Rejected(reason);
-          case Finding.Measured _, Finding.Listed _, Finding.Counted _ ->
+          case Finding.Measured _, Finding.Tallied _ ->
               throw new IllegalStateException("a ranking was not ranked");
         };
     context.outcomes.answered(

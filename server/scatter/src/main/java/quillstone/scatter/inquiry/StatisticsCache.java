@@ -13,11 +13,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
-import quillstone.scatter.census.CommonWords;
+import quillstone.scatter.census.WordTable;
 
 /**
  * Statistics that were measured over every shard of one collection: by surveys, or for the table of
- * common words.
+ * words.
  *
  * <p>Sixty seconds is too old for a collection that is small or is being loaded. So a number lives
  * for a time in proportion to the collection's size, and a term's is dropped as soon as its field
@@ -83,17 +83,17 @@ final class StatisticsCache {
   }
 
   private final int collection;
-  private final Function<Query.Term, CommonWords.@Nullable Count> common;
+  private final Function<Query.Term, WordTable.@Nullable Count> table;
   private final Map<String, Entry> fields = new HashMap<>();
   private final Map<String, Statistics.Field> latestTotals = new LinkedHashMap<>();
 
   private final LinkedHashMap<TermOf, Entry> terms;
 
   StatisticsCache(
-      int collection, Terms shared, Function<Query.Term, CommonWords.@Nullable Count> common) {
+      int collection, Terms shared, Function<Query.Term, WordTable.@Nullable Count> table) {
     this.collection = collection;
     this.terms = shared.byUse;
-    this.common = common;
+    this.table = table;
   }
 
   /** Each field's latest totals, however old. It is a view, which follows them. */
@@ -101,8 +101,12 @@ final class StatisticsCache {
     return latestTotals;
   }
 
-  /** Returns what is known of the terms, and adds those that will soon be too old to a set. */
-  Statistics lookUp(Collection<Query.Term> wanted, Set<Query.Term> toRefresh, long nowNanos) {
+  /**
+   * Returns what is known of the terms, and adds those that will soon be too old to a set.
+   *
+   * @param toldApart whether one holder must be told from none
+   */
+  Statistics lookUp(Collection<Query.Term> wanted, boolean toldApart, Set<Query.Term> toRefresh, long nowNanos) {
     var totals = new LinkedHashMap<String, Statistics.Field>();
     var holders = new LinkedHashMap<Query.Term, Long>();
     for (Query.Term term : wanted) {
@@ -111,11 +115,12 @@ final class StatisticsCache {
       if (field == null || fieldWear >= 1) {
         continue;
       }
-      CommonWords.Count listed = common.apply(term);
-      long count = fromTable(listed, field.totals, nowNanos);
+      WordTable.Count listed = table.apply(term);
+      long count =
+ toldApart && listed != null && listed.orNone() ? -1 : fromTable(listed, field.totals, nowNanos);
       count = count < 0 ? fromSurveys(term, field.totals, toRefresh, nowNanos) : count;
       if (count >= 0) {
-        CommonWords.Totals agreed = listed == null ? null : listed.agreed();
+        WordTable.Totals agreed = listed == null ? null : listed.agreed();
         if (agreed != null && standsFor(agreed, field.totals, nowNanos)) {
           totals.put(term.field(), agreed.totals());
         } else {
@@ -132,14 +137,14 @@ final class StatisticsCache {
 
   /** On the same numbers from every coordinator, a leaf need not score a repeat's hits again. */
   private static boolean standsFor(
-      CommonWords.Totals agreed, Statistics.Field latest, long nowNanos) {
+      WordTable.Totals agreed, Statistics.Field latest, long nowNanos) {
     return nowNanos - agreed.countedNanos() < MAX_AGE_NANOS
         && latest.driftSince(agreed.totals()) < MAX_AGREED_DRIFT;
   }
 
   /** The term's holders, or -1. */
   private static long fromTable(
-      CommonWords.@Nullable Count count, Statistics.Field totals, long nowNanos) {
+      WordTable.@Nullable Count count, Statistics.Field totals, long nowNanos) {
     return count != null
             && nowNanos - count.countedNanos() < MAX_AGE_NANOS
             && totals.driftSince(count.totals()) < MAX_DRIFT

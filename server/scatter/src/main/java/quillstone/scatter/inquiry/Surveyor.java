@@ -1,5 +1,6 @@
 package quillstone.scatter.inquiry;
 
+import quillstone.model.search.DraftResolver;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -15,13 +16,13 @@ import quillstone.model.search.Query;
 import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
-import quillstone.scatter.census.CommonWords;
+import quillstone.scatter.census.WordTable;
 import quillstone.scatter.dispatch.Dispatcher;
 import quillstone.scatter.dispatch.QueryEvidence;
 
 /**
- * Gives each query of one collection its statistics: from the cache, or from a survey that they
- * share.
+ * Gives each query of one collection its statistics: from the table of words or the cache, or else
+ * from a survey that they share.
  */
 final class Surveyor {
   /** A survey may take this share of its queries' time. The rest is for ranking. */
@@ -52,7 +53,7 @@ final class Surveyor {
   private final Allowance memory;
   private final Dispatcher dispatcher;
   private final ShardSet all;
-  private final CommonWords common;
+  private final WordTable table;
   private final StatisticsCache cache;
   private final Counter cached;
   private final Counter surveyed;
@@ -63,11 +64,11 @@ final class Surveyor {
       Dispatcher dispatcher,
       ShardSet collection,
       StatisticsCache.Terms terms,
-      CommonWords common,
+      WordTable table,
       MeterRegistry meters) {
-    this.common = common;
+    this.table = table;
     this.all = collection;
-    cache = new StatisticsCache(collection.next(0), terms, common::find);
+    cache = new StatisticsCache(collection.next(0), terms, table::find);
     this.memory = memory;
     this.loop = loop;
     this.dispatcher = dispatcher;
@@ -89,8 +90,12 @@ final class Surveyor {
       }
       Set<Query.Term> terms = ScoredTerms.of(query.search());
       var toMeasure = new LinkedHashSet<Query.Term>();
+      // Only drafts weigh a term that no document holds otherwise than one that one holds.
+      boolean toldApart = !DraftResolver.draftsOf(query.search().query()).isEmpty();
       Statistics known =
-          query.wantsFreshStatistics() ? Statistics.NONE : cache.lookUp(terms, toMeasure, nowNanos);
+          query.wantsFreshStatistics()
+              ? Statistics.NONE
+              : cache.lookUp(terms, toldApart, toMeasure, nowNanos);
       if (toMeasure.isEmpty() && known.documentFrequencies().size() == terms.size()) {
         ready.add(new Waiter(query, known, List.of()));
         continue;
@@ -109,7 +114,7 @@ final class Surveyor {
         ready.add(waiter);
       }
     }
-    common.noteQueries(batch.size(), cache.totals());
+    table.noteQueries(batch.size(), cache.totals());
     cached.increment(ready.size());
     surveyed.increment(batch.size() - ready.size());
     // Surveys go first, since their queries have another round to come.
@@ -163,7 +168,7 @@ final class Surveyor {
         waiter.query.rank(complete(waiter, measured, scale), covered, evidence);
       }
       case Finding.Rejected rejection -> waiter.query.reject(rejection);
-      case Finding.Ranked _, Finding.Listed _, Finding.Counted _ ->
+      case Finding.Ranked _, Finding.Tallied _ ->
           throw new IllegalStateException("a survey was not measured");
     }
   }

@@ -1,5 +1,6 @@
 package quillstone.scatter.message;
 
+import quillstone.model.wire.MalformedException;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -40,8 +41,18 @@ public final class EncodedTask {
     int frameBytes = encoding.frame == null ? 0 : encoding.frame.encodedBytes();
     boolean light = Math.max(frameBytes, encoding.rest.length) <= LIGHT_BYTES;
     this.encoding = encoding;
-    this.task = light ? decode(encoding) : null;
-    this.longBytes = light ? 0 : frameBytes + encoding.rest.length;
+    Task read = light ? tryDecode(encoding) : null;
+    this.task = read;
+    this.longBytes = read != null ? 0 : Math.max(1, frameBytes + encoding.rest.length);
+  }
+
+  /** A task of another release is then declined, and does not spoil the rest of its message. */
+  private static @Nullable Task tryDecode(Encoding encoding) {
+    try {
+      return decode(encoding);
+    } catch (MalformedException _) {
+      return null;
+    }
   }
 
   /** A long task that came from another node is decoded only now, and may prove malformed. */
@@ -54,7 +65,7 @@ public final class EncodedTask {
     return known;
   }
 
-  /** The encoded size of a long task from another node, and 0 for any other. */
+  /** The encoded size of a long or unreadable task from another node, and 0 for any other. */
   public int longBytes() {
     return longBytes;
   }

@@ -79,7 +79,7 @@ final class CallIntake {
       case Task.Expand expand ->
           Finding.ITEM_BYTES * expand.size()
               + (expand.among() == null ? 0 : SearchWeight.of(expand.among()));
-      case Task.ListWords _, Task.CountWords _ -> 0;
+      case Task.Tally _ -> 0;
     };
   }
 }

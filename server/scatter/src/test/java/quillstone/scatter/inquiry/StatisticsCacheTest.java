@@ -12,14 +12,14 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
-import quillstone.scatter.census.CommonWords;
+import quillstone.scatter.census.WordTable;
 
 class StatisticsCacheTest {
   private static final Query.Term COURT = new Query.Term("body", "court");
   private static final Query.Term SEALED = new Query.Term("body", "sealed");
   private static final long HUGE = 2_000_000_000;
 
-  private final Map<Query.Term, CommonWords.Count> table = new HashMap<>();
+  private final Map<Query.Term, WordTable.Count> table = new HashMap<>();
   private final StatisticsCache cache =
       new StatisticsCache(0, new StatisticsCache.Terms(), table::get);
   private final Set<Query.Term> toRefresh = new LinkedHashSet<>();
@@ -74,7 +74,7 @@ class StatisticsCacheTest {
   void theTablesTotalsServeUntilTheyAreOldOrTheFieldHasMoved() {
     var agreed = new Statistics.Field(HUGE, 100 * HUGE);
     table.put(
-        COURT, new CommonWords.Count(7, agreed, 30 * SECONDS, new CommonWords.Totals(agreed, 0)));
+        COURT, new WordTable.Count(7, false, agreed, 30 * SECONDS, new WordTable.Totals(agreed, 0)));
 
     store(SEALED, HUGE + 1000, 30 * SECONDS);
     assertThat(documentsScoredOn(50 * SECONDS)).isEqualTo(HUGE);
@@ -84,9 +84,18 @@ class StatisticsCacheTest {
     assertThat(documentsScoredOn(50 * SECONDS)).isEqualTo(HUGE + HUGE / 100);
   }
 
+  @Test
+  void aWordThatTheTableLacksIsSurveyedOnlyIfOneHolderMustBeToldFromNone() {
+    store(SEALED, HUGE, 0);
+    table.put(COURT, new WordTable.Count(1, true, new Statistics.Field(HUGE, 100 * HUGE), 0, null));
+
+    assertThat(knows(COURT, 0)).isTrue();
+    assertThat(cache.lookUp(List.of(COURT), true, toRefresh, 0).documentFrequencies()).isEmpty();
+  }
+
   private long documentsScoredOn(long nowNanos) {
     return cache
-        .lookUp(List.of(COURT, SEALED), toRefresh, nowNanos)
+        .lookUp(List.of(COURT, SEALED), false, toRefresh, nowNanos)
         .fields()
         .get("body")
         .documents();
@@ -98,6 +107,6 @@ class StatisticsCacheTest {
   }
 
   private boolean knows(Query.Term term, long nowNanos) {
-    return cache.lookUp(List.of(term), toRefresh, nowNanos).documentFrequencies().containsKey(term);
+    return cache.lookUp(List.of(term), false, toRefresh, nowNanos).documentFrequencies().containsKey(term);
   }
 }

@@ -243,7 +243,7 @@ final class ModelNode implements ShardSearcher, Prover {
               new Finding.Ranked(hits(rank), count + extraMatches, true, List.of());
           case Task.Measure measure ->
               new Finding.Measured(new Statistics(Map.of("body", totals), holders(measure)));
-          case Task.Read _, Task.Expand _, Task.ListWords _, Task.CountWords _ ->
+          case Task.Read _, Task.Expand _, Task.Tally _ ->
               Finding.empty(job.task());
         });
   }

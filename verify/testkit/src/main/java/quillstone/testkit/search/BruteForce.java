@@ -1,5 +1,6 @@
 package quillstone.testkit.search;
 
+import quillstone.model.search.WordSlices;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -61,8 +62,7 @@ public final class BruteForce {
       case Task.Read read -> read(read, documents);
       case Task.Measure measure -> new Finding.Measured(measure(measure.terms(), documents));
       case Task.Expand expand -> new Finding.Measured(expand(expand, documents));
-      case Task.ListWords list -> new Finding.Listed(list(list.slice(), documents));
-      case Task.CountWords count -> new Finding.Counted(count(count.words(), documents));
+      case Task.Tally tally -> tally(tally, documents);
     };
   }
 
@@ -110,38 +110,27 @@ public final class BruteForce {
     return new DraftResolver(given, new Statistics(found.fields(), whole.documentFrequencies()));
   }
 
-  private Vocabulary list(int slice, Collection<Change> documents) {
-    var holders = new TreeMap<BytesRef, Long>();
-    for (ParsedDocument document : live(documents)) {
-      WordCounts.fieldsOf(mapping).stream()
-          .flatMap(field -> document.field(field).terms().stream().distinct())
+  private Finding.Tallied tally(Task.Tally task, Collection<Change> documents) {
+    List<String> fields = WordSlices.fieldsOf(mapping);
+    var totals = new LinkedHashMap<String, Statistics.Field>();
+    var holders = new TreeMap<BytesRef, long[]>();
+    for (String field : fields) {
+      int place = totals.size();
+      Statistics measured = measure(List.of(new Query.Term(field, "")), documents);
+      totals.put(field, measured.fields().getOrDefault(field, new Statistics.Field(0, 0)));
+      live(documents).stream()
+          .flatMap(document -> document.field(field).terms().stream().distinct())
           .map(BytesRef::new)
-          .filter(word -> Vocabulary.sliceOf(word) == slice)
-          .filter(word -> word.length <= WordList.MAX_WORD_BYTES)
-          .forEach(word -> holders.merge(word, 1L, Long::sum));
+          .filter(word -> WordSlices.of(word) == task.slice())
+          .filter(word -> word.length <= WordSlices.MAX_WORD_BYTES)
+          .forEach(word -> holders.computeIfAbsent(word, _ -> new long[fields.size()])[place]++);
     }
-    var words = new WordList.Builder();
-    holders.keySet().forEach(words::add);
-    return new Vocabulary(words.build(), holders.values().stream().mapToLong(n -> n).toArray());
-  }
-
-  private Map<String, WordCounts> count(WordList words, Collection<Change> documents) {
-    var fields = new LinkedHashMap<String, WordCounts>();
-    for (String field : WordCounts.fieldsOf(mapping)) {
-      List<Query.Term> terms =
-          IntStream.range(0, words.size())
-              .mapToObj(i -> new Query.Term(field, words.get(i).utf8ToString()))
-              .toList();
-      Statistics measured = measure(terms, documents);
-      fields.put(
-          field,
-          new WordCounts(
-              measured.fields().getOrDefault(field, new Statistics.Field(0, 0)),
-              terms.stream()
-                  .mapToLong(term -> measured.documentFrequencies().getOrDefault(term, 0L))
-                  .toArray()));
-    }
-    return fields;
+    var rest = holders.tailMap(new BytesRef(task.from()));
+    BytesRef end = rest.keySet().stream().skip(task.words()).findFirst().orElse(null);
+    var words = new WordCounts.Builder(fields.size());
+    (end == null ? rest : rest.headMap(end)).forEach(words::add);
+    return new Finding.Tallied(
+        totals, List.of(words.build()), end == null ? null : BytesRef.deepCopyOf(end).bytes);
   }
 
   /** Ranks on the statistics of these very documents. */

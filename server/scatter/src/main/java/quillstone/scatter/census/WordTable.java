@@ -1,5 +1,7 @@
 package quillstone.scatter.census;
 
+import quillstone.model.search.WordSlices;
+import quillstone.model.cluster.FeatureVersion;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -34,16 +36,17 @@ import quillstone.scatter.dispatch.Dispatcher;
  * So they need not agree on anything, and two that disagree only count a slice twice. Owned by its
  * loop.
  */
-public final class CommonWords {
+public final class WordTable {
   /**
    * A term's holders on all shards.
    *
+   * @param orNone whether the holders, which are then 1, may as well be 0
    * @param totals its field's, at about the same time
    * @param countedNanos when they were counted, or earlier
    * @param agreed the same for all words, and on all coordinators but for a moment
    */
   public record Count(
-      long holders, Statistics.Field totals, long countedNanos, @Nullable Totals agreed) {}
+      long holders, boolean orNone, Statistics.Field totals, long countedNanos, @Nullable Totals agreed) {}
 
   /** A field's totals on all shards, and when they were counted, or earlier. */
   public record Totals(Statistics.Field totals, long countedNanos) {}
@@ -77,11 +80,10 @@ public final class CommonWords {
   private final Supplier<ShardMap> maps;
   private final Network.Port<CensusMessage> port;
   private final CensusTaker taker;
-  private final @Nullable Census[] table = new Census[Vocabulary.SLICES];
-  private final @Nullable Pursuit[] pursuits = new Pursuit[Vocabulary.SLICES];
+  private final @Nullable Census[] table = new Census[WordSlices.COUNT];
+  private final @Nullable Pursuit[] pursuits = new Pursuit[WordSlices.COUNT];
   private final ShardSet collection;
-  private final AtomicInteger allWords;
-  private int words;
+  private final TableRoom room;
   private Map<String, Statistics.Field> totals = Map.of();
   private List<NodeId> takers = List.of();
   private int queries;
@@ -89,17 +91,16 @@ public final class CommonWords {
   private long wantedUntilNanos;
   private boolean polling;
 
-  /** It keeps its own words counted in {@code allWords}. */
-  CommonWords(
+  WordTable(
       ShardSet collection,
       Loop loop,
       Network network,
       Supplier<ShardMap> maps,
       Dispatcher dispatcher,
       EvidenceSource evidence,
-      AtomicInteger allWords) {
+      TableRoom room) {
     this.collection = collection;
-    this.allWords = allWords;
+    this.room = room;
     this.loop = loop;
     this.maps = maps;
     self = network.self();
@@ -110,38 +111,49 @@ public final class CommonWords {
             dispatcher,
             collection,
             evidence,
-            table,
-            () -> Math.min(takers.size(), Vocabulary.SLICES));
+            slice -> new CensusTaker.Order(room.leastAfter(table[slice]), table[slice] == null),
+            this::install,
+            () -> Math.min(takers.size(), WordSlices.COUNT));
     firstQueryNanos = loop.nanos();
     wantedUntilNanos = firstQueryNanos;
   }
 
-  /** Null if the term is not in the table. The caller judges whether the count is too old. */
+  /** Null if the table cannot tell. The caller judges whether the count is too old. */
   public @Nullable Count find(Query.Term term) {
     var word = new BytesRef(term.text());
-    Census census = table[Vocabulary.sliceOf(word)];
-    WordCounts counts = census == null ? null : census.fields().get(term.field());
-    if (census == null || counts == null) {
+    Census census = table[WordSlices.of(word)];
+    int field = census == null ? -1 : census.fields().indexOf(term.field());
+    if (census == null || field < 0 || word.length > WordSlices.MAX_WORD_BYTES) {
       return null;
     }
-    int index = census.words().indexOf(word);
-    return index < 0
+    long holders = census.words().holders(word, field);
+    return holders < 0 && census.least() > Census.COMPLETE
         ? null
         : new Count(
-            counts.holders()[index],
-            counts.totals(),
+            holders < 0 ? 1 : holders,
+            holders < 0,
+            census.totals().get(field),
             census.countedNanos(),
             agreedTotals(term.field()));
   }
 
-  private @Nullable Totals agreedTotals(String field) {
+  private @Nullable Totals agreedTotals(String name) {
     for (Census census : table) {
-      WordCounts counts = census == null ? null : census.fields().get(field);
-      if (census != null && counts != null) {
-        return new Totals(counts.totals(), census.countedNanos());
+      int field = census == null ? -1 : census.fields().indexOf(name);
+      if (census != null && field >= 0) {
+        return new Totals(census.totals().get(field), census.countedNanos());
       }
     }
     return null;
+  }
+
+  private void install(Census census, int slice) {
+    table[slice] = room.exchange(table[slice], census);
+  }
+
+  /** An older node could not read the census's tasks, or its result. */
+  private boolean isPossible() {
+    return FeatureVersion.of(maps.get().members().stream()) >= FeatureVersion.WHOLE_CENSUS;
   }
 
   /** Hears that so many queries needed statistics, and the fields' latest totals. */
@@ -169,13 +181,14 @@ public final class CommonWords {
 
   private void poll() {
     long nowNanos = loop.nanos();
-    boolean wanted = wantedUntilNanos - nowNanos > 0 && documents(totals) >= MIN_DOCUMENTS;
+    boolean wanted = wantedUntilNanos - nowNanos > 0 && documents(totals) >= MIN_DOCUMENTS && isPossible();
     List<NodeId> coordinators =
         maps.get().members().stream().filter(m -> m.has(Role.COORDINATOR)).map(Member::id).toList();
     takers = coordinators.isEmpty() ? List.of(self) : coordinators;
     for (int slice = 0; slice < table.length; slice++) {
       Census census = table[slice];
       if (census != null && nowNanos - census.countedNanos() > KEPT_NANOS) {
+        room.release(census);
         table[slice] = null;
       }
       if (wanted && (census == null || census.isDue(totals, nowNanos))) {
@@ -184,10 +197,6 @@ public final class CommonWords {
         pursuits[slice] = null;
       }
     }
-    int wordsNow =
-        Arrays.stream(table).mapToInt(each -> each == null ? 0 : each.words().size()).sum();
-    allWords.addAndGet(wordsNow - words);
-    words = wordsNow;
     polling = wanted || taker.isBusy() || Arrays.stream(table).anyMatch(Objects::nonNull);
     if (polling) {
       loop.schedule(POLL_NANOS, this::poll);
@@ -207,10 +216,14 @@ public final class CommonWords {
     pursuit.id = loop.random().nextLong();
     pursuit.askedNanos = nowNanos;
     NodeId asked = takers.get((slice + pursuit.passedOver) % takers.size());
-    if (asked.equals(self)) {
-      pursuit.awaited = !taker.take(slice, documents(totals));
-    } else {
-      port.send(asked, new Request(pursuit.id, collection, slice, new LinkedHashMap<>(totals)));
+    boolean own = asked.equals(self);
+    if (own) {
+      pursuit.awaited = !taker.take(slice);
+      asked = takers.get((slice + pursuit.passedOver + 1) % takers.size());
+    }
+    // A coordinator that has just started need not wait for its own counting.
+    if (!asked.equals(self) && (!own || table[slice] == null)) {
+      port.send(asked, new Request(pursuit.id, collection, slice, new LinkedHashMap<>(totals), own));
     }
   }
 
@@ -222,12 +235,15 @@ public final class CommonWords {
   }
 
   private void serve(NodeId asker, Request request) {
+    if (!isPossible()) {
+      return;
+    }
     long nowNanos = loop.nanos();
     Census census = table[request.slice()];
     if (census != null && !census.isDue(request.totals(), nowNanos)) {
       port.send(
           asker, new Reply(request.id(), collection, request.slice(), census.shifted(-nowNanos)));
-    } else if (taker.take(request.slice(), documents(request.totals()))) {
+    } else if (!request.copyOnly() && taker.take(request.slice())) {
       port.send(asker, new Reply(request.id(), collection, request.slice(), null));
       startPolling();
     }
@@ -239,7 +255,7 @@ public final class CommonWords {
       pursuit.awaited = false;
       if (reply.census() != null) {
         // Invariant: a census never seems younger than it is. The reply was made after the request.
-        table[reply.slice()] = reply.census().shifted(pursuit.askedNanos);
+        install(reply.census().shifted(pursuit.askedNanos), reply.slice());
       }
     }
   }

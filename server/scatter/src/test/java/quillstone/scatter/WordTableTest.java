@@ -1,5 +1,10 @@
 package quillstone.scatter;
 
+import java.util.HashMap;
+import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import quillstone.model.search.WordSlices;
+import quillstone.model.cluster.ShardSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
@@ -37,23 +42,28 @@ import quillstone.testkit.world.World;
  * Three coordinators over shards in which every word gains a holder each second. So the count that
  * a query was scored on tells its age, and whether each shard was counted exactly once.
  */
-class CommonWordsTest {
+class WordTableTest {
   private static final int SHARDS = 20;
-  private static final int WORDS = 70_000;
+  private static final int WORDS = 200_000;
   private static final long FIRST_HOLDERS = 100;
 
   private final World world = new World(1);
-  private final ShardMap map = Maps.of(6, 3, 3, SHARDS, 1);
+  private ShardMap map = Maps.of(6, 3, 3, SHARDS, 1);
   private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private final Map<String, Searches> coordinators = new LinkedHashMap<>();
   private final TreeSet<String> words = new TreeSet<>();
+  private final Map<Integer, TreeSet<String>> bySlice = new HashMap<>();
   private long shardDocuments = 50_000;
-  private long listingNanos;
+  private long roundNanos;
+  private double slowShare;
   private int nextWord;
   private long wordsCounted;
 
-  CommonWordsTest() {
+  WordTableTest() {
     IntStream.range(0, WORDS).forEach(number -> words.add(word(number)));
+    for (String word : words) {
+      bySlice.computeIfAbsent(WordSlices.of(new BytesRef(word)), _ -> new TreeSet<>()).add(word);
+    }
     world.fabric().setThroughCodecs(true);
     for (Member member : map.members()) {
       Boot boot = world.machine(member.id()).start();
@@ -65,18 +75,22 @@ class CommonWordsTest {
             jobs -> jobs.forEach(job -> run(job, boot.loop())),
             meters);
       } else {
-        coordinators.put(
-            member.id().name(),
-            SearchCoordinator.start(
-                    boot.loop(),
-                    boot.network(),
-                    () -> map,
-                    () -> CompletableFuture.completedFuture(new Evidence.ByPeer()),
-                    ScatterSettings.DEFAULT,
-                    meters)
-                .searchesOf(map.allShards()));
+        startCoordinator(boot, member.id().name());
       }
     }
+  }
+
+  private void startCoordinator(Boot boot, String name) {
+    coordinators.put(
+        name,
+        SearchCoordinator.start(
+                boot.loop(),
+                boot.network(),
+                () -> map,
+                () -> CompletableFuture.completedFuture(new Evidence.ByPeer()),
+                ScatterSettings.DEFAULT,
+                meters)
+            .searchesOf(map.allShards()));
   }
 
   @Test
@@ -108,11 +122,53 @@ class CommonWordsTest {
   }
 
   @Test
-  void leavesThatTakeSecondsToListASliceStillFillTheTable() {
-    listingNanos = 4 * SECONDS;
-    var _ = surveyedShare(130);
+  void leavesThatTakeSecondsForASliceStillFillTheTable() {
+    roundNanos = SECONDS;
+    var _ = surveyedShare(70);
 
     assertThat(listed()).isGreaterThan(WORDS / 2);
+  }
+
+  @Test
+  void slowShardsAndPausesSendNoQueryOnASurvey() {
+    slowShare = 0.01;
+    var _ = surveyedShare(10);
+    List<Member> leaves = map.members().stream().filter(each -> each.has(Role.DATA)).toList();
+    for (int pause = 0; pause < 30; pause++) {
+      world.machine(leaves.get(pause % leaves.size()).id()).pauseFor(SECONDS);
+      assertThat(surveyedShare(4)).isZero();
+    }
+  }
+
+  @Test
+  void aWordThatNoDocumentHoldsNeedsNoSurveyEither() {
+    var _ = surveyedShare(10);
+    double before = surveys();
+
+    assertThat(search("c0", "no-such-word")).isLessThanOrEqualTo(1);
+    assertThat(surveys()).isEqualTo(before);
+  }
+
+  @Test
+  void aCoordinatorThatStartsCopiesTheWholeTableAtOnce() {
+    var _ = surveyedShare(10);
+    roundNanos = SECONDS;
+    world.machine("c1").kill();
+    startCoordinator(world.machine("c1").start(), "c1");
+    var _ = surveyedShare(3);
+
+    assertThat(surveyedShare(5)).isZero();
+  }
+
+  @Test
+  void thereIsNoCensusWhileSomeNodeIsOfAnEarlierRelease() {
+    var members = new ArrayList<>(map.members());
+    Member last = members.removeLast();
+    members.add(new Member(last.id(), last.rack(), last.roles(), "", "", 7));
+    map = new ShardMap(map.revision(), members, map.copysets());
+
+    assertThat(surveyedShare(10)).isEqualTo(1);
+    assertThat(wordsCounted).isZero();
   }
 
   @Test
@@ -150,8 +206,7 @@ class CommonWordsTest {
 
   /** Asks each coordinator for a new word ten times a second, and checks each count's age. */
   private double surveyedShare(int seconds) {
-    var surveyed = meters.counter("quillstone.search.statistics", "from", "shards");
-    double before = surveyed.count();
+    double before = surveys();
     int first = nextWord;
     for (long end = world.nanos() + seconds * SECONDS; world.nanos() < end; ) {
       for (String coordinator : coordinators.keySet()) {
@@ -160,7 +215,11 @@ class CommonWordsTest {
       }
       world.runFor(100 * MILLIS);
     }
-    return (surveyed.count() - before) / (nextWord - first);
+    return (surveys() - before) / (nextWord - first);
+  }
+
+  private double surveys() {
+    return meters.counter("quillstone.search.statistics", "from", "shards").count();
   }
 
   /** Returns the count that the word was scored on. */
@@ -191,10 +250,14 @@ class CommonWordsTest {
   }
 
   private void run(ShardSearcher.Job job, Loop loop) {
-    Finding finding = find(job.task(), job.shards().size());
-    loop.schedule(
-        finding instanceof Finding.Listed ? listingNanos : 0,
-        () -> job.answer(job.shards(), finding));
+    ShardSet late = job.shards().filter(_ -> world.random().nextDouble() < slowShare);
+    for (ShardSet shards : List.of(job.shards().minus(late), late)) {
+      if (!shards.isEmpty()) {
+        Finding finding = find(job.task(), shards.size());
+        long nanos = shards.equals(late) ? SECONDS : finding instanceof Finding.Tallied ? roundNanos : 0;
+        loop.schedule(nanos, () -> job.answer(shards, finding));
+      }
+    }
   }
 
   private Finding find(Task task, int shards) {
@@ -206,25 +269,22 @@ class CommonWordsTest {
         terms.forEach(term -> counts.put(term, holders(term.text(), shards)));
         yield new Finding.Measured(new Statistics(Map.of("body", totals), counts));
       }
-      case Task.ListWords(int slice) -> {
-        var list = new WordList.Builder();
-        words.stream()
-            .map(BytesRef::new)
-            .filter(w -> Vocabulary.sliceOf(w) == slice)
-            .forEach(list::add);
-        WordList built = list.build();
-        yield new Finding.Listed(new Vocabulary(built, holders(built, shards)));
-      }
-      case Task.CountWords(WordList list) -> {
-        wordsCounted += list.size();
-        yield new Finding.Counted(Map.of("body", new WordCounts(totals, holders(list, shards))));
+      case Task.Tally(int slice, byte[] from, int most) -> {
+        var counts = new WordCounts.Builder(1);
+        var rest = bySlice.getOrDefault(slice, new TreeSet<>()).tailSet(new String(from, UTF_8)).iterator();
+        // The parts of a hedged round end at different words.
+        for (int left = most - shards; left > 0 && rest.hasNext(); left--) {
+          String word = rest.next();
+          if (words.contains(word)) {
+            counts.add(new BytesRef(word), new long[] {holders(word, shards)});
+            wordsCounted++;
+          }
+        }
+        yield new Finding.Tallied(
+            Map.of("body", totals),
+            List.of(counts.build()),
+            rest.hasNext() ? rest.next().getBytes(UTF_8) : null);
       }
     };
-  }
-
-  private long[] holders(WordList list, int shards) {
-    return IntStream.range(0, list.size())
-        .mapToLong(i -> holders(list.get(i).utf8ToString(), shards))
-        .toArray();
   }
 }
