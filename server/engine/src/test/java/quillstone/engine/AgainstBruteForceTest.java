@@ -1,7 +1,5 @@
 package quillstone.engine;
 
-import quillstone.model.search.WordSlices;
-import quillstone.model.search.WordCounts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,8 +38,8 @@ import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
-import quillstone.model.search.Vocabulary;
-import quillstone.model.search.WordList;
+import quillstone.model.search.WordCounts;
+import quillstone.model.search.WordSlices;
 import quillstone.model.store.ShardExport;
 import quillstone.testkit.search.BruteForce;
 import quillstone.testkit.search.Findings;

@@ -1,15 +1,13 @@
 package quillstone.scatter;
 
-import java.util.HashMap;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import quillstone.model.search.WordSlices;
-import quillstone.model.cluster.ShardSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardMap;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Answer;
@@ -31,9 +30,8 @@ import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
-import quillstone.model.search.Vocabulary;
 import quillstone.model.search.WordCounts;
-import quillstone.model.search.WordList;
+import quillstone.model.search.WordSlices;
 import quillstone.model.store.ShardSearcher;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.World;
@@ -254,7 +252,8 @@ class WordTableTest {
     for (ShardSet shards : List.of(job.shards().minus(late), late)) {
       if (!shards.isEmpty()) {
         Finding finding = find(job.task(), shards.size());
-        long nanos = shards.equals(late) ? SECONDS : finding instanceof Finding.Tallied ? roundNanos : 0;
+        long nanos =
+            shards.equals(late) ? SECONDS : finding instanceof Finding.Tallied ? roundNanos : 0;
         loop.schedule(nanos, () -> job.answer(shards, finding));
       }
     }
@@ -271,7 +270,11 @@ class WordTableTest {
       }
       case Task.Tally(int slice, byte[] from, int most) -> {
         var counts = new WordCounts.Builder(1);
-        var rest = bySlice.getOrDefault(slice, new TreeSet<>()).tailSet(new String(from, UTF_8)).iterator();
+        var rest =
+            bySlice
+                .getOrDefault(slice, new TreeSet<>())
+                .tailSet(new String(from, UTF_8))
+                .iterator();
         // The parts of a hedged round end at different words.
         for (int left = most - shards; left > 0 && rest.hasNext(); left--) {
           String word = rest.next();

@@ -1,6 +1,5 @@
 package quillstone.search;
 
-import quillstone.model.search.WordSlices;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -17,7 +16,7 @@ import quillstone.model.search.Finding;
 import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Search;
 import quillstone.model.search.Task;
-import quillstone.model.search.Vocabulary;
+import quillstone.model.search.WordSlices;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.account.SearchHeap;
 import quillstone.search.facet.BucketTables;

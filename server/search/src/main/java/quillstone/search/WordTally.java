@@ -1,6 +1,7 @@
 package quillstone.search;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -130,7 +131,8 @@ final class WordTally implements SteppedTask {
           term.length <= WordSlices.MAX_WORD_BYTES && WordSlices.of(term) == task.slice();
       int count = wanted ? buffer.count() : 0;
       if (count > 0) {
-        buffered.computeIfAbsent(BytesRef.deepCopyOf(term), _ -> new long[holders.length])[
+        buffered
+                .computeIfAbsent(BytesRef.deepCopyOf(term), _ -> new long[holders.length])[
                 buffer.place] +=
             count;
       }

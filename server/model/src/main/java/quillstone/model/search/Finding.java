@@ -1,13 +1,13 @@
 package quillstone.model.search;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.wire.Tag;
 
 /** What a task found in some set of shards. */
@@ -148,7 +148,8 @@ public sealed interface Finding {
    */
   @Tag(6)
   @SuppressWarnings("ArrayRecordComponent") // No two are compared.
-  record Tallied(Map<String, Statistics.Field> totals, List<WordCounts> parts, byte @Nullable [] end)
+  record Tallied(
+      Map<String, Statistics.Field> totals, List<WordCounts> parts, byte @Nullable [] end)
       implements Finding {
     @Override
     public long heapBytes() {

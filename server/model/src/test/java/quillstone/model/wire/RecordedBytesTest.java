@@ -1,6 +1,5 @@
 package quillstone.model.wire;
 
-import quillstone.model.search.WordCounts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
@@ -12,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Query;
-import quillstone.model.search.WordList;
+import quillstone.model.search.WordCounts;
 
 /** Nodes of two releases exchange these bytes during an upgrade, so a recording never changes. */
 class RecordedBytesTest {

@@ -44,8 +44,7 @@ record Census(
 
   /** The same for a table that has no room for it. It says nothing of any word. */
   Census withoutWords() {
-    return new Census(
-        List.of(), List.of(), WordCounts.none(0), least, countedNanos, renewalNanos);
+    return new Census(List.of(), List.of(), WordCounts.none(0), least, countedNanos, renewalNanos);
   }
 
   private boolean hasDrifted(Map<String, Statistics.Field> latest) {

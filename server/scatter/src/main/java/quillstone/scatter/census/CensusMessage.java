@@ -1,11 +1,11 @@
 package quillstone.scatter.census;
 
-import quillstone.model.wire.Added;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.search.Statistics;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.Tag;
 
@@ -23,7 +23,12 @@ sealed interface CensusMessage {
    * @param copyOnly whether the asker is taking it itself, and only wants one meanwhile
    */
   @Tag(1)
-  record Request(long id, ShardSet collection, int slice, Map<String, Statistics.Field> totals, @Added(1) boolean copyOnly)
+  record Request(
+      long id,
+      ShardSet collection,
+      int slice,
+      Map<String, Statistics.Field> totals,
+      @Added(1) boolean copyOnly)
       implements CensusMessage {}
 
   /**

@@ -1,20 +1,17 @@
 package quillstone.scatter.census;
 
-import java.util.List;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.function.IntFunction;
-import java.util.function.ObjIntConsumer;
-import quillstone.model.search.Statistics;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
-import java.util.stream.IntStream;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
@@ -22,9 +19,9 @@ import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Finding;
 import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.search.WordCounts;
-import quillstone.model.search.WordList;
 import quillstone.scatter.dispatch.Dispatcher;
 import quillstone.scatter.dispatch.Gather;
 import quillstone.scatter.message.EncodedTask;

@@ -1,7 +1,5 @@
 package quillstone.scatter.census;
 
-import quillstone.model.search.WordSlices;
-import quillstone.model.cluster.FeatureVersion;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,10 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -24,8 +22,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
-import quillstone.model.search.Vocabulary;
-import quillstone.model.search.WordCounts;
+import quillstone.model.search.WordSlices;
 import quillstone.scatter.census.CensusMessage.Reply;
 import quillstone.scatter.census.CensusMessage.Request;
 import quillstone.scatter.dispatch.Dispatcher;
@@ -46,7 +43,11 @@ public final class WordTable {
    * @param agreed the same for all words, and on all coordinators but for a moment
    */
   public record Count(
-      long holders, boolean orNone, Statistics.Field totals, long countedNanos, @Nullable Totals agreed) {}
+      long holders,
+      boolean orNone,
+      Statistics.Field totals,
+      long countedNanos,
+      @Nullable Totals agreed) {}
 
   /** A field's totals on all shards, and when they were counted, or earlier. */
   public record Totals(Statistics.Field totals, long countedNanos) {}
@@ -153,7 +154,7 @@ public final class WordTable {
 
   /** An older node could not read the census's tasks, or its result. */
   private boolean isPossible() {
-    return FeatureVersion.of(maps.get().members().stream()) >= FeatureVersion.WHOLE_CENSUS;
+    return FeatureVersion.of(maps.get().members().stream()) >= FeatureVersion.SCROLL_LISTS;
   }
 
   /** Hears that so many queries needed statistics, and the fields' latest totals. */
@@ -181,7 +182,8 @@ public final class WordTable {
 
   private void poll() {
     long nowNanos = loop.nanos();
-    boolean wanted = wantedUntilNanos - nowNanos > 0 && documents(totals) >= MIN_DOCUMENTS && isPossible();
+    boolean wanted =
+        wantedUntilNanos - nowNanos > 0 && documents(totals) >= MIN_DOCUMENTS && isPossible();
     List<NodeId> coordinators =
         maps.get().members().stream().filter(m -> m.has(Role.COORDINATOR)).map(Member::id).toList();
     takers = coordinators.isEmpty() ? List.of(self) : coordinators;
@@ -223,7 +225,8 @@ public final class WordTable {
     }
     // A coordinator that has just started need not wait for its own counting.
     if (!asked.equals(self) && (!own || table[slice] == null)) {
-      port.send(asked, new Request(pursuit.id, collection, slice, new LinkedHashMap<>(totals), own));
+      port.send(
+          asked, new Request(pursuit.id, collection, slice, new LinkedHashMap<>(totals), own));
     }
   }
 

@@ -3,7 +3,6 @@ package quillstone.scatter.census;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import quillstone.model.cluster.ShardMap;

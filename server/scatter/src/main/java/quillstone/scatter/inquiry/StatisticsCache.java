@@ -22,6 +22,9 @@ import quillstone.scatter.census.WordTable;
  * <p>Sixty seconds is too old for a collection that is small or is being loaded. So a number lives
  * for a time in proportion to the collection's size, and a term's is dropped as soon as its field
  * has grown or shrunk noticeably.
+ *
+ * <p>Beside the table, a field's totals outlive that time while queries keep asking for new ones.
+ * Otherwise a cluster that is too busy to finish one survey would get one for every query.
  */
 final class StatisticsCache {
   /** The promised 60 s, less the longest that a query is likely to go on using a number. */
@@ -39,6 +42,8 @@ final class StatisticsCache {
   /** A number that is used past this share of its life is measured again, with nobody waiting. */
   private static final double REFRESH_SHARE = 0.7;
 
+  private static final double RETRY_SHARE = 0.15;
+
   /** A term takes about 200 bytes, so a full cache has 50 MB, or an 80th of a heap under 4 GB. */
   private static final int MAX_TERMS =
       (int) Math.min(250_000, Runtime.getRuntime().maxMemory() / 80 / 200);
@@ -50,7 +55,10 @@ final class StatisticsCache {
     final Statistics.Field totals;
     final long holders;
     final long measuredNanos;
-    boolean refreshing;
+    double refreshWear = REFRESH_SHARE;
+
+    /** Its wear when it was last asked for, until it has gone unasked for a whole life. */
+    double askedWear;
 
     Entry(Statistics.Field totals, long holders, long measuredNanos) {
       this.totals = totals;
@@ -64,10 +72,18 @@ final class StatisticsCache {
       return (nowNanos - measuredNanos + 1) / lifeNanos;
     }
 
+    /** A refresh that brings nothing is tried again. */
     boolean startsRefresh(double wear) {
-      boolean starts = wear > REFRESH_SHARE && !refreshing;
-      refreshing |= starts;
+      boolean starts = wear > refreshWear;
+      refreshWear = starts ? wear + RETRY_SHARE : refreshWear;
       return starts;
+    }
+
+    /** Notes that it is asked for, and says whether it has been all along. */
+    boolean staysInUse(double wear) {
+      boolean steady = wear - askedWear < 1;
+      askedWear = steady ? wear : askedWear;
+      return steady;
     }
   }
 
@@ -106,19 +122,25 @@ final class StatisticsCache {
    *
    * @param toldApart whether one holder must be told from none
    */
-  Statistics lookUp(Collection<Query.Term> wanted, boolean toldApart, Set<Query.Term> toRefresh, long nowNanos) {
+  Statistics lookUp(
+      Collection<Query.Term> wanted, boolean toldApart, Set<Query.Term> toRefresh, long nowNanos) {
     var totals = new LinkedHashMap<String, Statistics.Field>();
     var holders = new LinkedHashMap<Query.Term, Long>();
     for (Query.Term term : wanted) {
       Entry field = fields.get(term.field());
-      double fieldWear = field == null ? 1 : field.wear(FIELD_AGE_PER_DOCUMENT_NANOS, nowNanos);
-      if (field == null || fieldWear >= 1) {
+      if (field == null || nowNanos - field.measuredNanos >= MAX_AGE_NANOS) {
+        continue;
+      }
+      double fieldWear = field.wear(FIELD_AGE_PER_DOCUMENT_NANOS, nowNanos);
+      if (!field.staysInUse(fieldWear)) {
         continue;
       }
       WordTable.Count listed = table.apply(term);
-      long count =
- toldApart && listed != null && listed.orNone() ? -1 : fromTable(listed, field.totals, nowNanos);
-      count = count < 0 ? fromSurveys(term, field.totals, toRefresh, nowNanos) : count;
+      boolean unsure = toldApart && listed != null && listed.orNone();
+      long count = unsure ? -1 : fromTable(listed, field.totals, nowNanos);
+      if (count < 0 && fieldWear < 1) {
+        count = fromSurveys(term, field.totals, toRefresh, nowNanos);
+      }
       if (count >= 0) {
         WordTable.Totals agreed = listed == null ? null : listed.agreed();
         if (agreed != null && standsFor(agreed, field.totals, nowNanos)) {

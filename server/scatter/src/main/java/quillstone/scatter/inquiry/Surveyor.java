@@ -1,6 +1,5 @@
 package quillstone.scatter.inquiry;
 
-import quillstone.model.search.DraftResolver;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.Set;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
+import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Query;
 import quillstone.model.search.ScoredTerms;

@@ -1,6 +1,5 @@
 package quillstone.scatter.message;
 
-import quillstone.model.wire.MalformedException;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Task;
 import quillstone.model.wire.Codec;
+import quillstone.model.wire.MalformedException;
 import quillstone.model.wire.WireReader;
 import quillstone.model.wire.WireWriter;
 

@@ -35,7 +35,8 @@ class TableRoomTest {
       int size = (int) (completeBytes * Census.COMPLETE / least / table.length);
       var words = new WordCounts(1, size, new byte[size], new int[0]);
       var totals = List.of(new Statistics.Field(1, 1));
-      table[slice] = room.exchange(table[slice], new Census(List.of("body"), totals, words, least, 0, 0));
+      table[slice] =
+          room.exchange(table[slice], new Census(List.of("body"), totals, words, least, 0, 0));
 
       assertThat(room.words())
           .isLessThanOrEqualTo(ROOM / 3 * 4)

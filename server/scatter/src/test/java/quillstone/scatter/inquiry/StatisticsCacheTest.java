@@ -74,7 +74,8 @@ class StatisticsCacheTest {
   void theTablesTotalsServeUntilTheyAreOldOrTheFieldHasMoved() {
     var agreed = new Statistics.Field(HUGE, 100 * HUGE);
     table.put(
-        COURT, new WordTable.Count(7, false, agreed, 30 * SECONDS, new WordTable.Totals(agreed, 0)));
+        COURT,
+        new WordTable.Count(7, false, agreed, 30 * SECONDS, new WordTable.Totals(agreed, 0)));
 
     store(SEALED, HUGE + 1000, 30 * SECONDS);
     assertThat(documentsScoredOn(50 * SECONDS)).isEqualTo(HUGE);
@@ -93,6 +94,23 @@ class StatisticsCacheTest {
     assertThat(cache.lookUp(List.of(COURT), true, toRefresh, 0).documentFrequencies()).isEmpty();
   }
 
+  @Test
+  void whileRefreshesFailTheTableServesSteadyQueriesForUnderAMinute() {
+    var totals = new Statistics.Field(1_000_000, 100_000_000);
+    store(SEALED, 1_000_000, 0);
+    for (int second = 0; second < 60; second++) {
+      table.put(COURT, new WordTable.Count(7, false, totals, second * SECONDS, null));
+      toRefresh.clear();
+
+      assertThat(knows(COURT, second * SECONDS)).isEqualTo(second < 55);
+      assertThat(toRefresh.contains(COURT)).isEqualTo(second >= 2 && second < 55);
+    }
+
+    store(SEALED, 1_000_000, 60 * SECONDS);
+    assertThat(knows(COURT, 63 * SECONDS)).as("after a lull").isFalse();
+    assertThat(knows(COURT, 64 * SECONDS)).isFalse();
+  }
+
   private long documentsScoredOn(long nowNanos) {
     return cache
         .lookUp(List.of(COURT, SEALED), false, toRefresh, nowNanos)
@@ -107,6 +125,9 @@ class StatisticsCacheTest {
   }
 
   private boolean knows(Query.Term term, long nowNanos) {
-    return cache.lookUp(List.of(term), false, toRefresh, nowNanos).documentFrequencies().containsKey(term);
+    return cache
+        .lookUp(List.of(term), false, toRefresh, nowNanos)
+        .documentFrequencies()
+        .containsKey(term);
   }
 }

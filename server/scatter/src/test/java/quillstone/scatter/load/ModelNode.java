@@ -243,8 +243,7 @@ final class ModelNode implements ShardSearcher, Prover {
               new Finding.Ranked(hits(rank), count + extraMatches, true, List.of());
           case Task.Measure measure ->
               new Finding.Measured(new Statistics(Map.of("body", totals), holders(measure)));
-          case Task.Read _, Task.Expand _, Task.Tally _ ->
-              Finding.empty(job.task());
+          case Task.Read _, Task.Expand _, Task.Tally _ -> Finding.empty(job.task());
         });
   }
 }

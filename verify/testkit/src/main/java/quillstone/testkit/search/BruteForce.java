@@ -1,6 +1,5 @@
 package quillstone.testkit.search;
 
-import quillstone.model.search.WordSlices;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -37,10 +36,9 @@ import quillstone.model.search.SortKey;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.search.Value;
-import quillstone.model.search.Vocabulary;
 import quillstone.model.search.WordCounts;
-import quillstone.model.search.WordList;
 import quillstone.model.search.WordPattern;
+import quillstone.model.search.WordSlices;
 
 /**
  * Answers tasks by reading every document. Each call takes the greatest change of every id, and

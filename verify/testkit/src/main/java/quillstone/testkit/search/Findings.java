@@ -32,8 +32,7 @@ public final class Findings {
       }
       case Finding.Measured(Statistics want) when actual instanceof Finding.Measured(var got) ->
           same(task, "statistics", withoutZeros(want), withoutZeros(got));
-      case Finding.Tallied _ ->
-          same(task, "words", encoded(expected), encoded(actual));
+      case Finding.Tallied _ -> same(task, "words", encoded(expected), encoded(actual));
       default -> same(task, "findings", expected, actual);
     }
   }
