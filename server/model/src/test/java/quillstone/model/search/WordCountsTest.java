@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
@@ -64,7 +65,7 @@ class WordCountsTest {
                 .isEqualTo(Math.max(sum[0], sum[1]) >= least ? sum : new long[] {-1, -1}));
   }
 
-  private static Finding tally(TreeMap<BytesRef, long[]> leaf, byte[] from, int most) {
+  private static Finding tally(SortedMap<BytesRef, long[]> leaf, byte[] from, int most) {
     var rest = leaf.tailMap(new BytesRef(from));
     BytesRef end = rest.keySet().stream().skip(most).findFirst().orElse(null);
     var words = new WordCounts.Builder(2);

@@ -1,5 +1,6 @@
 package quillstone.scatter.census;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +13,14 @@ final class TableRoom {
 
   private final long wantedBytes;
   private long bytes;
-  private volatile long words;
+  private final AtomicLong words = new AtomicLong();
 
   TableRoom(long wantedBytes) {
     this.wantedBytes = wantedBytes;
   }
 
   long words() {
-    return words;
+    return words.get();
   }
 
   /** The fewest holders of the words that a slice's next census is to list. */
@@ -39,14 +40,14 @@ final class TableRoom {
     Census kept =
         bytes + next.words().heapBytes() > wantedBytes / 3 * 4 ? next.withoutWords() : next;
     bytes += kept.words().heapBytes();
-    words += kept.words().size();
+    words.addAndGet(kept.words().size());
     return kept;
   }
 
   void release(@Nullable Census old) {
     if (old != null) {
       bytes -= old.words().heapBytes();
-      words -= old.words().size();
+      words.addAndGet(-old.words().size());
     }
   }
 }
