@@ -12,9 +12,9 @@ import quillstone.model.runtime.Beat;
  * queries a second with 16 relays, and at 12,400 without. Add them when {@link #relaysFor} asks for
  * any, or coordinators' networks are full. See journal/real-machines.md.
  *
- * <p>The pilot is off below {@code pilotLeaves}. Its floor halves a leaf's ranking, but it costs a
- * round and a search, which a few leaves do not earn back. Lower the setting only to try the pilot
- * on a small cluster. See journal/pilot.md.
+ * <p>The pilot is off below {@code pilotLeaves}. Its floor saves a leaf a fifth to a half of a
+ * ranking, but it costs a round and a search, and a few leaves save as much by short lists. Lower
+ * the setting only to try the pilot on a small cluster. See journal/pilot.md.
  *
  * @param tickNanos the time between a busy node's messages to one copyset, or {@link #AUTOMATIC}
  * @param cellLeaves the most data nodes that one relay should send a query to
@@ -26,7 +26,7 @@ public record ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves, B
   public static final long AUTOMATIC = 0;
 
   /** A hundred peers at 100 ticks a second are about all the messages that one machine takes. */
-  public static final ScatterSettings DEFAULT = new ScatterSettings(AUTOMATIC, 100, 6);
+  public static final ScatterSettings DEFAULT = new ScatterSettings(AUTOMATIC, 100, 16);
 
   /** Three or four are barely enough at 25,000 queries a second, and one may be away. */
   private static final int RELAYS_PER_CELL = 5;

@@ -1,5 +1,6 @@
 package quillstone.scatter;
 
+import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.testkit.world.Delay.MICROS;
@@ -318,6 +319,36 @@ class ExactAnswersTest {
       cluster.world.runFor(10 * MILLIS);
     }
     assertThat(cluster.count("repeats")).as("floors that were too high").isBetween(1L, 20L);
+  }
+
+  /** Nine leaves, of which one holds any number of the best hits, and another may be down. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void shortListsLoseNoHitHoweverTheBestAreSpread(long seed) {
+    var cluster = new SearchCluster(seed, 27, 45);
+    var random = new Random(seed);
+    ShardSet favoured = cluster.copysetOf(0).shards();
+    int lead = random.nextInt(16);
+    var documents = new ArrayList<Change>();
+    for (int i = 0, size = random.nextInt(400); i < size; i++) {
+      Key key = Key.of("d" + i, 45);
+      boolean leads = favoured.contains(key.shard()) && lead-- > 0;
+      documents.add(filing(key, "writ" + " of".repeat(leads ? 0 : random.nextInt(1, 4))));
+    }
+    cluster.write(documents);
+    Search search = WRIT.scoredOn(cluster.bruteForce.statistics(WRIT.query(), documents));
+    Set<NodeId> silent = seed % 3 == 0 ? Set.copyOf(cluster.replicasOf(44)) : Set.of();
+    var _ = cluster.world.fabric().drop(e -> silent.contains(e.to()));
+    var asked = new ArrayList<Task.Rank>();
+    cluster.world.fabric().watch(e -> rankings(e).forEach(asked::add));
+
+    Answer.Found found = cluster.search(search);
+
+    assertThat(found.coverage().missing())
+        .isEqualTo(silent.isEmpty() ? ShardSet.EMPTY : cluster.copysetOf(44).shards());
+    assertBestOfCovered(cluster, documents, found);
+    assertThat(asked.getFirst().search().limit()).isEqualTo(9);
+    assertThat(cluster.count("pilots")).isZero();
   }
 
   @Test

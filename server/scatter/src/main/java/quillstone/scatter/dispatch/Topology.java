@@ -59,6 +59,7 @@ final class Topology {
   private final Tier cells;
   private final List<ShardQueue> queues = new ArrayList<>();
   private final Map<ShardSet, ShardSampler> samplers = new HashMap<>();
+  private final Map<ShardSet, Double> widestShares = new HashMap<>();
   private final int leaves;
   private final long tickNanos;
 
@@ -145,6 +146,20 @@ final class Topology {
   /** About how many data nodes a query over all shards reaches. */
   int leaves() {
     return leaves;
+  }
+
+  /** The greatest share of a collection's shards that one peer may answer for. */
+  double widestShare(ShardSet collection) {
+    return hasRelays() ? 1 : widestShares.computeIfAbsent(collection, this::shareOfFullestNode);
+  }
+
+  private double shareOfFullestNode(ShardSet collection) {
+    var held = new HashMap<NodeId, Integer>();
+    for (Copyset copyset : map.copysets()) {
+      int shards = copyset.shards().intersect(collection).size();
+      copyset.nodes().forEach(node -> held.merge(node, shards, Integer::sum));
+    }
+    return held.values().stream().mapToDouble(n -> (double) n / collection.size()).max().orElse(1);
   }
 
   long tickNanos() {

@@ -22,9 +22,10 @@ import quillstone.scatter.message.Part;
 /**
  * Guesses a ranking's floor: from the last answer to the same query, or by a <i>pilot</i> that
  * ranks a sample of the shards. Most leaves hold none of the best hits, and with a floor they need
- * not find, fetch and send their own.
+ * not find, fetch and send their own. Where the leaves are few, it asks each for a <i>short list</i>
+ * instead, as long as its share of the best hits may well be. That saves as much, with no round.
  *
- * <p>{@link Round} notices a floor that was too high. So the sample may be late or partial, two
+ * <p>{@link Round} notices a floor that was too high, or a list too short. So the sample may be late or partial, two
  * queries may be mistaken for each other, and no answer depends on either.
  */
 final class FloorGuesser {
@@ -32,10 +33,15 @@ final class FloorGuesser {
    * A floor, and about how many hits reach it.
    *
    * @param hits the most that all leaves together may send
+   * @param listLength the most that one leaf need send
    */
-  record Guess(ScoreFloor floor, double hits) {}
+  record Guess(ScoreFloor floor, double hits, int listLength) {
+    Guess(ScoreFloor floor, double hits) {
+      this(floor, hits, Integer.MAX_VALUE);
+    }
+  }
 
-  /** A pilot's floor is too high at most this often. */
+  /** A pilot's floor is too high, or some list too short, at most this often. */
   private static final double MISS_SHARE = 0.0025;
 
   /** Longer lists are rare, and their floors low. */
@@ -120,8 +126,18 @@ final class FloorGuesser {
         && deadlineNanos - loop.nanos() >= MIN_REMAINING_NANOS) {
       pilot(collection, search, statistics, deadlineNanos, then);
     } else {
-      then.accept(none(collection, search));
+      then.accept(shortLists(collection, search));
     }
+  }
+
+  /** The hits of a slice lie in fewer shards, and groups are not spread evenly. */
+  private Guess shortLists(ShardSet collection, Search search) {
+    if (search.slice() != null || search.collapse() != null || search.rescoring() != null) {
+      return none(collection, search);
+    }
+    double share = dispatcher.widestShare(collection);
+    int length = safeRank(search.limit(), share, MISS_SHARE * share);
+    return new Guess(ScoreFloor.NONE, (double) dispatcher.leaves(collection) * length, length);
   }
 
   /** Hears the best hits of a search, in case it comes again. */
@@ -142,7 +158,7 @@ final class FloorGuesser {
       long deadlineNanos,
       Consumer<Guess> then) {
     ShardSet sample = dispatcher.sample(collection);
-    int length = safeRank(search.limit(), share(sample, collection));
+    int length = safeRank(search.limit(), share(sample, collection), MISS_SHARE);
     if (length >= search.limit()) {
       then.accept(none(collection, search));
       return;
@@ -176,7 +192,7 @@ final class FloorGuesser {
 
   private Guess guessFrom(Part sampled, ShardSet collection, Search search) {
     double share = share(sampled.shards(), collection);
-    int rank = safeRank(search.limit(), share);
+    int rank = safeRank(search.limit(), share, MISS_SHARE);
     if (sampled.hits().size() < rank) {
       return none(collection, search);
     }
@@ -191,13 +207,13 @@ final class FloorGuesser {
    * The first rank in a sample at which a hit is very unlikely to be among the best {@code limit}
    * of all. Ids are hashed to shards, so the number of those that the sample holds is binomial.
    */
-  private static int safeRank(int limit, double sampledShare) {
+  private static int safeRank(int limit, double sampledShare, double missShare) {
     double share = Math.min(0.5, sampledShare);
     int draws = limit - 1;
     double exactly = StrictMath.pow(1 - share, draws);
     double more = 1 - exactly;
     int held = 0;
-    while (more > MISS_SHARE && held < draws) {
+    while (more > missShare && held < draws) {
       exactly *= (draws - held) * share / ((held + 1) * (1 - share));
       more -= exactly;
       held++;

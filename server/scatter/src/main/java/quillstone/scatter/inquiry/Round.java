@@ -1,5 +1,10 @@
 package quillstone.scatter.inquiry;
 
+import java.util.List;
+import java.util.ArrayList;
+import quillstone.model.search.Hit;
+import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
 import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
@@ -13,13 +18,19 @@ import quillstone.scatter.message.EncodedTask;
 import quillstone.scatter.message.Part;
 import quillstone.scatter.message.PartMerger;
 
-/** One gather at the coordinator: it joins the parts, and checks the floors that they had. */
+/** One gather at the coordinator: it joins the parts, and checks the floors that they had, and
+ * the lists that were cut short. */
 final class Round implements Gather.Listener {
   private final Task task;
   private final Allowance memory;
   private final Gather gather;
   private final PartMerger all;
   private final Consumer<Round> onEnd;
+  private final int listLength;
+
+  /** The shards of each part that filled its short list, and so may have had further hits. */
+  private final List<ShardSet> cutShort = new ArrayList<>(0);
+
   private Runnable onPart = () -> {};
   private Runnable onStall = () -> {};
   private Once<Round> late = new Once<>(_ -> {});
@@ -36,10 +47,31 @@ final class Round implements Gather.Listener {
       boolean urgent,
       Allowance memory,
       Consumer<Round> onEnd) {
+    this(task, Integer.MAX_VALUE, shards, evidence, cutoffNanos, urgent, memory, onEnd);
+  }
+
+  /** No peer is asked for more than {@code listLength} hits of a ranking. */
+  Round(
+      Task task,
+      int listLength,
+      ShardSet shards,
+      QueryEvidence evidence,
+      long cutoffNanos,
+      boolean urgent,
+      Allowance memory,
+      Consumer<Round> onEnd) {
     this.task = task;
     this.memory = memory;
     this.onEnd = onEnd;
-    gather = new Gather(new EncodedTask(task), shards, evidence, cutoffNanos, urgent, this);
+    Task sent = task;
+    if (task instanceof Task.Rank(Search search, Statistics statistics, ScoreFloor floor)
+        && listLength < search.limit()) {
+      sent = new Task.Rank(search.paged(search.after(), listLength), statistics, floor);
+      this.listLength = listLength;
+    } else {
+      this.listLength = Integer.MAX_VALUE;
+    }
+    gather = new Gather(new EncodedTask(sent), shards, evidence, cutoffNanos, urgent, this);
     all = new PartMerger(task, shards);
     earlier = all.merged();
   }
@@ -86,13 +118,30 @@ final class Round implements Gather.Listener {
     return all.shards();
   }
 
-  /** The widest result that no floor has spoilt. */
+  /** The widest result that no floor, and no short list, has spoilt. */
   Part exact() {
     Part merged = all.merged();
-    return merged.isExact(task) ? merged : earlier;
+    return merged.isExact(task) && !mayLackHits(merged.hits()) ? merged : earlier;
   }
 
-  /** Whether shards answered that {@link #exact} lacks, because their floor was too high. */
+  /**
+   * Invariant: what a short list left out ranks below its last hit. So none of that is wanted unless
+   * the whole list is among the best.
+   */
+  private boolean mayLackHits(List<Hit> best) {
+    for (ShardSet shards : cutShort) {
+      int won = 0;
+      for (Hit hit : best) {
+        won += shards.contains(hit.shard()) ? 1 : 0;
+      }
+      if (won >= listLength) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether shards answered that {@link #exact} lacks, because of their floor or their short list. */
   boolean floorWasTooHigh() {
     return exact().shards().size() < all.shardCount();
   }
@@ -106,9 +155,13 @@ final class Round implements Gather.Listener {
       }
       heldBytes += bytes;
     }
-    // Further hits only raise the bar, so nothing but a higher floor can spoil a result.
+    // Further hits only raise the bar, so a result is spoilt only by a higher floor, or by a short
+    // list, after which the query is ranked again.
     if (part.floor().isAbove(all.floor())) {
       earlier = exact();
+    }
+    if (part.hits().size() >= listLength) {
+      cutShort.add(part.shards());
     }
     all.add(part);
     onPart.run();
