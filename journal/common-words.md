@@ -1,5 +1,7 @@
 # A table of common words
 
+[A table of all words](all-words.md) has replaced it. The slices and their sharing are as here.
+
 ## The problem
 
 A query is scored on the whole collection's statistics. With only a cache of earlier queries' terms, 35 to 64% of queries first *surveyed* every shard. That doubled their

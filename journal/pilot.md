@@ -26,3 +26,35 @@ touch most leaves, and cost nearly the messages of a full round.
 **What went wrong.** Pilots are quick, and at first counted in the coordinator's measure of how long a
 round takes, which hid queues from admission. And a floor that was too high, together with a shard
 that could not be reached, was noticed only at the deadline: the answer was partial and empty.
+
+## Short lists in its place, up to 15 leaves
+
+On 27 machines of 8 cores, which are 9 leaves, the pilot was 16 to 28 ms of every query. It is a serial round, with its own messages, proofs and queues.
+But with 9 leaves a leaf's own 9th hit is already the archive's 81st, which is above the pilot's floor. It only gets there more slowly.
+
+Mean µs of CPU for *unique* queries with titles, on a node of 1,000,000 documents in 111 shards, a fiftieth of them rewritten. One run of 10,000 or 15,000 queries for each column, with the rows by turns, on a busy machine.
+
+| job | all 111 shards | 37 of them |
+| --- | --- | --- |
+| The top 20 | 246 | 182 |
+| The same above a pilot's floor | 195 | 129 |
+| The top 9 | 219 | 152 |
+| The top 7 | 217 | 144 |
+| The pilot itself, on 49 shards | 127 | 150 |
+
+| search time for a query, calculated from those | 9 jobs of 111 shards | 27 of 37 |
+| --- | --- | --- |
+| No guess | 2,214 | 4,914 |
+| A pilot | 1,882 | 3,633 |
+| Lists of 9 | 1,971 | 4,104 |
+
+So short lists cost 5 to 13% more search time than a pilot, less the pilot's messages, and save a round. They are the default up to 15 leaves, and `--pilot-leaves 6` brings the pilot back. From 3 to 5 leaves, which had no pilot, they are a plain gain.
+
+The coordinator sends the ranking with a smaller limit, so leaves and the wire do not change. It need not even decode a list's last hit: a list can have left out a winner only if all of it has won.
+
+| not built | why |
+| --- | --- |
+| A length for each job, by its own share | A node that is asked for two of its three copysets needs 8 where 9 are sent, so little is left to gain. |
+| The first copyset's real ranking as the pilot | It saves the pilot's search, and keeps its round. |
+| Send the floor after the ranking | A leaf with no queue has finished by then. |
+| Guess from a leaf's first segments | They are sorted by date, so they are no fair sample. |
