@@ -181,6 +181,11 @@ public final class Dispatcher {
     return Math.min(leaves(), collection.size());
   }
 
+  /** The greatest share of a collection's shards that one part of a gather may cover. */
+  public double widestShare(ShardSet collection) {
+    return router.topology().widestShare(collection);
+  }
+
   /** How late the latest tick began. */
   public long latenessNanos() {
     return ticker.latenessNanos();

@@ -22,11 +22,12 @@ import quillstone.scatter.message.Part;
 /**
  * Guesses a ranking's floor: from the last answer to the same query, or by a <i>pilot</i> that
  * ranks a sample of the shards. Most leaves hold none of the best hits, and with a floor they need
- * not find, fetch and send their own. Where the leaves are few, it asks each for a <i>short list</i>
- * instead, as long as its share of the best hits may well be. That saves as much, with no round.
+ * not find, fetch and send their own. Where the leaves are few, it asks each for a <i>short
+ * list</i> instead, as long as its share of the best hits may well be. That saves as much, with no
+ * round.
  *
- * <p>{@link Round} notices a floor that was too high, or a list too short. So the sample may be late or partial, two
- * queries may be mistaken for each other, and no answer depends on either.
+ * <p>{@link Round} notices a floor that was too high, or a list too short. So the sample may be
+ * late or partial, two queries may be mistaken for each other, and no answer depends on either.
  */
 final class FloorGuesser {
   /**
@@ -37,7 +38,7 @@ final class FloorGuesser {
    */
   record Guess(ScoreFloor floor, double hits, int listLength) {
     Guess(ScoreFloor floor, double hits) {
-      this(floor, hits, Integer.MAX_VALUE);
+      this(floor, hits, Round.WHOLE_LISTS);
     }
   }
 

@@ -1,5 +1,7 @@
 package quillstone.scatter.inquiry;
 
+import static quillstone.scatter.inquiry.Round.WHOLE_LISTS;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -34,10 +36,10 @@ import quillstone.scatter.message.Part;
 /**
  * One admitted query, from the moment that its statistics are known to its answer.
  *
- * <p>A round with a floor, or without text, is no answer until it is complete or followed by
- * another. So that a late shard costs only its own hits, such a round gets a <i>backup</i> once it
- * stalls or has used half of its time: a round over the shards that are not late. Both run to the
- * deadline, and the best answer wins.
+ * <p>A round with a floor, with short lists, or without text, is no answer until it is complete or
+ * followed by another. So that a late shard costs only its own hits, such a round gets a
+ * <i>backup</i> once it stalls or has used half of its time: a round over the shards that are not
+ * late. Both run to the deadline, and the best answer wins.
  */
 final class QueryRun {
   /** What all of a coordinator's queries share. */
@@ -291,13 +293,16 @@ final class QueryRun {
         context.text.hitsWithText(
             search, statistics, context.dispatcher.leaves(collection), guess.hits());
     boolean textLater = withText < search.limit();
-    if (!textLater && guess.floor().equals(ScoreFloor.NONE)) {
+    // A leaf works out its likely winners from the length of its list.
+    int listLength = textLater || !over.equals(collection) ? WHOLE_LISTS : guess.listLength();
+    if (!textLater && guess.floor().equals(ScoreFloor.NONE) && listLength >= search.limit()) {
       rankPlainly(over);
       return;
     }
     Consumer<Part> use = textLater ? this::fetchText : this::offer;
     scatter(
         task(textLater ? TextRound.ranking(search, withText, edited) : search, guess.floor()),
+        listLength,
         over,
         late -> {
           if (!late.floorWasTooHigh()) {
@@ -328,7 +333,8 @@ final class QueryRun {
   private void rankPlainly(ShardSet over) {
     if (!Objects.equals(over, rankedPlainly)) {
       rankedPlainly = over;
-      Round round = open(task(search, ScoreFloor.NONE), over, ended -> offer(ended.exact()));
+      Round round =
+          open(task(search, ScoreFloor.NONE), WHOLE_LISTS, over, ended -> offer(ended.exact()));
       context.dispatcher.submit(round.gather());
     }
   }
@@ -341,6 +347,7 @@ final class QueryRun {
     }
     scatter(
         text.task(),
+        WHOLE_LISTS,
         text.shards(),
         late -> backUpText(ranked.shards().minus(late.gather().missing())),
         ended -> {
@@ -365,17 +372,19 @@ final class QueryRun {
   }
 
   /** Starts a round that needs a backup if it is late. */
-  private void scatter(Task task, ShardSet over, Consumer<Round> onLate, Consumer<Round> onEnd) {
-    Round round = open(task, over, onEnd);
+  private void scatter(
+      Task task, int listLength, ShardSet over, Consumer<Round> onLate, Consumer<Round> onEnd) {
+    Round round = open(task, listLength, over, onEnd);
     round.onLate(context.loop, (deadlineNanos() - context.loop.nanos()) / 2, onLate);
     context.dispatcher.submit(round.gather());
   }
 
-  private Round open(Task task, ShardSet over, Consumer<Round> onEnd) {
+  private Round open(Task task, int listLength, ShardSet over, Consumer<Round> onEnd) {
     running++;
     var round =
         new Round(
             task,
+            listLength,
             over,
             evidence,
             deadlineNanos(),

@@ -1,16 +1,16 @@
 package quillstone.scatter.inquiry;
 
-import java.util.List;
 import java.util.ArrayList;
-import quillstone.model.search.Hit;
-import quillstone.model.search.Search;
-import quillstone.model.search.Statistics;
+import java.util.List;
 import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Finding;
+import quillstone.model.search.Hit;
 import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Gather;
 import quillstone.scatter.dispatch.QueryEvidence;
@@ -18,9 +18,13 @@ import quillstone.scatter.message.EncodedTask;
 import quillstone.scatter.message.Part;
 import quillstone.scatter.message.PartMerger;
 
-/** One gather at the coordinator: it joins the parts, and checks the floors that they had, and
- * the lists that were cut short. */
+/**
+ * One gather at the coordinator: it joins the parts, and checks the floors that they had, and the
+ * lists that were cut short.
+ */
 final class Round implements Gather.Listener {
+  static final int WHOLE_LISTS = Integer.MAX_VALUE;
+
   private final Task task;
   private final Allowance memory;
   private final Gather gather;
@@ -47,7 +51,7 @@ final class Round implements Gather.Listener {
       boolean urgent,
       Allowance memory,
       Consumer<Round> onEnd) {
-    this(task, Integer.MAX_VALUE, shards, evidence, cutoffNanos, urgent, memory, onEnd);
+    this(task, WHOLE_LISTS, shards, evidence, cutoffNanos, urgent, memory, onEnd);
   }
 
   /** No peer is asked for more than {@code listLength} hits of a ranking. */
@@ -69,7 +73,7 @@ final class Round implements Gather.Listener {
       sent = new Task.Rank(search.paged(search.after(), listLength), statistics, floor);
       this.listLength = listLength;
     } else {
-      this.listLength = Integer.MAX_VALUE;
+      this.listLength = WHOLE_LISTS;
     }
     gather = new Gather(new EncodedTask(sent), shards, evidence, cutoffNanos, urgent, this);
     all = new PartMerger(task, shards);
@@ -125,8 +129,8 @@ final class Round implements Gather.Listener {
   }
 
   /**
-   * Invariant: what a short list left out ranks below its last hit. So none of that is wanted unless
-   * the whole list is among the best.
+   * Invariant: what a short list left out ranks below its last hit. So none of that is wanted
+   * unless the whole list is among the best.
    */
   private boolean mayLackHits(List<Hit> best) {
     for (ShardSet shards : cutShort) {
@@ -141,7 +145,9 @@ final class Round implements Gather.Listener {
     return false;
   }
 
-  /** Whether shards answered that {@link #exact} lacks, because of their floor or their short list. */
+  /**
+   * Whether shards answered that {@link #exact} lacks, because of their floor or their short list.
+   */
   boolean floorWasTooHigh() {
     return exact().shards().size() < all.shardCount();
   }
