@@ -190,7 +190,7 @@ class ExactAnswersTest {
     Search search = Search.top(new Query.MatchAll(), 20, Fetch.NOTHING);
 
     cluster.assertExact(search, cluster.search(search));
-    assertThat(cluster.count("repeats")).isZero();
+    assertThat(cluster.count("repeats")).as("its short list was too short").isOne();
   }
 
   @Test
