@@ -65,7 +65,7 @@ class ErasureTest {
   }
 
   @Test
-  void noPairTellsInWhatOrderATakenDownDocumentHadWordTable() throws IOException {
+  void noPairTellsInWhatOrderATakenDownDocumentHadCommonWords() throws IOException {
     try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       index.apply(changes.puts(3000, "lied not judge"));
       index.apply(List.of(changes.put("sealed", "judge lied")));
