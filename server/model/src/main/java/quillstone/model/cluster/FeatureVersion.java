@@ -57,6 +57,9 @@ public final class FeatureVersion {
   /** From here on placement can be held, and several nodes drained by one command. */
   public static final int ROLLOUTS = 8;
 
+  /** From here on a census counts every word. */
+  public static final int WHOLE_CENSUS = 8;
+
   private FeatureVersion() {}
 
   /**

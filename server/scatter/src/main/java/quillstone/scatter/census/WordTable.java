@@ -154,7 +154,7 @@ public final class WordTable {
 
   /** An older node could not read the census's tasks, or its result. */
   private boolean isPossible() {
-    return FeatureVersion.of(maps.get().members().stream()) >= FeatureVersion.SCROLL_LISTS;
+    return FeatureVersion.of(maps.get().members().stream()) >= FeatureVersion.WHOLE_CENSUS;
   }
 
   /** Hears that so many queries needed statistics, and the fields' latest totals. */
