@@ -294,7 +294,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       try {
         exchange.admitted().upload().add(content.content(), last);
         if (last) {
-          long arrivalNanos = arrivalClock.nanos();
+          long arrivalNanos = holdups.arrivalNanos();
           exchange.arrive(new Waiting(arrivalNanos, Math.min(arrivalNanos, holdups.sinceNanos())));
           watchfulWrites += exchange.mustSeeHangUp() ? 1 : 0;
         }

@@ -1,5 +1,6 @@
 package quillstone.http;
 
+import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -45,6 +46,9 @@ final class Holdups extends ChannelInboundHandlerAdapter {
   /** How long the socket has been left unread since its last read, in stops that have ended. */
   private long stoppedNanos;
 
+  /** Asking the kernel costs a fiftieth of a search here, so each read asks once. */
+  private OptionalLong arrivalNanos = OptionalLong.empty();
+
   private boolean owesAnswer;
   private boolean pipelines;
 
@@ -60,6 +64,7 @@ final class Holdups extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
+    arrivalNanos = OptionalLong.empty();
     long nowNanos = clock.getAsLong();
     long gapNanos = nowNanos - readNanos;
     long pausedNanos = pauses.pausedNanos(nowNanos);
@@ -138,6 +143,14 @@ final class Holdups extends ChannelInboundHandlerAdapter {
     hasText = false;
   }
 
+  /** When the bytes of the latest read came. */
+  long arrivalNanos() {
+    if (arrivalNanos.isEmpty()) {
+      arrivalNanos = OptionalLong.of(arrivalClock.getAsLong());
+    }
+    return arrivalNanos.getAsLong();
+  }
+
   /** When the silence began, if every holdup came after the sender's last byte. */
   long sinceNanos() {
     return readNanos - heldNanos;
@@ -150,12 +163,12 @@ final class Holdups extends ChannelInboundHandlerAdapter {
 
   /** The longer the handshake was held up, the more others a proxy has to get through first. */
   private boolean wasIdleSinceHandshake(long pausedNanos) {
-    return arrivalClock.getAsLong() - readNanos - pausedNanos >= Math.max(GAP_NANOS, heldNanos);
+    return arrivalNanos() - readNanos - pausedNanos >= Math.max(GAP_NANOS, heldNanos);
   }
 
   /** It may have waited in a socket or in a proxy, for a pause to end and then to be read. */
   private void begin(long nowNanos, long inheritedNanos) {
-    beganNanos = pauses.heldUpSince(arrivalClock.getAsLong(), nowNanos);
+    beganNanos = pauses.heldUpSince(arrivalNanos(), nowNanos);
     heldNanos = Math.max(nowNanos - beganNanos, pipelines ? inheritedNanos : 0);
   }
 }

@@ -80,9 +80,11 @@ final class TextPolicy {
     Fetch fetch = search.fetch();
     int shown = ranked.hits().size() - search.from();
     if (fetch.source() && shown > 0) {
-      double seen =
-          (double) ranked.hits().stream().skip(search.from()).mapToLong(Hit::textBytes).sum()
-              / shown;
+      long bytes = 0;
+      for (Hit hit : ranked.hits().subList(search.from(), ranked.hits().size())) {
+        bytes += hit.textBytes();
+      }
+      double seen = (double) bytes / shown;
       bytesPerHit.merge(fetch.hashCode(), seen, (old, _) -> old + (seen - old) / 8);
       if (bytesPerHit.size() > MAX_KINDS) {
         bytesPerHit.pollFirstEntry();
