@@ -1,6 +1,5 @@
 package quillstone.http;
 
-import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -8,6 +7,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ByteProcessor;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /**

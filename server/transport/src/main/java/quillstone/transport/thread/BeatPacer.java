@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Chooses the period of a node's beat. A longer one makes each request cheaper, and slows a client
- * that waits for each answer. So it grows only with the load of the machine, which falls again as
- * soon as such clients leave cores idle, and only as far as requests have company. It reads no
- * clock. Not thread-safe.
+ * that waits for each answer. So it grows only with the load of the machine, only as far as
+ * requests have company, and only while the end of a wait still gathers some. It reads no clock.
+ * Not thread-safe.
  */
 final class BeatPacer {
   /** Twice as long saved another tenth, and would leave a slow shard too few hedges. */
@@ -37,7 +37,19 @@ final class BeatPacer {
 
   static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
+  // A wait ends in vain if its end gathers under this share of what steady arrivals would bring.
+  // Chance gives that once in 2,000 times, if they would bring so many.
+  private static final double VAIN_SHARE = 0.25;
+  private static final double LEAST_EXPECTED = 12;
+
+  /** A period that was in vain is tried again after this long. */
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(2_000);
+
   private long periodNanos;
+  private long usefulNanos = LONGEST_NANOS;
+  private long usefulSinceNanos;
+  private double lateExpected;
+  private long lateCame;
   private boolean searched;
   private double load;
   private double company;
@@ -76,9 +88,35 @@ final class BeatPacer {
     mostNanos = Math.max(mostNanos, Math.max(1, most));
   }
 
+  /**
+   * Hears how the requests of one beat were spread. Clients that wait for each answer have all come
+   * back early, and would be served sooner and no more dearly without the rest of the wait.
+   *
+   * @param late those of them that came in the last part of the beat
+   * @param lateShare that part's share of its time
+   */
+  void noteSpread(int requests, int late, double lateShare, long nowNanos) {
+    lateExpected += requests * lateShare;
+    lateCame += late;
+    if (lateExpected >= LEAST_EXPECTED) {
+      if (lateCame < VAIN_SHARE * lateExpected && periodNanos > 0) {
+        usefulNanos = periodNanos / 2;
+        usefulSinceNanos = nowNanos;
+        periodNanos = usefulNanos < SHORTEST_NANOS ? 0 : usefulNanos;
+      }
+      lateExpected = 0;
+      lateCame = 0;
+    }
+  }
+
   long periodNanos(long nowNanos) {
     long passedNanos = nowNanos - windowNanos;
     if (passedNanos >= WINDOW_NANOS) {
+      if (usefulNanos < LONGEST_NANOS && nowNanos - usefulSinceNanos >= RETRY_NANOS) {
+        usefulNanos *= 2;
+        // Unless that proves to be in vain again, the next step follows soon.
+        usefulSinceNanos = nowNanos - RETRY_NANOS * 3 / 4;
+      }
       company = answers == 0 ? company : (double) companions / answers;
       periodNanos = choose((double) (begun - begunBefore) / passedNanos);
       searched = mostNanos > 0;
@@ -104,7 +142,7 @@ final class BeatPacer {
         NANOS_PER_COMPANION + fullness * (NANOS_PER_COMPANION_WHEN_FULL - NANOS_PER_COMPANION);
     double allowedNanos =
         Math.min(company * eachNanos, (double) (mostNanos == 0 ? LONGEST_NANOS : mostNanos));
-    long nanos = LONGEST_NANOS;
+    long nanos = usefulNanos;
     while (nanos >= SHORTEST_NANOS
         && (nanos > allowedNanos || (nanos > wantedNanos && nanos / 2 >= leastNanos))) {
       nanos /= 2;

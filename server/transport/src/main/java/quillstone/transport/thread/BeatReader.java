@@ -23,6 +23,9 @@ final class BeatReader implements IoHandler {
   /** A look that served this many may have left some. The loop's own two files take places too. */
   private static final int FULL_LOOK = SocketThreads.SOCKETS_PER_ROUND - 2;
 
+  /** In one of so many beats it also reads after two thirds, to see when the requests come. */
+  private static final int BEATS_PER_SAMPLE = 4;
+
   private static final IoHandlerContext WITHOUT_WAITING =
       new IoHandlerContext() {
         @Override
@@ -50,6 +53,16 @@ final class BeatReader implements IoHandler {
   private @Nullable Future<?> nextBeat;
 
   private long beatNanos;
+  private long beats;
+
+  // Since the last beat's read: when that ended, and the requests so far.
+  private long readNanos;
+  private int requests;
+
+  // The same as of the end of the last read between beats, if there has been one since.
+  private long earlyReadNanos;
+  private int earlyRequests = -1;
+
   private boolean readingForBeat;
   private boolean readWanted;
   private boolean inSockets;
@@ -75,6 +88,10 @@ final class BeatReader implements IoHandler {
     transfers += begun ? 1 : -1;
   }
 
+  void noteRequest() {
+    requests++;
+  }
+
   void readOnce() {
     readWanted = true;
   }
@@ -90,14 +107,18 @@ final class BeatReader implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    if (readingForBeat) {
+    if (readingForBeat || readWanted) {
+      long nowNanos = System.nanoTime();
+      readWanted = false;
       int served = serve(WITHOUT_WAITING);
       if (served < FULL_LOOK) {
-        finishReading();
+        finishReading(nowNanos);
+      } else {
+        readWanted = true;
       }
       return served;
     }
-    if (nextBeat == null || transfers > 0 || readWanted) {
+    if (nextBeat == null || transfers > 0) {
       return serve(context);
     }
     // Set first, so that either this sees a new task, or its giver sees whom to wake.
@@ -121,7 +142,6 @@ final class BeatReader implements IoHandler {
 
   private int serve(IoHandlerContext context) {
     inSockets = true;
-    readWanted = false;
     try {
       return sockets.run(context);
     } finally {
@@ -132,6 +152,8 @@ final class BeatReader implements IoHandler {
   private void planBeat() {
     if (nextBeat != null) {
       nextBeat.cancel(false);
+    } else if (!readingForBeat) {
+      startCounting(System.nanoTime());
     }
     long periodNanos = beat.periodNanos();
     if (periodNanos == 0) {
@@ -143,11 +165,15 @@ final class BeatReader implements IoHandler {
     long waitNanos = periodNanos - Math.floorMod(nowNanos, periodNanos);
     nextBeat =
         loop.schedule(() -> beginReading(nowNanos + waitNanos), waitNanos, TimeUnit.NANOSECONDS);
+    if (++beats % BEATS_PER_SAMPLE == 0) {
+      var _ = loop.schedule(this::readOnce, waitNanos - periodNanos / 3, TimeUnit.NANOSECONDS);
+    }
   }
 
   private void beginReading(long dueNanos) {
     if (readingForBeat) {
-      finishReading(); // A flood must not keep its first requests waiting without end.
+      finishReading(
+          System.nanoTime()); // A flood must not keep its first requests waiting without end.
     }
     readingForBeat = true;
     beatNanos = dueNanos;
@@ -155,9 +181,26 @@ final class BeatReader implements IoHandler {
     planBeat();
   }
 
-  private void finishReading() {
+  /** Takes the time of the last look. */
+  private void finishReading(long nowNanos) {
+    if (!readingForBeat) {
+      earlyReadNanos = nowNanos;
+      earlyRequests = requests;
+      return;
+    }
+    if (earlyRequests >= 0) {
+      double lateShare = (double) (nowNanos - earlyReadNanos) / (nowNanos - readNanos);
+      beat.noteSpread(requests, requests - earlyRequests, lateShare);
+    }
     readingForBeat = false;
+    startCounting(nowNanos);
     beat.noteRead(beatNanos);
+  }
+
+  private void startCounting(long nowNanos) {
+    readNanos = nowNanos;
+    requests = 0;
+    earlyRequests = -1;
   }
 
   @Override

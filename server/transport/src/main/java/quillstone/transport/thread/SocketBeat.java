@@ -68,6 +68,10 @@ public final class SocketBeat implements Beat {
 
   /** Notes that a small request begins, and gives its number for {@link #noteAnswer}. */
   public synchronized long noteRequest() {
+    BeatReader reader = BeatReader.current();
+    if (reader != null) {
+      reader.noteRequest();
+    }
     return pacer.noteRequest();
   }
 
@@ -93,6 +97,11 @@ public final class SocketBeat implements Beat {
     if (reader != null) {
       reader.readOnce();
     }
+  }
+
+  /** See {@link BeatPacer#noteSpread}. */
+  synchronized void noteSpread(int requests, int late, double lateShare) {
+    pacer.noteSpread(requests, late, lateShare, System.nanoTime());
   }
 
   /** A thread has read all that it had at this beat. One that is late holds the others up once. */

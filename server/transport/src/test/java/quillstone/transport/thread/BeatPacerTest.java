@@ -40,6 +40,25 @@ class BeatPacerTest {
   }
 
   @Test
+  void itShrinksWhileAllRequestsComeEarlyInTheirBeatAndGrowsAgainAfterwards() {
+    pacer.noteLoad(1);
+    assertThat(serveCrowd()).isEqualTo(BeatPacer.LONGEST_NANOS);
+    pacer.noteSpread(60, 15, 1.0 / 3, nowNanos);
+    assertThat(pacer.periodNanos(nowNanos)).isEqualTo(BeatPacer.LONGEST_NANOS);
+
+    for (long millis : new long[] {10, 5, 2, 0}) {
+      pacer.noteSpread(60, 1, 1.0 / 3, nowNanos);
+      assertThat(pacer.periodNanos(nowNanos) / MILLIS).isEqualTo(millis);
+    }
+
+    assertThat(serveCrowd()).isZero();
+    for (int seconds = 0; seconds < 3; seconds++) {
+      var _ = serveCrowd();
+    }
+    assertThat(serveCrowd()).isEqualTo(BeatPacer.LONGEST_NANOS);
+  }
+
+  @Test
   void itEndsWithinAWindowOfTheLastRequest() {
     pacer.noteLoad(1);
     assertThat(serveCrowd()).isPositive();
