@@ -161,6 +161,13 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
   }
 
   @Override
+  public void noteCopysets(List<ShardSet> groups) {
+    for (CollectionIndex index : open.all()) {
+      index.store().noteCopysets(groups.stream().map(index::inward).toList());
+    }
+  }
+
+  @Override
   public void noteRecovered(ShardSet shards) {
     open.withAnyOf(shards).forEach(index -> index.store().noteRecovered(index.inward(shards)));
   }

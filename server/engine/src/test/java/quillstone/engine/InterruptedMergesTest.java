@@ -107,6 +107,13 @@ class InterruptedMergesTest {
   }
 
   private boolean interruptAMerge(Path cut) throws IOException {
+    int sets = 1 + random.nextInt(3);
+    index
+        .store()
+        .noteCopysets(
+            IntStream.range(0, sets)
+                .mapToObj(set -> index.all.filter(shard -> shard % sets == set))
+                .toList());
     change();
     checkpoint();
     CompletableFuture<Void> stalled = stall.stall();

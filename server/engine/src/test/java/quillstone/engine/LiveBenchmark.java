@@ -27,6 +27,7 @@ import quillstone.bench.workload.Corpus;
 import quillstone.bench.workload.QueryMix;
 import quillstone.bench.workload.Share;
 import quillstone.bench.workload.StandardCorpus;
+import quillstone.bench.workload.TextCorpus;
 import quillstone.bench.workload.WriteMix;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -65,17 +66,26 @@ final class LiveBenchmark {
   /** The jobs go to so many equal ranges of the shards in turn. */
   private static final int COPYSETS = Integer.getInteger("copysets", 1);
 
+  private static final boolean HINTED = COPYSETS > 1 && !Boolean.getBoolean("unhinted");
+
+  /** After any, it goes on with their folder. */
+  private static final int EARLIER_RUNS = Integer.getInteger("earlier", 0);
+
+  /** Files of real text, whose passages are the documents. */
+  private static final String TEXT = System.getProperty("text", "");
+
   private static final int ERASE_SECONDS = Integer.getInteger("erase", 1800);
   private static final long DISK_BYTES = Integer.getInteger("disk", 30) * 1_000_000_000L;
   private static final int STEP_SECONDS = Integer.getInteger("step", 20);
   private static final int QUERIES = 40_000;
+  private static final int WARM_UP = 10_000;
   private static final int BULK = 500;
   private static final int WRITES_PER_CALL = 5;
 
   record Saved(List<Task> tasks) {}
 
-  private final Corpus corpus = new StandardCorpus(1);
-  private final AtomicInteger clock = new AtomicInteger();
+  private final Corpus corpus;
+  private final AtomicInteger clock = new AtomicInteger(EARLIER_RUNS << 24);
   private final Recorder latency = new Recorder(2);
   private final Map<Long, Long> threadNanos = new HashMap<>();
   private final Map<String, Long> totalNanos = new TreeMap<>();
@@ -84,7 +94,12 @@ final class LiveBenchmark {
   private final int documents;
   private volatile long leastFreeBytes = DISK_BYTES;
 
-  private LiveBenchmark(TestIndex index, int documents) {
+  private LiveBenchmark(TestIndex index, int documents) throws IOException {
+    List<Path> files = Arrays.stream(TEXT.split(",")).map(Path::of).toList();
+    corpus =
+        TEXT.isEmpty()
+            ? new StandardCorpus(1)
+            : TextCorpus.read(files, true, Mapping.Analysis.FOLDED);
     this.index = index;
     this.documents = documents;
   }
@@ -102,11 +117,17 @@ final class LiveBenchmark {
 
   private void run(Path saved, int seconds) throws IOException {
     Thread.ofPlatform().daemon().start(this::watch);
+    if (HINTED) {
+      index.store().noteCopysets(IntStream.range(0, COPYSETS).mapToObj(this::copyset).toList());
+    }
     long start = System.nanoTime();
-    load();
+    if (EARLIER_RUNS == 0) {
+      load();
+    }
     System.out.printf(
         "load %.1f s, CPU s %s %s%n", secondsSince(start), inSeconds(threadTimes()), shape());
     List<Task> tasks = tasks(saved);
+    tasks.subList(0, WARM_UP).parallelStream().forEach(task -> index.run(task, index.all));
     var _ = threadTimes();
     totalNanos.clear();
     var writing = CompletableFuture.runAsync(() -> write(seconds), Thread.ofPlatform()::start);
@@ -203,7 +224,6 @@ final class LiveBenchmark {
 
   /** Each round of the searches asks for another number of hits, so that none is a repeat. */
   private void search(List<Task> tasks, CompletableFuture<Void> writing) {
-    int shards = index.all.size();
     long start = System.nanoTime();
     for (int i = 0; !writing.isDone(); i++) {
       long due = start + i * (SECONDS.toNanos(SAMPLE) / SEARCHES);
@@ -211,20 +231,27 @@ final class LiveBenchmark {
       var rank = (Task.Rank) tasks.get(i % tasks.size());
       Search search =
           Search.top(rank.search().query(), 20 + i / tasks.size() % 8, Fetch.only("title"));
-      int copyset = i % COPYSETS;
-      ShardSet asked =
-          ShardSet.range(shards * copyset / COPYSETS, shards * (copyset + 1) / COPYSETS);
       var _ =
           index
-              .start(new Task.Rank(search, rank.statistics(), rank.floor()), asked)
+              .start(new Task.Rank(search, rank.statistics(), rank.floor()), copyset(i % COPYSETS))
               .finding
               .thenRun(() -> latency.recordValue((System.nanoTime() - due) / 1000));
       index.node.store().countSearches(SAMPLE - 1, 0);
     }
   }
 
+  private ShardSet copyset(int number) {
+    int shards = index.all.size();
+    return ShardSet.range(shards * number / COPYSETS, shards * (number + 1) / COPYSETS);
+  }
+
   private void write(int seconds) {
-    var mix = new WriteMix(documents, documents, 1, Share.ALL);
+    var mix =
+        new WriteMix(
+            documents,
+            documents + EARLIER_RUNS * seconds * WRITES / 5,
+            1 + EARLIER_RUNS,
+            Share.ALL);
     long start = System.nanoTime();
     for (int done = 0; done < seconds * WRITES; done += WRITES_PER_CALL) {
       var changes = new ArrayList<Change>();

@@ -210,6 +210,11 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   }
 
   @Override
+  public void noteCopysets(List<ShardSet> groups) {
+    upkeep.merger().noteCopysets(groups);
+  }
+
+  @Override
   public void noteRecovered(ShardSet shards) {
     salvager.noteRecovered(shards);
   }

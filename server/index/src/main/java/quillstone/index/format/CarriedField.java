@@ -24,8 +24,7 @@ final class CarriedField {
   private final DocOrder order;
   private final int[] newDocs;
   private final int[] oldDocs;
-  private final int firstKept;
-  private final int lastKept;
+  private final KeptRange range;
 
   private CarriedField(DocOrder order, int source, WrittenField field) {
     this.order = order;
@@ -35,16 +34,7 @@ final class CarriedField {
     oldDocs = new int[newDocs.length];
     docs = new int[order.size() + 1];
     ranks = new int[order.keptOf(source) + 1];
-    int first = 0;
-    int last = newDocs.length - 1;
-    while (newDocs[first] == DocOrder.DROPPED) {
-      first++;
-    }
-    while (newDocs[last] == DocOrder.DROPPED) {
-      last--;
-    }
-    firstKept = first;
-    lastKept = last;
+    range = KeptRange.of(newDocs);
   }
 
   /**
@@ -83,8 +73,8 @@ final class CarriedField {
   /** Returns how many of a list's postings are kept. In the first loop the cache misses overlap. */
   int take(Postings list) {
     list.readDocs(oldDocs);
-    int from = rankOf(firstKept, list.size());
-    int to = rankOf(lastKept + 1, list.size());
+    int from = range.startIn(oldDocs, list.size());
+    int to = range.endIn(oldDocs, list.size());
     for (int rank = from; rank < to; rank++) {
       oldDocs[rank] = newDocs[oldDocs[rank]];
     }
@@ -95,13 +85,5 @@ final class CarriedField {
       count += ~oldDocs[rank] >>> 31;
     }
     return count;
-  }
-
-  private int rankOf(int doc, int size) {
-    if (doc <= oldDocs[0] || doc > oldDocs[size - 1]) {
-      return doc <= oldDocs[0] ? 0 : size;
-    }
-    int found = Arrays.binarySearch(oldDocs, 0, size, doc);
-    return found < 0 ? ~found : found;
   }
 }

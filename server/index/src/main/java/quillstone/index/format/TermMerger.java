@@ -22,6 +22,11 @@ final class TermMerger implements TermSource {
   private final Postings[] postings;
   private final PositionWindow[] windows;
   private final boolean[] inOrder;
+  private final KeptRange[] ranges;
+
+  // By source, the ranks of the term's postings in that range.
+  private final int[] fromRanks;
+  private final int[] toRanks;
 
   /** For each posting: the new document, the source, and the rank there. */
   private long[] keys;
@@ -44,11 +49,15 @@ final class TermMerger implements TermSource {
     postings = new Postings[fields.length];
     windows = new PositionWindow[fields.length];
     inOrder = new boolean[fields.length];
+    ranges = new KeptRange[fields.length];
+    fromRanks = new int[fields.length];
+    toRanks = new int[fields.length];
     int kept = 0;
     int largest = 0;
     for (int source = 0; source < fields.length; source++) {
       inOrder[source] = order.keepsOrderOf(source);
       windows[source] = new PositionWindow(inOrder[source]);
+      ranges[source] = KeptRange.of(order.newDocs(source));
       if (fields[source] != null) {
         kept += order.keptOf(source);
         largest = Math.max(largest, order.segments().get(source).size());
@@ -74,7 +83,9 @@ final class TermMerger implements TermSource {
         Postings list = terms.postings(source);
         postings[source] = list;
         list.readDocs(docs);
-        gather(source, list.size());
+        fromRanks[source] = ranges[source].startIn(docs, list.size());
+        toRanks[source] = ranges[source].endIn(docs, list.size());
+        gather(source, fromRanks[source], toRanks[source]);
       }
     }
     if (holders > 1 || !inOrder[terms.holder(0)]) {
@@ -106,7 +117,9 @@ final class TermMerger implements TermSource {
   public int[] frequencies() {
     for (int i = 0; i < holders; i++) {
       int source = terms.holder(i);
-      windows[source].open(postings[source], 0, postings[source].size());
+      if (fromRanks[source] < toRanks[source]) {
+        windows[source].open(postings[source], fromRanks[source], toRanks[source]);
+      }
     }
     for (int i = 0; i < size; i++) {
       frequencies[i] = windows[sourceOf(keys[i])].frequency(rankOf(keys[i]));
@@ -136,14 +149,14 @@ final class TermMerger implements TermSource {
     return (int) key & ((1 << SOURCE_SHIFT) - 1);
   }
 
-  /** Adds the keys of so many old documents, with no branch on which are dropped. */
-  private void gather(int source, int count) {
+  /** Adds the keys of some old documents, with no branch on which are dropped. */
+  private void gather(int source, int from, int to) {
     int[] newDocs = order.newDocs(source);
     int end = size;
-    for (int rank = 0; rank < count; rank++) {
+    for (int rank = from; rank < to; rank++) {
       docs[rank] = newDocs[docs[rank]];
     }
-    for (int rank = 0; rank < count; rank++) {
+    for (int rank = from; rank < to; rank++) {
       keys[end] = (long) docs[rank] << DOC_SHIFT | (long) source << SOURCE_SHIFT | rank;
       end += ~docs[rank] >>> 31;
     }

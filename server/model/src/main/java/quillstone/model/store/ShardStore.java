@@ -61,6 +61,9 @@ public interface ShardStore {
    */
   default void noteOverridden(ShardSet shards) {}
 
+  /** Says which shards a search asks for together, each in one set at most. It is only a hint. */
+  default void noteCopysets(List<ShardSet> groups) {}
+
   /** Says that these shards have every acknowledged write, so that their damaged files can go. */
   default void noteRecovered(ShardSet shards) {}
 

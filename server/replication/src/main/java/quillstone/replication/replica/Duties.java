@@ -162,6 +162,7 @@ final class Duties {
     local.loop.schedule(local.settings.reportNanos(), this::doChores);
     local.earlierOverrides.review(this::reconcile);
     local.watermark.measure();
+    local.store.noteCopysets(local.seating().copysets());
     local.trimmer.trimIfDue();
     local.keptLogs.readIfDue();
     local.intake.recordKnowledgeIfChanged();

@@ -1,5 +1,6 @@
 package quillstone.replication.replica;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Predicate;
 import quillstone.control.shards.Group;
@@ -47,6 +48,13 @@ record NodeSeats(
         seated(groups, self, Seat::serving),
         seated(groups, self, Seat::blank),
         false);
+  }
+
+  /** The shards of its groups, by their members. */
+  List<ShardSet> copysets() {
+    var byMembers = new LinkedHashMap<List<NodeId>, ShardSet>();
+    groups.forEach(group -> byMembers.merge(group.members(), group.shards(), ShardSet::union));
+    return List.copyOf(byMembers.values());
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import quillstone.index.format.DocOrder;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
@@ -38,19 +39,31 @@ public final class Rewrite {
     indexed = sources.stream().filter(MaskedSource::hasIndex).toList();
   }
 
-  /** Writes a file of documents and one of tombstones, or as many of those as have content. */
-  public static Rewrite write(List<MaskedSource> sources, SegmentFiles folder) throws IOException {
-    return write(sources, 1, folder, _ -> {});
+  /**
+   * Masks all that is not for one file of documents. The parts of a rewrite must cover them all.
+   */
+  public interface Part extends UnaryOperator<MaskedSource> {
+    List<Part> WHOLE = List.of(source -> source);
+    List<Part> HALVES = List.of(source -> source.part(0, 2), source -> source.part(1, 2));
+
+    static Part of(ShardSet shards) {
+      return source -> source.without(source.shards().minus(shards), 0);
+    }
   }
 
-  /** Likewise, but shares the documents among so many files, and tells of the bytes of those. */
+  /** Writes a file of documents and one of tombstones, or as many of those as have content. */
+  public static Rewrite write(List<MaskedSource> sources, SegmentFiles folder) throws IOException {
+    return write(sources, Part.WHOLE, folder, _ -> {});
+  }
+
+  /** Likewise, but with a file of documents for each part, and it tells of the bytes of those. */
   public static Rewrite write(
-      List<MaskedSource> sources, int parts, SegmentFiles folder, LongConsumer onWritten)
+      List<MaskedSource> sources, List<Part> parts, SegmentFiles folder, LongConsumer onWritten)
       throws IOException {
     var rewrite = new Rewrite(sources);
     try {
-      for (int part = 0; part < parts; part++) {
-        rewrite.writeDocuments(part, parts, folder, onWritten);
+      for (Part part : parts) {
+        rewrite.writeDocuments(part, folder, onWritten);
       }
       if (rewrite.tombstones(Listing.ALL).next() != null) {
         rewrite.files.add(folder.write(SegmentFileWriter.tombstones(rewrite::tombstones)));
@@ -125,9 +138,9 @@ public final class Rewrite {
     return dead;
   }
 
-  private void writeDocuments(int part, int parts, SegmentFiles folder, LongConsumer onWritten)
+  private void writeDocuments(Part part, SegmentFiles folder, LongConsumer onWritten)
       throws IOException {
-    List<MaskedSource> shares = indexed.stream().map(each -> each.part(part, parts)).toList();
+    List<MaskedSource> shares = indexed.stream().map(part).toList();
     try (var documents = new LiveDocuments(shares, folder)) {
       if (documents.order().size() > 0) {
         orders.add(documents.order());

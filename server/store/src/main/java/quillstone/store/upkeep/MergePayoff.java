@@ -26,19 +26,35 @@ record MergePayoff(
 
   /** Takes segments of documents, the largest last. */
   boolean pays(List<MaskedSource> bySize) {
-    MaskedSource largest = bySize.getLast();
+    List<MaskedSource> smaller = bySize.subList(0, bySize.size() - 1);
+    return pays(
+        bySize.getLast(),
+        smaller.stream().mapToDouble(this::wastedOn).sum(),
+        smaller.stream().mapToLong(MaskedSource::keptVersions).sum());
+  }
+
+  /** For such a part of a shared segment. */
+  boolean paysToTakeIn(MaskedSource own, MaskedSource shared, double part) {
+    return pays(own, part * wastedOn(shared), (long) (part * shared.keptVersions()));
+  }
+
+  /** For a segment that searches read though they want few of its shards. */
+  boolean paysToDivide(MaskedSource shared) {
+    return pays(shared, wastedOn(shared), 0);
+  }
+
+  private boolean pays(MaskedSource largest, double wastedOnOthers, long ofOthers) {
     // Its dead documents came one by one, so on average half of them were there.
-    double wasted =
+    double wastedOnDead =
         searchesOf.applyAsLong(largest)
             * (searchCost(largest.file().size()) - searchCost(largest.keptVersions()))
             / 2;
-    long others = 0;
-    for (MaskedSource smaller : bySize.subList(0, bySize.size() - 1)) {
-      wasted += searchesOf.applyAsLong(smaller) * costOfBeingApart(smaller.file().size());
-      others += smaller.keptVersions();
-    }
-    return wasted >= margin * mergeCost(largest.keptVersions(), others)
+    return wastedOnDead + wastedOnOthers >= margin * mergeCost(largest.keptVersions(), ofOthers)
         && !crowdedOut.test(largest);
+  }
+
+  private double wastedOn(MaskedSource apart) {
+    return searchesOf.applyAsLong(apart) * costOfBeingApart(apart.file().size());
   }
 
   /** The more documents a segment has, the greater the share that a search skips. */
@@ -48,7 +64,7 @@ record MergePayoff(
 
   /** Mostly that of finding the query's words once more. */
   private static double costOfBeingApart(long documents) {
-    return 6 + 0.02 * Math.sqrt((double) documents);
+    return 3 + 0.025 * Math.sqrt((double) documents);
   }
 
   /**

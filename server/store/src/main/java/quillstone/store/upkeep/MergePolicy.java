@@ -6,16 +6,24 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import quillstone.model.cluster.ShardSet;
 import quillstone.store.state.MaskedSource;
+import quillstone.store.state.Rewrite;
 
 /**
- * Which segments are worth merging. Files of documents and of tombstones never merge together.
+ * Which segments are worth merging. Files of documents and of tombstones never merge together, nor
+ * do those of two {@link Copysets}.
  *
  * @param fanIn how many segments of a size make a merge
  * @param expiredBeforeMillis a segment with text that died before this time must be rewritten
  */
 record MergePolicy(
-    int fanIn, MergeLimit limit, MergePayoff payoff, long expiredBeforeMillis, long nowMillis) {
+    int fanIn,
+    MergeLimit limit,
+    MergePayoff payoff,
+    Copysets copysets,
+    long expiredBeforeMillis,
+    long nowMillis) {
   /**
    * While the node is only written. Such a merge takes some ten seconds, so the load's end never
    * finds the thread busy for long, nor many flushes waiting.
@@ -38,24 +46,25 @@ record MergePolicy(
 
   /** The segments to merge next, or none. A merge that only tidies may borrow no room. */
   List<MaskedSource> choose(List<MaskedSource> segments, MergeRoom room) {
-    return ofEitherKind(
+    return ofAnyFamily(
         segments,
         bySize -> {
           List<MaskedSource> chosen = due(bySize, room);
           chosen = chosen.isEmpty() ? peersThatFit(bySize, room) : chosen;
           chosen = chosen.isEmpty() ? room.lendsTo(limit.firstOf(wasteful(bySize))) : chosen;
+          chosen = chosen.isEmpty() ? toDivide(bySize, segments, room) : chosen;
           return chosen.isEmpty() ? room.lendsTo(firstOutdated(bySize)) : chosen;
         });
   }
 
   /** Like {@link #choose}, but only a merge that speeds searches up. */
   List<MaskedSource> choosePeers(List<MaskedSource> segments, MergeRoom room) {
-    return ofEitherKind(segments, bySize -> peersThatFit(bySize, room));
+    return ofAnyFamily(segments, bySize -> peersThatFit(bySize, room));
   }
 
   /** Like {@link #choose}, but only a rewrite for the sake of old text or of the disk. */
   List<MaskedSource> chooseDue(List<MaskedSource> segments, MergeRoom room) {
-    return ofEitherKind(
+    return ofAnyFamily(
         segments,
         bySize -> {
           List<MaskedSource> chosen = due(bySize, room);
@@ -73,12 +82,14 @@ record MergePolicy(
       Predicate<MaskedSource> isHost,
       List<MaskedSource> segments,
       MergeRoom room) {
-    return ofEitherKind(
+    return ofAnyFamily(
         segments,
         bySize ->
             smallestOf(bySize)
                 .map(MergePolicy::withoutSlight)
                 .filter(run -> run.contains(due) && due.hasIndex() && isHost.test(run.getLast()))
+                // One that is divided by itself is then taken along by each copyset's own.
+                .filter(run -> !copysets.divides(run.getLast()))
                 .filter(
                     run ->
                         2 * weight(run.getLast())
@@ -93,20 +104,17 @@ record MergePolicy(
     return chosen.isEmpty() ? room.lendsTo(largestToSplit(bySize)) : chosen;
   }
 
-  private static List<MaskedSource> ofEitherKind(
+  private List<MaskedSource> ofAnyFamily(
       List<MaskedSource> segments, UnaryOperator<List<MaskedSource>> choice) {
-    for (boolean ofDocuments : List.of(true, false)) {
-      List<MaskedSource> chosen =
-          choice.apply(
-              segments.stream()
-                  .filter(masked -> masked.hasIndex() == ofDocuments)
-                  .sorted(Comparator.comparingInt(MaskedSource::keptVersions))
-                  .toList());
-      if (!chosen.isEmpty()) {
-        return chosen;
-      }
-    }
-    return List.of();
+    List<MaskedSource> bySize =
+        segments.stream().sorted(Comparator.comparingInt(MaskedSource::keptVersions)).toList();
+    List<MaskedSource> documents = bySize.stream().filter(MaskedSource::hasIndex).toList();
+    List<MaskedSource> tombstones = bySize.stream().filter(masked -> !masked.hasIndex()).toList();
+    return Stream.concat(copysets.families(documents).stream(), Stream.of(tombstones))
+        .map(choice)
+        .filter(chosen -> !chosen.isEmpty())
+        .findFirst()
+        .orElse(List.of());
   }
 
   private List<MaskedSource> peersThatFit(List<MaskedSource> bySize, MergeRoom room) {
@@ -122,6 +130,38 @@ record MergePolicy(
         .filter(run -> limit.admits(run) && room.spares(run))
         .findFirst()
         .orElse(List.of());
+  }
+
+  /**
+   * A shared segment that searches have paid to divide. Unless it is large, they must also have
+   * paid for a copyset's own segment to take in its piece.
+   */
+  private List<MaskedSource> toDivide(
+      List<MaskedSource> bySize, List<MaskedSource> all, MergeRoom room) {
+    for (MaskedSource shared : bySize.reversed()) {
+      List<MaskedSource> alone = List.of(shared);
+      if (copysets.divides(shared) && room.spares(alone)) {
+        boolean paid =
+            copysets.isLarge(alone)
+                ? payoff.paysToDivide(shared)
+                : all.stream()
+                    .filter(own -> copysets.shareOf(own) < 1 && copysets.isLarge(List.of(own)))
+                    .anyMatch(own -> payoff.paysToTakeIn(own, shared, copysets.shareOf(own)));
+        if (paid) {
+          return alone;
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /** The files of documents that a rewrite of these segments is to write. */
+  List<Rewrite.Part> partsOf(List<MaskedSource> sources) {
+    List<ShardSet> sets = copysets.filesOf(sources);
+    if (sets.size() > 1) {
+      return sets.stream().map(Rewrite.Part::of).toList();
+    }
+    return sources.stream().anyMatch(limit::splits) ? Rewrite.Part.HALVES : Rewrite.Part.WHOLE;
   }
 
   /** All the segments, then all but the largest, and so on down to two. */

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.stream.Collectors;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
 import quillstone.index.io.CorruptSectionException;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.store.StoreSettings;
 import quillstone.store.disk.SegmentFile;
@@ -108,6 +110,11 @@ public final class Merger implements AutoCloseable {
   private volatile MergeLimit limit;
   private MergeLimit smallLimit;
 
+  private volatile List<ShardSet> searchedTogether = List.of();
+
+  /** As of the last choice of a merge. */
+  private Copysets copysets = Copysets.UNDIVIDED;
+
   private long claimedBytes;
   private final AtomicLong writingBytes = new AtomicLong();
   private final AtomicLong writtenBytes = new AtomicLong();
@@ -174,6 +181,11 @@ public final class Merger implements AutoCloseable {
         sources -> joinLarge(sources, haste::urgency, unwanted))) {
       awaitMerges();
     }
+  }
+
+  /** See {@link quillstone.model.store.ShardStore#noteCopysets}. */
+  public void noteCopysets(List<ShardSet> groups) {
+    searchedTogether = List.copyOf(groups);
   }
 
   /** For a node with so much heap for its merges. */
@@ -303,8 +315,12 @@ public final class Merger implements AutoCloseable {
 
   private MergePolicy policy(int fanIn, MergeLimit most) {
     long now = System.currentTimeMillis();
-    var payoff = new MergePayoff(searches::of, masked -> masked.file().isCrowdedOut(), margin);
-    return new MergePolicy(fanIn, most, payoff, deadText.expiredBeforeMillis(), now);
+    var payoff =
+        new MergePayoff(
+            masked -> (long) (searches.of(masked) * copysets.shareOf(masked)),
+            masked -> masked.file().isCrowdedOut(),
+            margin);
+    return new MergePolicy(fanIn, most, payoff, copysets, deadText.expiredBeforeMillis(), now);
   }
 
   private List<MaskedSource> firstToRewrite(
@@ -356,9 +372,17 @@ public final class Merger implements AutoCloseable {
     }
     // Nobody waits for a merge in a load, or for one of tombstones.
     boolean awaited = fanIn != MergePolicy.LOADING_FAN_IN && sources.getFirst().hasIndex();
+    var claims = new ArrayList<>(List.of(sources));
     try {
-      List<List<MaskedSource>> parts =
-          MergeParts.of(sources, MaskedSource::keptVersions, awaited ? helpers.threads() : 1);
+      // A load leaves each copyset several large segments, and their merges need not take turns.
+      while (awaited && claims.size() < helpers.threads() && isLeftByALoad(claims.getLast())) {
+        Choice peers = (free, room) -> policy(fanIn, limit).choosePeers(free, room);
+        claims.add(claim(rested(peers), files.folder().space()));
+      }
+      List<List<MaskedSource>> parts = claims.stream().filter(each -> !each.isEmpty()).toList();
+      if (awaited && parts.size() == 1) {
+        parts = MergeParts.of(sources, MaskedSource::keptVersions, helpers.threads());
+      }
       var others =
           parts.stream()
               .skip(1)
@@ -370,8 +394,14 @@ public final class Merger implements AutoCloseable {
         written.join();
       }
     } finally {
-      release(sources);
+      claims.forEach(this::release);
     }
+  }
+
+  private synchronized boolean isLeftByALoad(List<MaskedSource> sources) {
+    return sources.size() >= MergePolicy.SEARCHED_FAN_IN
+        && copysets.shareOf(sources.getLast()) < 1
+        && copysets.isLarge(sources);
   }
 
   /** Says whether there was anything to merge. */
@@ -413,8 +443,9 @@ public final class Merger implements AutoCloseable {
     try {
       // So that damage is found before the work is done, and is reported.
       verify(sources);
-      var _ =
-          state.installIfCurrent(pace.run(urgency, unwanted, () -> rewrite(sources, onWritten)));
+      Rewrite rewrite = pace.run(urgency, unwanted, () -> rewrite(sources, onWritten));
+      noteResult(sources, rewrite.files());
+      var _ = state.installIfCurrent(rewrite);
       versionsWritten.increment(sources.stream().mapToInt(MaskedSource::keptVersions).sum());
     } catch (CancellationException _) {
       // The policy will choose it again.
@@ -423,6 +454,12 @@ public final class Merger implements AutoCloseable {
       throw e;
     } finally {
       writtenBytes.addAndGet(-written.get());
+    }
+  }
+
+  private synchronized void noteResult(List<MaskedSource> sources, List<SegmentFile> written) {
+    if (sources.size() == 1 && written.size() > 1) {
+      searches.passOn(sources.getFirst(), written);
     }
   }
 
@@ -442,12 +479,15 @@ public final class Merger implements AutoCloseable {
 
   private Rewrite rewrite(List<MaskedSource> sources, LongConsumer onWritten) throws IOException {
     try {
-      return Rewrite.write(
-          sources, sources.stream().anyMatch(limit::splits) ? 2 : 1, files, onWritten);
+      return Rewrite.write(sources, partsOf(sources), files, onWritten);
     } catch (CorruptSectionException | IOException | UncheckedIOException e) {
       verify(sources);
       throw e;
     }
+  }
+
+  private synchronized List<Rewrite.Part> partsOf(List<MaskedSource> sources) {
+    return policy(MergePolicy.QUIET_FAN_IN, limit).partsOf(sources);
   }
 
   private int backlog() {
@@ -467,6 +507,7 @@ public final class Merger implements AutoCloseable {
           snapshot.catalog().maskedFiles().stream()
               .filter(masked -> !claimed.contains(masked.file()))
               .toList();
+      copysets = Copysets.of(searchedTogether, snapshot.catalog().maskedFiles(), limit);
       List<SegmentFile> all = snapshot.catalog().files();
       failures.forgetAllBut(all);
       lastingFailure = failures.lasting(claimed::contains);

@@ -20,6 +20,7 @@ final class SegmentSearches {
   record Totals(long all, long covered, long coveredDocuments) {}
 
   private Map<SegmentFile, Long> served = new HashMap<>();
+  private final Map<SegmentFile, Long> inherited = new HashMap<>();
   private Totals last = new Totals(0, 0, 0);
 
   /** Takes the store's segments in the order of its catalog. */
@@ -32,10 +33,18 @@ final class SegmentSearches {
       documents += segment.hasIndex() ? segment.keptVersions() : 0;
       Long before = served.get(segment.file());
       long more = documents <= now.coveredDocuments ? uncovered : all;
-      next.put(segment.file(), before == null ? 0 : before + more);
+      next.put(
+          segment.file(),
+          before == null ? inherited.getOrDefault(segment.file(), 0L) : before + more);
     }
+    inherited.keySet().removeIf(file -> next.containsKey(file) || file.isRetired());
     served = next;
     last = now;
+  }
+
+  /** The pieces of a divided segment go on from its count. Call it before they replace it. */
+  void passOn(MaskedSource divided, List<SegmentFile> pieces) {
+    pieces.forEach(piece -> inherited.put(piece, of(divided)));
   }
 
   long of(MaskedSource segment) {

@@ -37,7 +37,7 @@ import quillstone.store.state.Unindexed;
 /** An index that flushes, merges and commits only when a test tells it to. */
 final class ManualIndex implements AutoCloseable {
   private static final CollectionSpec COLLECTION =
-      new CollectionSpec("archive", 1, Mapping.DEFAULT);
+      new CollectionSpec("archive", 2, Mapping.DEFAULT);
 
   final IndexState state;
   final Committer committer;
@@ -68,6 +68,10 @@ final class ManualIndex implements AutoCloseable {
 
   /** Puts the ids of a range, each with so many bytes that cannot be compressed. */
   void put(int from, int to, int bytes) throws IOException, InterruptedException {
+    put(0, from, to, bytes);
+  }
+
+  void put(int shard, int from, int to, int bytes) throws IOException, InterruptedException {
     var analyzer = new DocumentAnalyzer(COLLECTION.mapping());
     var changes = new ArrayList<PreparedChange>();
     for (int id = from; id < to; id++) {
@@ -76,7 +80,7 @@ final class ManualIndex implements AutoCloseable {
       String source =
           "{\"body\":\"sealed\",\"scan\":\"" + Base64.getEncoder().encodeToString(noise) + "\"}";
       var version = new Version(false, 0, new Stamp(1, ++clock, 0));
-      var change = new Change(new Key(0, "d" + id), version, source.getBytes(UTF_8));
+      var change = new Change(new Key(shard, "d" + id), version, source.getBytes(UTF_8));
       changes.add(PreparedChange.of(change, analyzer));
     }
     state.apply(changes);
@@ -99,7 +103,11 @@ final class ManualIndex implements AutoCloseable {
   }
 
   Rewrite writeHalves(MaskedSource source) throws IOException {
-    return Rewrite.write(List.of(source), 2, files, _ -> {});
+    return write(List.of(source), Rewrite.Part.HALVES);
+  }
+
+  Rewrite write(List<MaskedSource> sources, List<Rewrite.Part> parts) throws IOException {
+    return Rewrite.write(sources, parts, files, _ -> {});
   }
 
   List<MaskedSource> segments() {

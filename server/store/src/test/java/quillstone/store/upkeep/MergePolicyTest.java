@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.store.disk.SegmentFile;
@@ -25,6 +26,7 @@ class MergePolicyTest {
   @TempDir Path folder;
   private ManualIndex index;
   private Predicate<MaskedSource> crowdedOut = _ -> false;
+  private Copysets copysets = Copysets.UNDIVIDED;
 
   @BeforeEach
   void flushThreeSegments() throws IOException, InterruptedException {
@@ -123,9 +125,56 @@ class MergePolicyTest {
     }
   }
 
+  @Test
+  void anErasureTakesTheSmallerSegmentsAlongIfItHasTheRoom() {
+    MaskedSource largest = index.segments().getFirst();
+    MaskedSource middle = index.segments().get(1);
+    MergePolicy policy = policyAfter(0, ANY);
+
+    assertThat(sizesOf(policy.chooseAround(middle, _ -> true, index.segments(), ROOMY)))
+        .containsExactly(10, 1_000, 20_000);
+    assertThat(sizesOf(policy.chooseAround(middle, middle::equals, index.segments(), ROOMY)))
+        .containsExactly(10, 1_000);
+    assertThat(
+            policy.chooseAround(largest, _ -> true, index.segments(), new MergeRoom(0, 1L << 40)))
+        .isEmpty();
+  }
+
+  @Test
+  void eachCopysetComesToHaveOneSegmentOfItsOwn() throws IOException, InterruptedException {
+    copysets = new Copysets(List.of(ShardSet.of(0), ShardSet.of(1)), 30_000);
+    index.put(1, 30_000, 38_000, 0);
+    index.flush();
+    index.mergeAll();
+    index.put(0, 40_000, 40_500, 0);
+    index.put(1, 41_000, 41_500, 0);
+    index.flush();
+    assertThat(chosenAfter(0, ANY, ROOMY)).isEmpty();
+
+    MergePolicy policy = policyAfter(1L << 40, ANY);
+    List<MaskedSource> shared = index.segments().subList(0, 1);
+    index.state.install(index.write(shared, policy.partsOf(shared)));
+    assertThat(sizesOf(index.segments())).containsExactly(21_010, 8_000, 1_000);
+    assertThat(chosenAfter(20_000, ANY, ROOMY)).as("before its pieces can be taken in").isEmpty();
+    for (int step = 0; step < 3; step++) {
+      List<MaskedSource> next = policy.choose(index.segments(), ROOMY);
+      index.state.install(index.write(next, policy.partsOf(next)));
+    }
+
+    assertThat(sizesOf(index.segments())).containsExactly(21_510, 8_500);
+    assertThat(index.segments()).map(MaskedSource::shards).isEqualTo(copysets.sets());
+  }
+
   private List<Integer> chosenAfter(long searches, MergeLimit limit, MergeRoom room) {
+    return sizesOf(policyAfter(searches, limit).choose(index.segments(), room));
+  }
+
+  private MergePolicy policyAfter(long searches, MergeLimit limit) {
     var payoff = new MergePayoff(_ -> searches, crowdedOut, MergePayoff.USUAL_MARGIN);
-    return new MergePolicy(MergePolicy.SEARCHED_FAN_IN, limit, payoff, 0, Long.MAX_VALUE)
-        .choose(index.segments(), room).stream().map(MaskedSource::keptVersions).toList();
+    return new MergePolicy(MergePolicy.SEARCHED_FAN_IN, limit, payoff, copysets, 0, Long.MAX_VALUE);
+  }
+
+  private static List<Integer> sizesOf(List<MaskedSource> segments) {
+    return segments.stream().map(MaskedSource::keptVersions).toList();
   }
 }
