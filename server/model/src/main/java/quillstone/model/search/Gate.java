@@ -31,7 +31,7 @@ public interface Gate {
   /** Whether a put may begin. Deletes and takedowns do not ask. */
   boolean admitsPut();
 
-  /** Whether many searches have just been refused. */
+  /** Whether so many searches are being refused, and for so long, that the processors are full. */
   boolean isRefusing();
 
   /** Whether a search that has just run out of time did so for want of capacity. */

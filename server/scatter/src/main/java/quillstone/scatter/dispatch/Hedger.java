@@ -114,7 +114,10 @@ final class Hedger {
         attempt.unbacked(),
         (queue, shards) -> {
           if (straggles || hasBetter(queue, gather, peer, ageNanos, nowNanos)) {
-            queue.blame(attempt, peer, shards);
+            // Its wait already keeps work from a leaf that has a queue, and for no longer.
+            if (straggles || !peer.isWorkingOff(ageNanos, nowNanos)) {
+              queue.blame(attempt, peer, shards);
+            }
             if (tryHedge(attempt, peer, queue, shards, nowNanos)) {
               queue.add(gather, shards, Reason.HEDGE);
             }

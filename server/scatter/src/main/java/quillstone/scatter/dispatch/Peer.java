@@ -109,12 +109,6 @@ final class Peer {
         && toldQueueNanos >= LATE_NANOS / 2;
   }
 
-  /** Whether some of its work is overdue, and mostly neither for a queue nor for the way there. */
-  boolean isHeldUp(long nowNanos) {
-    long waitNanos = Math.max(calls.oldestAgeNanos(nowNanos), wait.nanos(nowNanos));
-    return waitNanos >= PATIENCE_NANOS && isUnexplained(waitNanos, nowNanos);
-  }
-
   /** Sets the least time between two calls to it while it is behind, if it has one thread. */
   void setSpacing(long nanos) {
     threadSpacingNanos = nanos;

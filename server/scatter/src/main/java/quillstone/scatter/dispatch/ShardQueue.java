@@ -226,15 +226,6 @@ final class ShardQueue {
     }
   }
 
-  /** Whether answers are late here for some other reason than a queue. */
-  boolean isHeldUp(long nowNanos) {
-    if (isRelayed()) {
-      return any(peer -> peer.outlook(nowNanos).heldUp() && !peer.liveness.lags(nowNanos));
-    }
-    return any(peer -> peer.isHeldUp(nowNanos))
-        && !any(peer -> !peer.isHeldUp(nowNanos) && peer.showsItsQueue(nowNanos));
-  }
-
   /**
    * The wait that stands at the best peer that is fit for work, or 0 if none is. Each tick asks.
    */

@@ -88,12 +88,10 @@ final class ShardRouter {
 
   Outlook outlook(long nowNanos) {
     int unreached = 0;
-    boolean heldUp = false;
     for (ShardQueue queue : topology().queues()) {
       unreached += queue.isUnreached(nowNanos) ? 1 : 0;
-      heldUp = heldUp || queue.isHeldUp(nowNanos);
     }
-    return new Outlook(unreached, heldUp);
+    return new Outlook(unreached, false);
   }
 
   /** Takes up the latest shard map, if it has changed. */

@@ -1,37 +1,36 @@
 package quillstone.scatter.inquiry;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Gate;
 
 /**
- * Refuses whole queries for want of capacity. Those that the {@link QueryWindow} has no room for
- * wait here, where one can still be refused with no work lost, so a burst or a stall refuses none
- * that can be served. In lasting overload few may wait, and the rest are refused at once.
+ * Refuses whole searches for want of capacity. They wait in order for the {@link QueryWindow},
+ * first in a socket and then here, where one can still be refused with no work lost. One is refused
+ * if its wait would exceed the {@link Patience}, or leave it too little time.
  *
- * <p>Any thread may ask it. Queries start and end on the coordinator's loop.
+ * <p>Any thread may ask it. Searches start and end on the coordinator's loop.
  */
 final class Admission implements Gate {
-  /** So many may wait, or as many as the window holds or has lately served in 125 ms. */
-  private static final double BURST = 256;
+  /** Sockets are read in rounds of up to 20 ms, which are no queue. */
+  private static final long LEAST_IN_SOCKET_NANOS = MILLISECONDS.toNanos(30);
 
-  /**
-   * In overload only this share of a window waits, which is enough to keep it full. That ends with
-   * the queue.
-   */
-  private static final double WAITING_IN_OVERLOAD = 0.125;
+  /** That is enough to keep the window full. */
+  private static final long LEAST_HERE_NANOS = MILLISECONDS.toNanos(8);
 
-  /** A query is refused once it has waited this share of its time. */
-  private static final double PATIENCE = 0.5;
+  /** Beside its wait at the shards, a search needs this for a pilot, its ranking and its hedges. */
+  private static final long NEEDED_NANOS = MILLISECONDS.toNanos(75);
 
-  /** Nearly every query is done in so many times the mean. */
-  private static final double NEEDED_MEANS = 1.6;
+  /** Places also come free with no search ending, so it looks this often while any waits. */
+  private static final long LOOK_NANOS = MILLISECONDS.toNanos(3);
 
   private static final int MOST_QUERIES = 20_000;
 
@@ -40,19 +39,17 @@ final class Admission implements Gate {
 
   private static final double MOST_SAVED_PUTS = 16;
 
-  /** Data nodes that have had a queue, or refused a search, are taken to be full for so long. */
-  private static final long FULL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** After a queue or a refusal, the cluster is taken to be full for so long. */
+  private static final long FULL_NANOS = SECONDS.toNanos(1);
 
-  /** One admitted query. Owned by the loop. */
+  /** One admitted search. Owned by the loop. */
   final class Ticket {
     private final long arrivedNanos;
     private final long deadlineNanos;
     private final Consumer<Ticket> onStart;
     private final Runnable onRefusal;
-    private Loop.Timer patience = () -> {};
-    private long startedNanos;
-    private boolean released;
-    private boolean mayBeQueued = true;
+    private Loop.Timer expiry = () -> {};
+    private QueryWindow.@Nullable Place place;
 
     private Ticket(long deadlineNanos, Consumer<Ticket> onStart, Runnable onRefusal) {
       this.arrivedNanos = loop.nanos();
@@ -69,21 +66,16 @@ final class Admission implements Gate {
       return deadlineNanos;
     }
 
-    /** If the query has run out of time, slow shards are to blame, and no hidden queue. */
-    void noteEveryQueuePassed() {
-      mayBeQueued = false;
-    }
-
     /** A data node has refused it, among a flood of costly searches. */
     void noteShed(long nowNanos) {
-      noteFull(nowNanos);
+      fullNanos = nowNanos;
     }
 
-    /** The query no longer waits in any queue. It does nothing the second time. */
+    /** The search no longer waits in any queue. It does nothing the second time. */
     void release(long nowNanos) {
-      if (!released) {
-        released = true;
-        end(this, nowNanos);
+      if (place != null) {
+        end(place, nowNanos - deadlineNanos >= 0);
+        place = null;
         startWaiting();
       }
     }
@@ -95,76 +87,71 @@ final class Admission implements Gate {
 
   private final Loop loop;
   private final LongSupplier queueNanos;
-  private final IntSupplier leaves;
   private final Outcomes outcomes;
 
   /** Of several threads some one is mostly reading what a stall has left, though none is full. */
   @SuppressWarnings("ThreadLocalUsage") // A coordinator lives as long as its threads.
-  private final ThreadLocal<ReadQueue> unread;
+  private final ThreadLocal<Patience> inSockets;
 
-  /** Owned by the loop. The fields below it are guarded by this object's lock. */
+  private volatile long fullNanos;
+
+  // Owned by the loop.
   private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
+  private boolean willLook;
 
+  // Guarded by this object's lock.
   private final QueryWindow window;
-  private final Strain strain;
-  private final Places admitted = new Places();
+  private final Patience patience;
+  private final Refusals refusals;
+  private int unstarted;
+  private int running;
   private double savedPuts;
-  private boolean heldUp;
-  private long fullUntilNanos;
 
   /**
-   * Calls both suppliers only on the loop.
-   *
-   * @param queueNanos how long work waits at the busiest copyset
-   * @param leaves how many data nodes a query reaches
+   * @param queueNanos how long work waits at the busiest copyset. Any thread may call it
    */
-  Admission(Loop loop, LongSupplier queueNanos, IntSupplier leaves, Outcomes outcomes) {
+  Admission(Loop loop, LongSupplier queueNanos, Outcomes outcomes) {
     this.loop = loop;
     this.queueNanos = queueNanos;
-    this.leaves = leaves;
     this.outcomes = outcomes;
+    inSockets = ThreadLocal.withInitial(() -> new Patience(LEAST_IN_SOCKET_NANOS, loop.nanos()));
+    fullNanos = loop.nanos() - FULL_NANOS;
     window = new QueryWindow(loop.nanos());
-    unread = ThreadLocal.withInitial(() -> new ReadQueue(loop.nanos()));
-    strain = new Strain(loop.nanos());
-    fullUntilNanos = loop.nanos();
+    patience = new Patience(LEAST_HERE_NANOS, loop.nanos());
+    refusals = new Refusals(loop.nanos());
   }
 
   @Override
   public synchronized boolean admitsSearch(long waitedNanos, long timeoutNanos) {
-    long nowNanos = loop.nanos();
-    boolean behind =
-        unread.get().isBehind(waitedNanos, timeoutNanos, strain.level(nowNanos), nowNanos);
-    if (behind || isFull(timeoutNanos, nowNanos)) {
-      noteRefusal(behind, nowNanos);
+    if (inSockets.get().isExceeded(waitedNanos, timeoutNanos, loop.nanos())) {
+      noteRefusal(/* unread= */ true);
       return false;
     }
-    return true;
+    return mayWait(timeoutNanos);
   }
 
   @Override
   public synchronized boolean admitsPut() {
-    if (!strain.isOverload(loop.nanos())) {
+    if (!isRefusing()) {
       return true;
     }
-    if (savedPuts < 1) {
-      return false;
-    }
-    savedPuts--;
-    return true;
+    boolean saved = savedPuts >= 1;
+    savedPuts -= saved ? 1 : 0;
+    return saved;
   }
 
   @Override
   public synchronized boolean isRefusing() {
-    return strain.hasJustRefused(loop.nanos());
+    return refusals.showOverload(loop.nanos());
   }
 
   @Override
-  public synchronized boolean isOverloaded() {
-    return isRefusing() || loop.nanos() - fullUntilNanos < 0;
+  public boolean isOverloaded() {
+    return loop.nanos() - fullNanos < FULL_NANOS;
   }
 
   /**
-   * Calls one of the two. A query starts on the loop, and is refused there or within this call.
+   * Calls one of the two. A search starts on the loop, and is refused there or within this call.
    *
    * @param toLoop runs its task on the loop
    */
@@ -177,127 +164,114 @@ final class Admission implements Gate {
     }
   }
 
-  /**
-   * Hears at each tick whether some copyset is late although it has no queue. The queries that wait
-   * for it fill the window and are no load, so only a queue elsewhere may then hold others back.
-   */
-  void noteHeldUp(boolean late) {
-    synchronized (this) {
-      heldUp = late;
-    }
-    if (late) {
-      startWaiting();
-    }
-  }
-
   synchronized double windowSize() {
     return window.size();
   }
 
   private synchronized boolean tryAdmit(Ticket ticket) {
-    if (isFull(ticket.timeoutNanos(), ticket.arrivedNanos)) {
-      noteRefusal(false, ticket.arrivedNanos);
+    boolean admitted = mayWait(ticket.timeoutNanos());
+    unstarted += admitted ? 1 : 0;
+    return admitted;
+  }
+
+  private boolean mayWait(long timeoutNanos) {
+    advance(loop.nanos());
+    if (patience.isExceeded(window.waitNanos(unstarted), timeoutNanos, loop.nanos())
+        || unstarted + running >= MOST_QUERIES) {
+      noteRefusal(/* unread= */ false);
       return false;
     }
-    strain.note(false, ticket.arrivedNanos);
-    admitted.take(ticket.timeoutNanos());
-    savedPuts = Math.min(MOST_SAVED_PUTS, savedPuts + PUTS_PER_SEARCH);
     return true;
   }
 
-  private boolean isFull(long timeoutNanos, long nowNanos) {
-    double size = window.size();
-    boolean overload = strain.isOverload(nowNanos) && !window.seesNoQueue(0, nowNanos);
-    double more =
-        overload ? WAITING_IN_OVERLOAD * size : Math.max(Math.max(BURST, size), window.slack());
-    return admitted.queries() >= MOST_QUERIES || !admitted.hasRoom(size + more, timeoutNanos);
+  private void advance(long nowNanos) {
+    window.advance(queueNanos.getAsLong(), refusals.areRecent(nowNanos), nowNanos);
   }
 
-  private void noteRefusal(boolean behind, long nowNanos) {
-    strain.note(true, nowNanos);
-    outcomes.shed(behind);
+  private void noteRefusal(boolean unread) {
+    long nowNanos = loop.nanos();
+    fullNanos = nowNanos;
+    refusals.note(true, nowNanos);
+    outcomes.shed(unread);
   }
 
   private void startOrWait(Ticket ticket) {
-    if (tryStart(ticket)) {
+    if (waiting.isEmpty() && tryStart(ticket)) {
       ticket.onStart.accept(ticket);
     } else {
       waiting.add(ticket);
       long leftNanos = Math.max(0, ticket.deadlineNanos - loop.nanos());
-      ticket.patience = loop.schedule((long) (patience() * leftNanos), () -> giveUp(ticket));
+      ticket.expiry = loop.schedule(leftNanos / 2, () -> giveUp(ticket));
+      lookSoon();
     }
   }
 
-  /** If some must be refused anyway, the newest goes first, with all its time ahead of it. */
   private void startWaiting() {
     while (!waiting.isEmpty()) {
-      Ticket next = isRefusing() ? waiting.getLast() : waiting.getFirst();
-      if (isTooLate(waiting.getFirst())) {
-        giveUp(waiting.getFirst());
+      Ticket next = waiting.getFirst();
+      if (isTooLate(next)) {
+        giveUp(next);
       } else if (tryStart(next)) {
         waiting.remove(next);
-        next.patience.cancel();
+        next.expiry.cancel();
         next.onStart.accept(next);
       } else {
+        lookSoon();
         return;
       }
     }
   }
 
-  /**
-   * Whether some must be refused anyway, and its wait has left it less time than a queue now makes
-   * most queries need.
-   */
-  private synchronized boolean isTooLate(Ticket ticket) {
-    double neededNanos = Math.min(NEEDED_MEANS * window.usualNanos(), 0.9 * ticket.timeoutNanos());
-    return strain.hasRefusedAny(loop.nanos())
-        && QueryWindow.isQueue(queueNanos.getAsLong())
-        && ticket.deadlineNanos - loop.nanos() < neededNanos;
+  private void lookSoon() {
+    if (!willLook) {
+      willLook = true;
+      loop.schedule(
+          LOOK_NANOS,
+          () -> {
+            willLook = false;
+            startWaiting();
+          });
+    }
   }
 
-  /** In overload it is halved, since a query that starts so late would only be partial. */
-  private synchronized double patience() {
-    return PATIENCE / (1 + strain.level(loop.nanos()));
+  /** Whether some must be refused anyway, and its wait has left it less time than it needs. */
+  private synchronized boolean isTooLate(Ticket ticket) {
+    long nowNanos = loop.nanos();
+    long neededNanos = Math.min(window.queueNanos() + NEEDED_NANOS, ticket.timeoutNanos() * 3 / 4);
+    return refusals.areRecent(nowNanos) && ticket.deadlineNanos - nowNanos < neededNanos;
   }
 
   private synchronized boolean tryStart(Ticket ticket) {
-    if (!isRefusing()) {
-      window.reopenIfIdle(leaves.getAsInt());
+    long nowNanos = loop.nanos();
+    advance(nowNanos);
+    if (!window.hasRoom()) {
+      return false;
     }
-    if (heldUp) {
-      window.makeRoomUnlessQueued(queueNanos.getAsLong(), loop.nanos());
-    }
-    ticket.startedNanos = loop.nanos();
-    return window.tryStart(ticket.timeoutNanos());
+    ticket.place = window.take(nowNanos);
+    unstarted--;
+    running++;
+    refusals.note(false, nowNanos);
+    savedPuts = Math.min(MOST_SAVED_PUTS, savedPuts + PUTS_PER_SEARCH);
+    return true;
   }
 
   private void giveUp(Ticket ticket) {
     waiting.remove(ticket);
-    ticket.patience.cancel();
+    ticket.expiry.cancel();
     synchronized (this) {
-      admitted.free(ticket.timeoutNanos());
-      noteRefusal(false, loop.nanos());
+      unstarted--;
+      noteRefusal(/* unread= */ false);
     }
     ticket.onRefusal.run();
   }
 
-  private synchronized void noteFull(long nowNanos) {
-    fullUntilNanos = nowNanos + FULL_NANOS;
-  }
-
-  private synchronized void end(Ticket ticket, long nowNanos) {
-    if (QueryWindow.isQueue(queueNanos.getAsLong())) {
-      noteFull(nowNanos);
+  private synchronized void end(QueryWindow.Place place, boolean ranOut) {
+    long nowNanos = loop.nanos();
+    advance(nowNanos);
+    window.end(place, ranOut);
+    running--;
+    if (window.seesQueue()) {
+      fullNanos = nowNanos;
     }
-    admitted.free(ticket.timeoutNanos());
-    window.ended(
-        nowNanos - ticket.startedNanos,
-        ticket.timeoutNanos(),
-        nowNanos - ticket.arrivedNanos >= Math.max(1, ticket.timeoutNanos())
-            && ticket.mayBeQueued
-            && !(heldUp && window.seesNoQueue(queueNanos.getAsLong(), nowNanos)),
-        queueNanos.getAsLong(),
-        strain.level(nowNanos),
-        nowNanos);
   }
 }

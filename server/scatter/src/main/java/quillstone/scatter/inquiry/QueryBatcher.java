@@ -44,7 +44,6 @@ public final class QueryBatcher {
   private final Admission admission;
   private final Beat beat;
   private final Executor onBeat;
-  private final ArrivalQueue arrivals;
   private final StallMargin margin;
   private final Map<ShardSet, Surveyor> surveyors = new HashMap<>();
   private final Function<ShardSet, Surveyor> newSurveyor;
@@ -62,11 +61,10 @@ public final class QueryBatcher {
     this.dispatcher = dispatcher;
     this.reader = new EvidenceReader(loop, evidenceSource);
     this.beat = settings.beat();
-    this.arrivals = new ArrivalQueue(loop);
     this.onBeat = beat.to(loop, dispatcher::tickForBeat);
     this.margin = new StallMargin(loop.nanos());
     var outcomes = new Outcomes(meters);
-    this.admission = new Admission(loop, dispatcher::queueNanos, dispatcher::leaves, outcomes);
+    this.admission = new Admission(loop, dispatcher::queueNanos, outcomes);
     meters.gauge("quillstone.search.window", admission, Admission::windowSize);
     var memory = Allowance.of(HeapShare.MERGED_FINDINGS);
     var terms = new StatisticsCache.Terms();
@@ -100,12 +98,10 @@ public final class QueryBatcher {
     var answer = new CompletableFuture<Answer>();
     admission.submit(
         deadlineNanos,
-        // A query with little time may need a tick sooner than the one that is coming.
-        beat.periodNanos() > 0 || deadlineNanos - loop.nanos() < HURRY_NANOS ? onBeat : arrivals,
+        onBeat,
         ticket -> {
           batch.add(new QueryRun(context, collection, search, freshStatistics, ticket, answer));
           dispatcher.requestTick(deadlineNanos - loop.nanos());
-          arrivals.expectTick();
         },
         () -> answer.complete(OVERLOADED));
     return answer;
@@ -117,8 +113,6 @@ public final class QueryBatcher {
    */
   private void closeBatch(Runnable tick) {
     margin.note(dispatcher.latenessNanos(), loop.nanos());
-    admission.noteHeldUp(dispatcher.outlook().heldUp());
-    arrivals.onTick();
     if (batch.isEmpty()) {
       tick.run();
       return;

@@ -453,9 +453,6 @@ final class QueryRun {
     for (Round round : rounds) {
       lacksOnlyStragglers &= round.gather().lacksOnlyStragglers();
     }
-    if (lacksOnlyStragglers) {
-      ticket.noteEveryQueuePassed();
-    }
     if (best.finding().equals(Finding.Rejected.BUSY)) {
       ticket.noteShed(nowNanos);
     }

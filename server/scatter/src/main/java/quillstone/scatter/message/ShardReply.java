@@ -50,7 +50,7 @@ public record ShardReply(
    * What a relay sees of its copysets.
    *
    * @param unreached how many have no replica that answers its probes in good time
-   * @param heldUp whether some copyset is late although it has no queue
+   * @param heldUp is always false, and only earlier releases read it
    */
   public record Outlook(int unreached, boolean heldUp) {
     public static final Outlook CLEAR = new Outlook(0, false);

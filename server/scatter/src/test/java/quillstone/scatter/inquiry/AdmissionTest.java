@@ -19,7 +19,7 @@ class AdmissionTest {
   private final Loop loop = world.machine("coordinator").start().loop();
   private long queueNanos;
   private final Admission admission =
-      new Admission(loop, () -> queueNanos, () -> 1, new Outcomes(new SimpleMeterRegistry()));
+      new Admission(loop, () -> queueNanos, new Outcomes(new SimpleMeterRegistry()));
 
   /** How long each query waited to start. */
   private final List<Long> waits = new ArrayList<>();
@@ -35,8 +35,8 @@ class AdmissionTest {
     world.runFor(TIMEOUT);
     assertThat(waits).hasSize(256).allMatch(wait -> wait < 50 * MILLIS);
 
-    offer(1_000, TIMEOUT);
-    assertThat(refused).isBetween(1_000 - 256 - 64, 1_000 - 256);
+    offer(10_000, TIMEOUT);
+    assertThat(refused).isBetween(9_000, 10_000 - 256);
     assertThat(admission.admitsSearch(0, TIMEOUT)).as("before it is parsed").isFalse();
   }
 
@@ -44,6 +44,8 @@ class AdmissionTest {
   void aQueryThatCannotStartInTimeIsRefusedRatherThanLeftPartial() {
     takes = _ -> 200 * MILLIS;
     offer(100, TIMEOUT);
+    world.runFor(MILLIS);
+    queueNanos = 120 * MILLIS;
     world.runFor(TIMEOUT / 2 + MILLIS);
 
     assertThat(waits).hasSize(64);
@@ -81,10 +83,9 @@ class AdmissionTest {
     offer(1_000, TIMEOUT);
     refused = 0;
     offer(1, 20 * TIMEOUT);
-    world.runFor(MILLIS);
-
     assertThat(refused).isZero();
-    assertThat(waits).hasSize(65);
+    offer(1, TIMEOUT);
+    assertThat(refused).isOne();
   }
 
   @Test
@@ -92,7 +93,7 @@ class AdmissionTest {
     takes = _ -> 5_000 * MILLIS;
     offer(256, 40 * TIMEOUT);
     offer(20, TIMEOUT);
-    world.runFor(MILLIS);
+    world.runFor(TIMEOUT / 2);
 
     assertThat(waits).hasSize(276);
   }
@@ -181,7 +182,7 @@ class AdmissionTest {
     }
 
     assertThat(waits).as("of the 2,000 that it can serve").hasSizeGreaterThan(1_900);
-    assertThat(freeNanos[0] - world.nanos()).isLessThan(80 * MILLIS);
+    assertThat(freeNanos[0] - world.nanos()).isLessThan(100 * MILLIS);
   }
 
   @Test

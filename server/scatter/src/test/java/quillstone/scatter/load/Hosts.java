@@ -79,7 +79,9 @@ record Hosts(Cost asker, Cost leaf, long jobNanos, boolean noisy, int relays) {
       for (long at = 0; at < SECONDS; at += 20 * MILLIS) {
         boolean burst = (world.nanos() + at + SECONDS) % (2 * SECONDS) < 200 * MILLIS;
         long takenNanos = upkeepNanos + (burst ? 8 * MILLIS : 4 * MILLIS / 3);
-        world.after(at + world.random().nextLong(20 * MILLIS), () -> leaf.charge(takenNanos));
+        for (int core = 0; core < leaf.parallelism(); core++) {
+          world.after(at + world.random().nextLong(20 * MILLIS), () -> leaf.charge(takenNanos));
+        }
       }
       world.after(SECONDS, () -> occupy(world, leaf));
     }

@@ -84,6 +84,11 @@ final class ModelCluster {
         .collect(Collectors.joining(" "));
   }
 
+  /** The time that a data node's core has worked, on average. */
+  double workedNanos() {
+    return dataNodes.values().stream().mapToLong(ModelNode::workedNanos).average().orElseThrow();
+  }
+
   long messagesSent() {
     return networks.stream().mapToLong(CostlyNetwork::messagesSent).sum();
   }

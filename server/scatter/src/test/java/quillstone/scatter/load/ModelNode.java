@@ -56,6 +56,7 @@ final class ModelNode implements ShardSearcher, Prover {
   private boolean urgentFirst;
   private double slowness = 1;
   private int idleCores;
+  private long workedNanos;
   private long owedNanos;
   private long owedAtNanos;
   private double slowShare;
@@ -105,6 +106,12 @@ final class ModelNode implements ShardSearcher, Prover {
   void charge(long nanos) {
     settle();
     owedNanos += (long) (slowness * nanos);
+    workedNanos += (long) (slowness * nanos);
+  }
+
+  /** The time that each of its cores has worked, on average. */
+  long workedNanos() {
+    return workedNanos / shape.cores();
   }
 
   /** Gives no marks to route by, and declines only when patience has run out: the hardest case. */
@@ -161,6 +168,7 @@ final class ModelNode implements ShardSearcher, Prover {
         long costNanos = (long) (slowness * costNanos(next.job));
         next.job.spent(next.job.shards(), costNanos);
         busyNanos += costNanos;
+        workedNanos += costNanos;
       }
       done.add(next);
     }
@@ -188,8 +196,12 @@ final class ModelNode implements ShardSearcher, Prover {
   }
 
   /** Enough for a pilot to find a floor, and for the ranking to bear it out. */
-  private List<Hit> hits(Task.Rank rank) {
-    int count = rank.floor().equals(ScoreFloor.NONE) ? rank.search().limit() : 1;
+  private List<Hit> hits(Task.Rank rank, int shards) {
+    int limit = rank.search().limit();
+    int count =
+        rank.floor().equals(ScoreFloor.NONE)
+            ? limit
+            : Math.min(limit, Math.ceilDiv(2 * limit * shards, Shape.SHARDS));
     return hosts.noisy() ? Collections.nCopies(count, HIT) : List.of();
   }
 
@@ -240,7 +252,7 @@ final class ModelNode implements ShardSearcher, Prover {
         shards,
         switch (job.task()) {
           case Task.Rank rank ->
-              new Finding.Ranked(hits(rank), count + extraMatches, true, List.of());
+              new Finding.Ranked(hits(rank, count), count + extraMatches, true, List.of());
           case Task.Measure measure ->
               new Finding.Measured(new Statistics(Map.of("body", totals), holders(measure)));
           case Task.Read _, Task.Expand _, Task.Tally _ -> Finding.empty(job.task());

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quillstone.scatter.ScatterSettings;
+import quillstone.testkit.world.FixedBeat;
 
 /**
  * Prints a table of the faults at the target's rate and width. It is no part of the build:
@@ -34,7 +35,8 @@ class PeakStudy {
           new ScatterSettings(
               Long.getLong("tickMicros", 0) * 1_000,
               Integer.getInteger("cellLeaves", ScatterSettings.DEFAULT.cellLeaves()),
-              ScatterSettings.DEFAULT.pilotLeaves()));
+              ScatterSettings.DEFAULT.pilotLeaves(),
+              FixedBeat.of(Long.getLong("beatMillis", 0) * 1_000_000)));
 
   @Test
   void faults() {

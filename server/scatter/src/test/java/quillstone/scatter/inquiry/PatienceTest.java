@@ -10,8 +10,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import quillstone.testkit.world.Delay;
 
-/** One thread at full strain, which needs 250 µs to take a search in and 30 to refuse one. */
-class ReadQueueTest {
+/** One socket thread, which needs 250 µs to take a search in and 30 to refuse one. */
+class PatienceTest {
   private static final int SEARCHES = 100_000;
 
   private final List<Long> servedWaits = new ArrayList<>();
@@ -34,7 +34,7 @@ class ReadQueueTest {
 
   private void read(long gapNanos, Delay stall) {
     var random = new SplittableRandom(1);
-    var queue = new ReadQueue(0);
+    var queue = new Patience(14 * MILLIS, 0);
     long nowNanos = 0;
     long stallNanos = 0;
     for (long arrivedNanos = 0; arrivedNanos < SEARCHES * gapNanos; arrivedNanos += gapNanos) {
@@ -43,7 +43,7 @@ class ReadQueueTest {
         nowNanos += stall.nanos(random);
         stallNanos = nowNanos + (long) (random.nextExponential() * 90 * MILLIS);
       }
-      if (queue.isBehind(nowNanos - arrivedNanos, 250 * MILLIS, 1, nowNanos)) {
+      if (queue.isExceeded(nowNanos - arrivedNanos, 250 * MILLIS, nowNanos)) {
         nowNanos += 30 * MICROS;
       } else {
         servedWaits.add(nowNanos - arrivedNanos);
