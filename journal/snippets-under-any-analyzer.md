@@ -14,8 +14,8 @@
 
 **Wrong guess.** That a word takes the same positions wherever it stands. A filter tells of a dropped term only with the next one, so a word is analyzed between two neighbours. The seeded test then found two chains in which a dropped word's gap depends on the words before it: `stop` before `word_delimiter`, and `flatten_graph`. So the dropped words that follow a word are analyzed with it.
 
-**What still analyzes the whole text.** `html_strip`, a character filter or synonym that can match across a space, the character filter `icu_normalizer`, any tokenizer but `standard`, `whitespace` and `letter`, and a pattern with fewer than three fixed first letters.
-The seeded test ruled out `icu_tokenizer`: it gives signs and digits the script of the word before, and so may cut a word otherwise after another.
+**What still analyzes the whole text.** `html_strip`, a character filter or synonym that can match across a space, the character filter `icu_normalizer`, any tokenizer but `standard`, `whitespace`, `letter` and `icu_tokenizer`, and a pattern with fewer than three fixed first letters.
+The seeded test ruled out `icu_tokenizer` for a text with any script but Latin: it gives signs and digits the script of the word before, and so may cut a word otherwise after another.
 
 **`unique`** drops each term that its value has had before, and a court site ends its analyzers with it. Snippets leave it out, and so mark repeats too. To heed it, a phrase would need all the text before it analyzed.
 

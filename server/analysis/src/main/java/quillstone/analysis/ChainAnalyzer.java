@@ -17,6 +17,7 @@ import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.core.KeywordTokenizer;
+import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
 import org.apache.lucene.analysis.miscellaneous.LengthFilter;
 import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
@@ -144,10 +145,17 @@ public final class ChainAnalyzer extends Analyzer {
         : new ChainAnalyzer(charFilters, tokenizer, others, finish, false, null);
   }
 
+  /** Whether it gives signs and digits the script of the word before, and cuts them by that. */
+  boolean goesByScript() {
+    return tokenizer.apply(new WorkBudget()) instanceof ICUTokenizer;
+  }
+
   /** See {@link WordAnalyzer}. */
   boolean goesWordByWord() {
     Tokenizer source = tokenizer.apply(new WorkBudget());
-    return (source instanceof StandardTokenizer || source instanceof CharTokenizer)
+    return (source instanceof StandardTokenizer
+            || source instanceof CharTokenizer
+            || (goesByScript() && charFilters.isEmpty()))
         && charFilters.stream().noneMatch(Part::spansWords)
         && filters.stream().noneMatch(Part::spansWords);
   }

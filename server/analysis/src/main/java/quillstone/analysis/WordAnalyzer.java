@@ -29,7 +29,8 @@ public final class WordAnalyzer {
   public record Word(List<Term> terms, int positions) {}
 
   /** What is worked out once for an analyzer. It must not hold that, which is its weak key. */
-  private record Facts(String neighbour, long seed, @Nullable Analyzer withRepeats) {}
+  private record Facts(
+      String neighbour, long seed, @Nullable Analyzer withRepeats, boolean needsLatin) {}
 
   private static final SecureRandom SEEDS = new SecureRandom();
   private static final LoadingCache<Analyzer, Optional<Facts>> FACTS =
@@ -46,6 +47,18 @@ public final class WordAnalyzer {
   /** Null if a word's terms may depend on other words. It keeps what {@code unique} would drop. */
   public static @Nullable WordAnalyzer of(Analyzer analyzer) {
     return FACTS.get(analyzer).map(facts -> new WordAnalyzer(analyzer, facts)).orElse(null);
+  }
+
+  /** Whether it goes word by word only in a text all of whose chars are {@link #isLatin}. */
+  public boolean needsLatin() {
+    return facts.needsLatin;
+  }
+
+  /** Whether the char is surely of the Latin script, or of none. */
+  public static boolean isLatin(char each) {
+    return each < '\u02E0'
+        || ('\u0300' <= each && each < '\u0370')
+        || ('\u2000' <= each && each < '\u20D0');
   }
 
   /** A secret that tells this analyzer's hashes of words from any other's. */
@@ -88,7 +101,13 @@ public final class WordAnalyzer {
     return Stream.of("zq", "zqzqzq", "123456")
         .filter(word -> takesOnePosition(analyzer, word))
         .findFirst()
-        .map(word -> new Facts(word, SEEDS.nextLong(), withRepeats));
+        .map(
+            word ->
+                new Facts(
+                    word,
+                    SEEDS.nextLong(),
+                    withRepeats,
+                    analyzer instanceof ChainAnalyzer chain && chain.goesByScript()));
   }
 
   private static boolean takesOnePosition(Analyzer analyzer, String word) {

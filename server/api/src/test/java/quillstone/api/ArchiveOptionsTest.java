@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -95,6 +96,16 @@ class ArchiveOptionsTest {
     assertThat(byAlias.at("/hits/hits/0/fields/tag"))
         .isNotEmpty()
         .isEqualTo(byName.at("/hits/hits/0/fields/code"));
+  }
+
+  @Test
+  void aSeedFixesARandomOrder() throws IOException {
+    UnaryOperator<String> seeded =
+        seed -> "{'function_score': {'random_score': {'seed': " + seed + "}}}";
+
+    assertSame(seeded.apply("7"), seeded.apply("'7'"));
+    assertThat(hitsOf(seeded.apply("7")).findValuesAsText("_id"))
+        .isNotEqualTo(hitsOf(seeded.apply("8")).findValuesAsText("_id"));
   }
 
   @Test

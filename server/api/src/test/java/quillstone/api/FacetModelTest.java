@@ -157,6 +157,41 @@ class FacetModelTest {
   }
 
   @Test
+  void aWalkByEitherEndOfTheValuesHasThoseWithNoneFirstOrLast() throws IOException {
+    for (int options = 0; options < 8; options++) {
+      int sign = (options & 1) == 0 ? 1 : -1;
+      boolean most = (options & 2) == 0;
+      boolean first = (options & 4) == 0;
+      String search =
+          "{'size': 7, 'sort': [{'year': {'order': '%s', 'mode': '%s', 'missing': '%s'}}, '_id']"
+              .formatted(
+                  sign > 0 ? "asc" : "desc", most ? "max" : "min", first ? "_first" : "_last");
+      var shown = new ArrayList<String>();
+      for (JsonNode page = index.call("POST /archive/_search", search + "}").at("/hits/hits");
+          !page.isEmpty(); ) {
+        shown.addAll(page.findValuesAsText("_id"));
+        String after = ", 'search_after': " + page.get(page.size() - 1).get("sort") + "}";
+        page = index.call("POST /archive/_search", search + after).at("/hits/hits");
+      }
+
+      Comparator<Integer> end = most ? Comparator.naturalOrder() : Comparator.reverseOrder();
+      assertThat(shown)
+          .as(search)
+          .containsExactlyElementsOf(
+              live.stream()
+                  .sorted(
+                      Comparator.comparingInt(
+                          it ->
+                              it.years.stream()
+                                  .max(end)
+                                  .map(year -> sign * year)
+                                  .orElse(first ? -99 : 99)))
+                  .map(Filing::id)
+                  .toList());
+    }
+  }
+
+  @Test
   void eachOfAThousandFiltersHasItsBucket() throws IOException {
     String filters =
         Stream.iterate(0, it -> it < 1000, it -> it + 1)

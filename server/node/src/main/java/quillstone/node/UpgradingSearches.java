@@ -9,6 +9,8 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Gate;
+import quillstone.model.search.Rescoring;
+import quillstone.model.search.ScoreCurve;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 
@@ -31,7 +33,7 @@ record UpgradingSearches(Searches searches, Mapping mapping, Controllers control
     if (controllers.state().featureVersion() >= FeatureVersion.SCROLL_LISTS) {
       return searches.search(search, fresh, deadlineNanos);
     }
-    if (!search.facets().stream().allMatch(Facet::isOfEarlierRelease)) {
+    if (!isOfEarlierRelease(search)) {
       return CompletableFuture.completedFuture(
           new Answer.Rejected(
               "nodes of the earlier release lack an option of this search: upgrade every node first"));
@@ -40,6 +42,15 @@ record UpgradingSearches(Searches searches, Mapping mapping, Controllers control
     Fetch known =
         fetch.withHighlights(fetch.highlights().stream().filter(this::isIndexed).toList());
     return searches.search(search.fetching(known), fresh, deadlineNanos);
+  }
+
+  private static boolean isOfEarlierRelease(Search search) {
+    Rescoring rescoring = search.rescoring();
+    return search.facets().stream().allMatch(Facet::isOfEarlierRelease)
+        && search.sort().stream().noneMatch(key -> key.byLastValue() || key.missingFirst())
+        && (rescoring == null
+            || rescoring.functions().stream()
+                .noneMatch(it -> it.curve() instanceof ScoreCurve.Shuffle));
   }
 
   private boolean isIndexed(Fetch.Highlight highlight) {

@@ -24,6 +24,7 @@ final class SegmentCurve {
   private static final double SLACK = 1 + 1e-9;
 
   private final ScoreCurve curve;
+  private final Segment segment;
   private final Mapping.Type type;
   private final @Nullable Column column;
   private final int shift;
@@ -38,6 +39,7 @@ final class SegmentCurve {
 
   SegmentCurve(ScoreCurve curve, Mapping mapping, Segment segment) {
     this.curve = curve;
+    this.segment = segment;
     int number = mapping.numberOf(curve.field());
     FieldIndex field = number < 0 ? null : segment.field(number);
     type = number < 0 ? Mapping.Type.LONG : mapping.fields().get(number).type();
@@ -52,6 +54,9 @@ final class SegmentCurve {
 
   /** No less than the document's value. */
   double bound(int doc) {
+    if (curve instanceof ScoreCurve.Shuffle shuffle) {
+      return shuffle.of(segment.id(doc));
+    }
     if (column == null || !column.isOrdered()) {
       return highest;
     }
@@ -70,7 +75,8 @@ final class SegmentCurve {
 
   /** Throws if the value is no score. */
   double value(int doc, SearchAccount account) {
-    double value = ifMissing;
+    double value =
+        curve instanceof ScoreCurve.Shuffle shuffle ? shuffle.of(segment.id(doc)) : ifMissing;
     if (column != null) {
       int start = column.start(doc);
       int end =

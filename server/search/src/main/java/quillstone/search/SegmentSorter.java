@@ -70,7 +70,7 @@ final class SegmentSorter {
     DocWindow window = search.window();
     if (first.kind == Kind.ID) {
       ids.retain(window, first.fromIndex(after[0], bar[0]), first.toIndex(after[0], bar[0]));
-    } else if (bar[0] < SortColumn.LAST && first.kind == Kind.NUMBER) {
+    } else if (bar[0] < SortColumn.LAST && first.kind == Kind.NUMBER && !first.missingFirst) {
       narrowByPlaces(window, bar[0]);
       if (columns[1].kind == Kind.ID && window.count() > FEW_DOCS) {
         removeLosingTies(window);
@@ -85,7 +85,10 @@ final class SegmentSorter {
   /** Takes the hits of a window that holds only matches, and leaves the window undefined. */
   void collect(SegmentSearch search) {
     SortColumn first = columns[0];
-    if (first.kind == Kind.KEYWORD && contenders == null && bar[0] < SortColumn.LAST) {
+    if (first.kind == Kind.KEYWORD
+        && !first.missingFirst
+        && contenders == null
+        && bar[0] < SortColumn.LAST) {
       int keywords = first.toIndex(after[0], bar[0]) - first.fromIndex(after[0], bar[0]);
       if ((long) keywords * DOCS_PER_KEYWORD + FEW_DOCS < search.window().count()) {
         contenders = first.withKeywordBetween(after[0], bar[0]);
@@ -183,7 +186,7 @@ final class SegmentSorter {
 
     @Override
     public void retainWinners(DocWindow window) {
-      if (bar[1] < SortColumn.LAST && columns[1].kind == Kind.NUMBER) {
+      if (bar[1] < SortColumn.LAST && columns[1].kind == Kind.NUMBER && !columns[1].missingFirst) {
         SegmentSorter.narrow(window, columns[1].between(-SortColumn.LAST, bar[1]));
       }
     }

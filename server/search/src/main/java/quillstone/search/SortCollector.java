@@ -205,7 +205,7 @@ final class SortCollector implements HitCollector {
       return;
     }
     Value bar = last == null ? null : last.sortValues().getFirst();
-    if (bar instanceof Value.Numeric(long number)) {
+    if (bar instanceof Value.Numeric(long number) && !firstKey.missingFirst()) {
       columns[0].retainUpTo(search.window(), number);
     } else if (bar instanceof Value.Score(float score) && firstKey.descending()) {
       scores.narrow(search, score);
@@ -234,8 +234,7 @@ final class SortCollector implements HitCollector {
 
   private void offer(int doc, float score) {
     Value first = columns[0].value(doc, score);
-    if (last != null
-        && HitOrder.compareValue(first, last.sortValues().getFirst(), firstKey.descending()) > 0) {
+    if (last != null && firstKey.compare(first, last.sortValues().getFirst()) > 0) {
       return;
     }
     Candidate hit = candidate(doc, score);

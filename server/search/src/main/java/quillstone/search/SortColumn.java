@@ -33,13 +33,19 @@ final class SortColumn {
     KEYWORD
   }
 
-  /** The place of a document with no value. */
+  /** After the place of every value. A document with none has it, unless those come first. */
   static final long LAST = 1L << 40;
 
   private static final Value MISSING = new Value.Missing();
 
   final Kind kind;
   final boolean descending;
+
+  /** If so, the documents that have values up to some place are not all that come before it. */
+  final boolean missingFirst;
+
+  private final boolean byLastValue;
+  private final long missingPlace;
   private final Segment segment;
   private final SearchAccount account;
 
@@ -51,6 +57,9 @@ final class SortColumn {
     this.account = account;
     this.segment = segment;
     descending = key.descending();
+    missingFirst = key.missingFirst();
+    byLastValue = key.byLastValue();
+    missingPlace = missingFirst ? 2 - LAST : LAST;
     int number = mapping.numberOf(key.field());
     field = number < 0 ? null : segment.field(number);
     column = field == null ? null : field.column();
@@ -69,7 +78,7 @@ final class SortColumn {
     return zones != null && zones.descends() != descending;
   }
 
-  /** Of several values, the one that comes first. */
+  /** Of several values, the one that comes first, or last. */
   Value value(int doc, float score) {
     if (kind == Kind.SCORE) {
       return new Value.Score(score);
@@ -82,7 +91,7 @@ final class SortColumn {
       for (int i = column.start(doc), end = column.start(doc + 1); i < end; i++) {
         Value value = column.value(column.ordinal(i));
         account.poll(value instanceof Value.Text(String text) ? text.length() : 1);
-        best = HitOrder.compareValue(value, best, descending) < 0 ? value : best;
+        best = HitOrder.compareValue(value, best, descending != byLastValue) < 0 ? value : best;
       }
     }
     return best;
@@ -104,25 +113,26 @@ final class SortColumn {
 
   long place(int doc, float score) {
     if (column != null) {
-      long place = LAST;
+      long place = missingPlace;
       int start = column.start(doc);
       int end = column.start(doc + 1);
       account.poll(end - start);
       for (int i = start; i < end; i++) {
-        place = Math.min(place, placeOfIndex(column.ordinal(i)));
+        long own = placeOfIndex(column.ordinal(i));
+        place = i == start || (byLastValue ? own > place : own < place) ? own : place;
       }
       return place;
     }
     return switch (kind) {
       case SCORE -> placeOfIndex(NumericUtils.floatToSortableInt(score));
       case ID -> placeOfIndex(requireNonNull(segment.idOrder()).rank(doc));
-      case NUMBER, KEYWORD -> LAST;
+      case NUMBER, KEYWORD -> missingPlace;
     };
   }
 
   long placeOf(Value value) {
     if (value instanceof Value.Missing) {
-      return LAST;
+      return missingPlace;
     }
     if (value instanceof Value.Score(float score)) {
       return placeOfIndex(NumericUtils.floatToSortableInt(score));

@@ -161,6 +161,14 @@ public record FieldCapsApi(Indices indices) {
               MappingJson.typeOf(field), indexed, indexed && field.type() != Mapping.Type.TEXT));
       parentsOf(field.name()).forEach(parent -> all.putIfAbsent(parent, OBJECT));
     }
+    mapping
+        .rules()
+        .aliases()
+        .forEach(
+            (alias, field) -> {
+              all.put(alias, all.getOrDefault(field, UNMAPPED));
+              parentsOf(alias).forEach(parent -> all.putIfAbsent(parent, OBJECT));
+            });
     return all;
   }
 

@@ -19,7 +19,8 @@ import quillstone.model.search.ScoreCurve;
 record ScoreFunctions(Context context, QueryParser queries) {
   private static final int MAX_FUNCTIONS = 64;
   private static final String FACTOR = "field_value_factor";
-  private static final List<String> CURVES = List.of(FACTOR, "gauss", "exp", "linear");
+  private static final String RANDOM = "random_score";
+  private static final List<String> CURVES = List.of(FACTOR, RANDOM, "gauss", "exp", "linear");
 
   /** Null if it has none. */
   @Nullable Rescoring parse(Options body) {
@@ -65,12 +66,26 @@ record ScoreFunctions(Context context, QueryParser queries) {
       if (options.node(kind) != null) {
         Options curve = options.object(kind);
         return new Rescoring.ScoreFunction(
-            filter, weight, kind.equals(FACTOR) ? factor(curve) : decay(curve));
+            filter,
+            weight,
+            switch (kind) {
+              case FACTOR -> factor(curve);
+              case RANDOM -> shuffle(curve);
+              default -> decay(curve);
+            });
       }
     }
     return options.node("weight") == null
         ? null
         : new Rescoring.ScoreFunction(filter, weight, null);
+  }
+
+  /** The id stands in for any {@code field}, and the time of a walk's start for a seed. */
+  private ScoreCurve shuffle(Options options) {
+    var _ = options.text("field");
+    String seed = options.text("seed", Long.toString(context.dates().nowMillis()));
+    options.finish();
+    return new ScoreCurve.Shuffle(seed.hashCode());
   }
 
   private ScoreCurve factor(Options options) {

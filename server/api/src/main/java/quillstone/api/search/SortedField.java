@@ -19,13 +19,19 @@ import quillstone.model.search.Value;
 
 /**
  * One key of a sort, and the form that its values take in JSON. As in OpenSearch, a missing number
- * is shown as the one that would sort last. A long that really is that one is shown as a string
- * with a fraction, so that a later page can tell the two apart.
+ * is shown as the one that would sort last, or first. A long that really is that one is shown as a
+ * string with a fraction, so that a later page can tell the two apart.
  *
  * @param ifUnmapped its type until it is mapped, which may happen between two pages
  * @param indexed if not, every document lacks it, and the shards are not told of it
  */
-record SortedField(Field field, boolean descending, Mapping.Type ifUnmapped, boolean indexed) {
+record SortedField(
+    Field field,
+    boolean descending,
+    boolean byLastValue,
+    boolean missingFirst,
+    Mapping.Type ifUnmapped,
+    boolean indexed) {
   /** OpenSearch's names for its cheapest order. Here that is by id, which no edit changes. */
   static final List<String> ANY_ORDER = List.of("_doc", "_shard_doc");
 
@@ -38,7 +44,8 @@ record SortedField(Field field, boolean descending, Mapping.Type ifUnmapped, boo
   /** The score, or one of the names of the id. */
   static SortedField builtIn(String name, boolean descending) {
     Mapping.Type type = name.equals(SortKey.SCORE) ? Mapping.Type.DOUBLE : Mapping.Type.KEYWORD;
-    return new SortedField(Field.of(name, type), descending, Mapping.Type.KEYWORD, true);
+    return new SortedField(
+        Field.of(name, type), descending, false, false, Mapping.Type.KEYWORD, true);
   }
 
   String name() {
@@ -131,7 +138,7 @@ record SortedField(Field field, boolean descending, Mapping.Type ifUnmapped, boo
 
   private boolean wasMissing(String text) {
     return ifUnmapped == Mapping.Type.DOUBLE
-        ? text.equals(descending ? "-Infinity" : "Infinity")
+        ? text.equals(missingIsLeast() ? "-Infinity" : "Infinity")
         : ifUnmapped == Mapping.Type.LONG && text.equals(Long.toString(lastOf(Mapping.Type.LONG)));
   }
 
@@ -181,8 +188,12 @@ record SortedField(Field field, boolean descending, Mapping.Type ifUnmapped, boo
   private long lastOf(Mapping.Type type) {
     if (type == Mapping.Type.DOUBLE) {
       return NumericUtils.doubleToSortableLong(
-          descending ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
+          missingIsLeast() ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
     }
-    return descending ? Long.MIN_VALUE : Long.MAX_VALUE;
+    return missingIsLeast() ? Long.MIN_VALUE : Long.MAX_VALUE;
+  }
+
+  private boolean missingIsLeast() {
+    return descending != missingFirst;
   }
 }

@@ -86,7 +86,9 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
     var indexed = new ArrayList<SortKey>(keys.size());
     for (SortedField key : keys) {
       if (key.indexed()) {
-        indexed.add(new SortKey(key.indexedName(), key.descending()));
+        indexed.add(
+            new SortKey(
+                key.indexedName(), key.descending(), key.byLastValue(), key.missingFirst()));
       }
     }
     if ((indexed.isEmpty() && !keys.isEmpty())
@@ -213,8 +215,9 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
         options.text("order") == null
             ? score
             : options.choice("order", "asc", "desc").equals("desc");
-    var _ = options.choice("missing", "_last");
-    var _ = options.choice("mode", descending ? "max" : "min");
+    boolean missingFirst = options.choice("missing", "_last", "_first").equals("_first");
+    String usual = descending ? "max" : "min";
+    boolean byLastValue = !options.choice("mode", usual, descending ? "min" : "max").equals(usual);
     String unmappedType = options.text("unmapped_type");
     options.finish();
     Mapping.Field field = mapping.field(name);
@@ -244,7 +247,12 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
           }
         };
     return new SortedField(
-        field == null ? Mapping.Field.of(name, type) : field, descending, type, field != null);
+        field == null ? Mapping.Field.of(name, type) : field,
+        descending,
+        byLastValue,
+        missingFirst,
+        type,
+        field != null);
   }
 
   private Sorting startingAfter(List<JsonNode> nodes, long nowMillis) {

@@ -19,7 +19,7 @@ public record HitOrder(List<SortKey> sort) implements Comparator<Hit> {
   /** Compares two hits' sort values, without the tie break. */
   public int compareValues(List<Value> a, List<Value> b) {
     for (int i = 0; i < sort.size(); i++) {
-      int order = compareValue(a.get(i), b.get(i), sort.get(i).descending());
+      int order = sort.get(i).compare(a.get(i), b.get(i));
       if (order != 0) {
         return order;
       }

@@ -1,10 +1,11 @@
 package quillstone.model.search;
 
+import org.apache.lucene.util.StringHelper;
 import quillstone.model.wire.Tag;
 
 /**
- * A function of a document's date or number. It uses {@link StrictMath}, so that all replicas give
- * the same bits.
+ * A function of a document's date or number, or of its id. It uses {@link StrictMath}, so that all
+ * replicas give the same bits.
  */
 public sealed interface ScoreCurve {
   String field();
@@ -64,6 +65,30 @@ public sealed interface ScoreCurve {
         case EXP -> StrictMath.exp(StrictMath.log(decay) * scales);
         case LINEAR -> Math.max(0, 1 - (1 - decay) * scales);
       };
+    }
+
+    @Override
+    public double ifMissing() {
+      return 1;
+    }
+  }
+
+  /** A number from 0 up to 1 that follows from the seed and the id, so that replicas agree. */
+  @Tag(3)
+  record Shuffle(int seed) implements ScoreCurve {
+    @Override
+    public String field() {
+      return SortKey.ID;
+    }
+
+    public double of(byte[] id) {
+      return (StringHelper.murmurhash3_x86_32(id, 0, id.length, seed) >>> 8) / (double) (1 << 24);
+    }
+
+    /** Its bound. */
+    @Override
+    public double at(double number) {
+      return 1;
     }
 
     @Override

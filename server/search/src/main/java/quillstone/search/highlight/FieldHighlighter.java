@@ -76,7 +76,7 @@ record FieldHighlighter(Highlight highlight, List<SoughtTerms> sought, SearchAcc
     // and may lack a part of what a rule of proximity matches.
     boolean findsAll = fragments == 0;
     for (SoughtTerms each : sought) {
-      findsAll |= !each.takesParts() || !each.rules().isEmpty();
+      findsAll |= !each.takesParts(text) || !each.rules().isEmpty();
     }
     int enough = findsAll ? Integer.MAX_VALUE : perSnippet * fragments;
     try (Matches matches = find(text, new Span(0, text.length()), enough)) {

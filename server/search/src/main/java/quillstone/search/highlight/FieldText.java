@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.apache.lucene.util.BitUtil;
 import quillstone.analysis.FoldingAnalyzer;
+import quillstone.analysis.WordAnalyzer;
 
 /**
  * The values of one field of a source, with {@link #BETWEEN_VALUES} between them. It has a byte for
@@ -43,6 +44,7 @@ final class FieldText {
   private int length;
   private boolean hasValue;
   private boolean isAscii = true;
+  private boolean isLatin = true;
   private boolean hasIrregular;
 
   /** A text for short sources, which belongs to its thread and to no search. */
@@ -87,6 +89,7 @@ final class FieldText {
     bytes[0] = 0;
     hasValue = false;
     isAscii = true;
+    isLatin = true;
     hasIrregular = false;
   }
 
@@ -169,6 +172,10 @@ final class FieldText {
     return limit;
   }
 
+  boolean isLatin() {
+    return isLatin;
+  }
+
   boolean hasIrregular() {
     return hasIrregular;
   }
@@ -237,6 +244,7 @@ final class FieldText {
       }
       wide[length] = each;
       isAscii = false;
+      isLatin &= WordAnalyzer.isLatin(each);
       hasIrregular |= narrowed == IRREGULAR;
     }
     bytes[length++] = narrowed;

@@ -39,7 +39,7 @@ final class MatchFinder {
     this.limit = limit;
     matches = new Matches(sought, enough, account);
     analyzer = new StretchAnalyzer(sought, text, limit, matches::add, account);
-    skimmer = sought.skimmer();
+    skimmer = sought.skimmerOf(text);
     openings = sought.openings();
     found = new int[openings.size()];
     Arrays.fill(found, -1);

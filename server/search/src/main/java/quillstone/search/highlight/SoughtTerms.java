@@ -84,13 +84,13 @@ final class SoughtTerms {
   }
 
   /** What stands in for the openings of a custom analyzer, if anything can. */
-  @Nullable WordSkimmer skimmer() {
-    return skimmer;
+  @Nullable WordSkimmer skimmerOf(FieldText text) {
+    return skimmer != null && skimmer.suits(text) ? skimmer : null;
   }
 
   /** Whether a part of a value has the terms that it has in the whole. */
-  boolean takesParts() {
-    return skimmer != null || field.analysis() != Mapping.Analysis.CUSTOM;
+  boolean takesParts(FieldText text) {
+    return skimmerOf(text) != null || field.analysis() != Mapping.Analysis.CUSTOM;
   }
 
   Mapping.Field field() {

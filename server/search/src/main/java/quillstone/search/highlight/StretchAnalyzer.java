@@ -40,8 +40,8 @@ final class StretchAnalyzer {
 
   StretchAnalyzer(SoughtTerms sought, FieldText text, int limit, Sink sink, SearchAccount account) {
     field = sought.field();
-    takesParts = sought.takesParts();
-    skimmer = sought.skimmer();
+    takesParts = sought.takesParts(text);
+    skimmer = sought.skimmerOf(text);
     this.text = text;
     this.limit = limit;
     this.sink = sink;

@@ -56,6 +56,10 @@ final class WordSkimmer {
     return skimmer;
   }
 
+  boolean suits(FieldText text) {
+    return text.isLatin() || !analyzer.needsLatin();
+  }
+
   /** The start of the first such word, or else the limit. */
   int find(FieldText text, int from, int limit) {
     byte[] bytes = text.bytes();

@@ -161,6 +161,7 @@ class MatchFinderTest {
         "'tokenizer':{'type':'whitespace'},'filter':[{'type':'stop'},{'type':'word_delimiter'}]",
         "'tokenizer':{'type':'whitespace'},'filter':[{'type':'word_delimiter_graph','catenate_all':true},{'type':'flatten_graph'}]",
         "'tokenizer':{'type':'standard'},'filter':[{'type':'icu_transform','id':'Any-Latin'},{'type':'pattern_capture','patterns':'(s.)'}]",
+        "'tokenizer':{'type':'icu_tokenizer'},'filter':{'type':'icu_folding'}",
         "'tokenizer':{'type':'letter'},'filter':[{'type':'keyword_repeat'},{'type':'reverse'},{'type':'length','min':3}]",
         "'tokenizer':{'type':'standard'},'filter':[{'type':'cjk_bigram'},{'type':'synonym','synonyms':'seal, order'},{'type':'edge_ngram','max_gram':6}]",
         "'tokenizer':{'type':'standard'},'char_filter':{'type':'folded'},'filter':[{'type':'folded'},{'type':'kstem'}]",
@@ -173,6 +174,7 @@ class MatchFinderTest {
     int marked = 0;
     for (int i = 0; i < 3_000; i++) {
       String text = text(random, 1 + random.nextInt(80)).replace("x".repeat(250), "x - ");
+      text = i % 2 == 0 ? text.replaceAll("[^\\x00-\\u036F\\u2000-\\u20CF]", "") : text;
       String words = text.substring(text.lastIndexOf(' ', i % 200) + 1);
       List<Token> tokens = Analyzers.tokens(spec.analyzer(), words, 1 + random.nextInt(5));
       if (!tokens.isEmpty()) {
@@ -189,7 +191,7 @@ class MatchFinderTest {
                 SearchAccount.alone());
 
         assertThat(marks(skimmed, text)).as("%s in %s", query, text).isEqualTo(expected);
-        marked += expected.isEmpty() || sought.skimmer() == null ? 0 : 1;
+        marked += expected.isEmpty() || sought.skimmerOf(textOf(text)) == null ? 0 : 1;
       }
     }
     assertThat(marked).isGreaterThan(500);

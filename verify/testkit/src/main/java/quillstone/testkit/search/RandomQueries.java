@@ -108,8 +108,9 @@ public final class RandomQueries {
     Mapping.Field field = field(DATE, LONG, DOUBLE);
     double unit = field.type() == DATE ? 1e9 : 0.5;
     ScoreCurve curve =
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(5)) {
           case 0 -> null;
+          case 4 -> new ScoreCurve.Shuffle(random.nextInt(9));
           case 1 ->
               new ScoreCurve.Factor(
                   field.name(), (float) (1 / unit), ScoreCurve.Modifier.SQUARE, 1);
@@ -301,8 +302,9 @@ public final class RandomQueries {
 
   private SortKey sortKey() {
     String field = field(KEYWORD, DATE, LONG, DOUBLE).name();
-    return new SortKey(
-        corpus.pick(List.of(SortKey.SCORE, SortKey.ID, field, field, field)), random.nextBoolean());
+    return random.nextInt(5) < 2
+        ? new SortKey(corpus.pick(List.of(SortKey.SCORE, SortKey.ID)), random.nextBoolean())
+        : new SortKey(field, random.nextBoolean(), random.nextInt(4) == 0, random.nextInt(4) == 0);
   }
 
   private Facet facet() {

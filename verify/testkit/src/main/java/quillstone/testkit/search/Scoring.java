@@ -1,5 +1,6 @@
 package quillstone.testkit.search;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -84,6 +85,9 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
     }
     if (curve == null) {
       return 1;
+    }
+    if (curve instanceof ScoreCurve.Shuffle shuffle) {
+      return shuffle.of(document.id().getBytes(UTF_8));
     }
     return document.field(curve.field()).values.stream()
         .mapToDouble(
