@@ -293,7 +293,7 @@ public final class BruteForce {
       case SortKey.ID -> new Value.Text(document.id());
       default ->
           document.field(key.field()).values.stream()
-              .min((a, b) -> HitOrder.compareValue(a, b, key.descending()))
+              .min((a, b) -> HitOrder.compareValue(a, b, key.descending() != key.byLastValue()))
               .orElseGet(Value.Missing::new);
     };
   }
