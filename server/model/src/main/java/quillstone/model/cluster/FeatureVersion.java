@@ -60,6 +60,9 @@ public final class FeatureVersion {
   /** From here on a census counts every word. */
   public static final int WHOLE_CENSUS = 8;
 
+  /** From here on a mapping may hide paths, and have aliases, default fields and more analyzers. */
+  public static final int ARCHIVE_MAPPINGS = 8;
+
   private FeatureVersion() {}
 
   /**

@@ -37,7 +37,7 @@ public final class Readings {
 
   /** A new mapping, or one with new fields, as every node of this feature version can read it. */
   public static Mapping atFeatureVersion(int version, Mapping latest) {
-    if (version < FeatureVersion.THIRD_READING && hasLaterOptions(latest)) {
+    if (version < FeatureVersion.ARCHIVE_MAPPINGS && hasLaterOptions(latest)) {
       throw new IllegalArgumentException(
           "nodes of the earlier release would misread this mapping: upgrade every node first");
     }
