@@ -16,6 +16,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 import quillstone.bench.BenchCommand;
+import quillstone.cli.client.ControllersCommand;
 import quillstone.cli.client.DrainCommand;
 import quillstone.cli.client.HoldCommand;
 import quillstone.cli.client.MayStopCommand;
@@ -60,6 +61,7 @@ import quillstone.client.NoAnswerException;
       RestoreCommand.class,
       StatusCommand.class,
       DrainCommand.class,
+      ControllersCommand.class,
       HoldCommand.class,
       MayStopCommand.class,
       OverrideCommand.class,

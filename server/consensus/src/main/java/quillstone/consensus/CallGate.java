@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
@@ -11,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -181,12 +183,71 @@ final class CallGate implements Calls.Handler {
     if (request.getLeaderTerm() > kept.term()) {
       folder.passGate();
     }
-    AppendEntriesReplyProto reply = await(server.appendEntriesAsync(withSafeCommit(request)));
+    truncateBeforeVoters(request);
+    AppendEntriesReplyProto reply =
+        wouldHideVoters(request)
+            ? confirm(request)
+            : await(server.appendEntriesAsync(withSafeCommit(request)));
     keepVote();
     if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
       progress.leaderHasCommitted(request.getLeaderCommit());
     }
     return reply;
+  }
+
+  /**
+   * Ratis notes the voters that new entries name, then cuts off the old entries that conflict with
+   * them, and forgets every voter from there on. So the cut is made by a call of its own.
+   */
+  private void truncateBeforeVoters(AppendEntriesRequestProto request) throws IOException {
+    List<LogEntryProto> entries = request.getEntriesList();
+    if (entries.stream().noneMatch(LogEntryProto::hasConfigurationEntry)) {
+      return;
+    }
+    for (int place = 0; place < entries.size(); place++) {
+      TermIndex own = division.getRaftLog().getTermIndex(entries.get(place).getIndex());
+      if (own != null && own.getTerm() != entries.get(place).getTerm()) {
+        var cut =
+            request.toBuilder()
+                .clearEntries()
+                .addAllEntries(entries.subList(0, place + 1))
+                // Ratis refuses a request that begins with a committed entry, as the next would.
+                .setLeaderCommit(
+                    Math.min(request.getLeaderCommit(), entries.getFirst().getIndex() - 1));
+        var _ = await(server.appendEntriesAsync(cut.build()));
+        return;
+      }
+    }
+  }
+
+  /**
+   * Given entries that its log has already, Ratis keeps the later ones but forgets the voters that
+   * they name. A leader sends a former voter its whole log again, piece by piece.
+   */
+  private boolean wouldHideVoters(AppendEntriesRequestProto request) {
+    if (request.getEntriesCount() == 0) {
+      return false;
+    }
+    TermIndex last = TermIndex.valueOf(request.getEntriesList().getLast());
+    return last.getIndex() < division.getRaftConf().getLogEntryIndex()
+        && last.getIndex() <= division.getRaftLog().getFlushIndex()
+        && last.equals(division.getRaftLog().getTermIndex(last.getIndex()));
+  }
+
+  /** Answers for such entries without passing them on. */
+  private AppendEntriesReplyProto confirm(AppendEntriesRequestProto request) throws IOException {
+    TermIndex last = TermIndex.valueOf(request.getEntriesList().getLast());
+    AppendEntriesReplyProto reply =
+        await(
+            server.appendEntriesAsync(
+                request.toBuilder().clearEntries().setPreviousLog(last.toProto()).build()));
+    return reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+        ? reply.toBuilder()
+            .setIsHearbeat(false)
+            .setMatchIndex(last.getIndex())
+            .setNextIndex(last.getIndex() + 1)
+            .build()
+        : reply;
   }
 
   /**

@@ -44,7 +44,7 @@ final class LogFolder {
   private static final String ASIDE = "set-aside";
 
   private final Path root;
-  private final List<NodeId> controllers;
+  private volatile List<NodeId> controllers;
   private final DiskGate gate;
   private volatile long cluster;
   private volatile long writeNanos;
@@ -72,7 +72,13 @@ final class LogFolder {
     return cluster;
   }
 
-  void claimFor(long id) throws IOException {
+  /** The voters when the log was claimed, or else by the settings. The log may name later ones. */
+  List<NodeId> controllers() {
+    return controllers;
+  }
+
+  void claimFor(long id, List<NodeId> voters) throws IOException {
+    controllers = voters;
     write(claimFile(), FORMAT.encode(new Claim(id, controllers)));
     cluster = id;
   }
@@ -226,11 +232,7 @@ final class LogFolder {
   private void readClaim() throws IOException {
     try {
       Claim claim = FORMAT.decode(Files.readAllBytes(claimFile()));
-      if (!claim.controllers().equals(controllers)) {
-        throw new IOException(
-            "%s was made for the controllers %s, not %s: the set of controllers cannot change"
-                .formatted(root, claim.controllers(), controllers));
-      }
+      controllers = claim.controllers();
       cluster = claim.cluster();
     } catch (NoSuchFileException _) {
       // Not claimed yet.

@@ -42,6 +42,8 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   /** The latest for each follower. Those of an earlier term are no longer running. */
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
 
+  private volatile boolean dismissed;
+
   NetworkRpc(Calls calls, FloorRefusals vetting, Progress progress, ElectionPace pace) {
     this.pace = pace;
     this.progress = progress;
@@ -112,10 +114,17 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
     calls.call(self(), readiness, new byte[0], () -> {});
     // Ratis ignores the vote of an empty log, in case it was wiped. The floor is the better guard,
     // and two wiped controllers must be able to elect the third.
-    return RequestVoteReplyProto.parseFrom(call(request.getServerRequest(), Method.VOTE, request))
-        .toBuilder()
-        .clearLastEntry()
-        .build();
+    var reply =
+        RequestVoteReplyProto.parseFrom(call(request.getServerRequest(), Method.VOTE, request));
+    if (reply.getShouldShutdown()) {
+      dismissed = true;
+    }
+    return reply.toBuilder().clearLastEntry().build();
+  }
+
+  /** Whether a leader has said that this controller is no voter any more, which closes its log. */
+  boolean isDismissed() {
+    return dismissed;
   }
 
   @Override

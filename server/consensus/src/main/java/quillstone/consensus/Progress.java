@@ -29,7 +29,7 @@ final class Progress {
   private long stuckMillis;
   private long lastApplied = -1;
 
-  /** The server has given a vote. */
+  /** The server has given a vote, or has none to give. */
   void tookPartInElection() {
     active.set(true);
   }

@@ -33,13 +33,16 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private static final long WATCH_MILLIS = 50;
   private static final int WATCHES_BETWEEN_OPENINGS = 20;
 
+  /** A leader would have called by then. */
+  private static final int WATCHES_ASTRAY = 10;
+
   /** So many openings in a row, a second apart, must fail to read before the log is given up. */
   private static final int UNREADABLE_OPENINGS = 10;
 
   private final LogFolder folder;
   private final Loop loop;
   private final NodeId self;
-  private final List<NodeId> controllers;
+
   private final Readmission readmission;
   private final Calls calls;
   private final LeaderWatch leaderWatch;
@@ -64,13 +67,17 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private int watchesUntilOpening;
   private int unreadableOpenings;
   private boolean tidied;
+  private int watchesAstray;
+
+  /** The voters that the next or the present session goes by at its start, if not its log's. */
+  private @Nullable List<NodeId> presumed;
 
   private RatisConsensus(
       LogFolder folder, Network network, Loop loop, Loop wire, List<NodeId> controllers) {
     this.folder = folder;
     this.loop = loop;
     this.self = network.self();
-    this.controllers = List.copyOf(controllers);
+
     this.readmission = new Readmission(loop, network, controllers, () -> leader() != null);
     this.calls = new Calls(network, wire, folder::cluster);
     this.leaderWatch = new LeaderWatch(wire, network, new Candidacy());
@@ -85,10 +92,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   public static RatisConsensus open(
       Path folder, Network network, Loop loop, Loop wire, List<NodeId> controllers, DiskGate gate)
       throws IOException {
-    if (!controllers.contains(network.self())) {
-      throw new IllegalArgumentException(
-          network.self() + " is not one of the controllers " + controllers);
-    }
+
     return new RatisConsensus(
         LogFolder.open(folder, controllers, gate), network, loop, wire, controllers);
   }
@@ -130,6 +134,27 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   @Override
   public void doubtLeader() {
     leaderWatch.doubt();
+  }
+
+  @Override
+  public @Nullable List<NodeId> voters() {
+    return opened == null ? null : opened.voters();
+  }
+
+  @Override
+  public void changeVoters(List<NodeId> from, List<NodeId> to) {
+    onSteward(
+        () -> {
+          Session open = session;
+          if (open != null) {
+            open.changeVoters(from, to);
+          }
+        });
+  }
+
+  @Override
+  public void suggest(List<NodeId> controllers) {
+    readmission.suggest(controllers);
   }
 
   @Override
@@ -218,12 +243,32 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private void look(Session open) throws IOException {
     String trouble = open.trouble(WATCH_MILLIS);
     if (trouble != null) {
-      LOG.error("The controllers' log has failed, and will be opened again: {}", trouble);
+      if (open.mayStand() && !open.isDismissed()) {
+        LOG.error("The controllers' log has failed, and will be opened again: {}", trouble);
+      } else {
+        LOG.info("{} is no voter now, and opens its log again as a spare", self);
+      }
       closeSession();
       return;
     }
     Floor floor = readmission.floor();
-    if (controllers.size() == 1 && floor != null && open.isBeforeEraOf(floor.term())) {
+    List<NodeId> best = readmission.voters();
+    boolean astray =
+        floor != null
+            && !readmission.admitted()
+            && open.leader() == null
+            && !best.equals(open.voters())
+            && !best.equals(presumed);
+    watchesAstray = astray ? watchesAstray + 1 : 0;
+    if (watchesAstray > WATCHES_ASTRAY) {
+      // Ratis gives no vote to a candidate that it does not know, and none unless it knows itself.
+      LOG.info("{} has an old log, and takes the voters to be {}", self, best);
+      closeSession();
+      presumed = best;
+      watchesUntilOpening = 0;
+      return;
+    }
+    if (open.voters().equals(List.of(self)) && floor != null && open.isBeforeEraOf(floor.term())) {
       // Ratis learns of a term only from a peer's answer, or from its files as it opens.
       closeSession();
       folder.keep(new VoteFile.Vote(floor.term(), ""));
@@ -233,7 +278,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     open.watchDisk(WATCH_MILLIS);
     if (cluster != 0 && readmission.admitted()) {
       if (folder.cluster() == 0) {
-        folder.claimFor(cluster);
+        folder.claimFor(cluster, open.voters());
       }
       if (!tidied) {
         tidied = true;
@@ -247,7 +292,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     var vetting = new FloorRefusals(readmission::floor);
     Session opening;
     try {
-      opening = Session.open(folder, controllers, calls, vetting, machine, this::stopNode);
+      opening = Session.open(folder, presumed, calls, vetting, machine, this::stopNode);
     } catch (IOException failure) {
       obstacle = failure.getMessage();
       unreadableOpenings =
@@ -273,10 +318,12 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private void closeSession() {
     Session open = session;
     session = null;
+    presumed = null;
     if (open != null) {
       loop.execute(() -> opened = null);
       Floor promised = open.close();
-      loop.execute(() -> readmission.restart(open.callGate().isSuperseded() ? null : promised));
+      boolean mustAsk = open.callGate().isSuperseded() || open.isDismissed();
+      loop.execute(() -> readmission.restart(mustAsk ? null : promised));
     }
   }
 
@@ -296,7 +343,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       NodeId leader = open == null ? null : open.leader();
       return log == null || leader == null || leader.equals(self) || readmission.floor() == null
           ? null
-          : new LeaderWatch.View(leader, log.term(), log.end(), controllers);
+          : new LeaderWatch.View(leader, log.term(), log.end(), log.voters());
     }
 
     @Override

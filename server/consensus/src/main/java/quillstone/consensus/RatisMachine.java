@@ -7,10 +7,14 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -28,6 +32,7 @@ import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Consensus;
 import quillstone.control.log.Position;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.DurableFiles;
 
 /** Feeds the controller's machine from Ratis's log, and keeps its snapshots. */
@@ -40,6 +45,9 @@ final class RatisMachine extends BaseStateMachine {
         }
       };
 
+  /** The voters as of an applied entry. */
+  record Seated(long index, List<NodeId> voters) {}
+
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final Consensus.Machine machine;
   private final LogFolder folder;
@@ -47,6 +55,11 @@ final class RatisMachine extends BaseStateMachine {
   private final Runnable onApplied;
   private final Consumer<Throwable> onBrokenEntry;
   private volatile Position snapshotPosition = Position.START;
+
+  /** By index, the voters of the entries that are about to be applied. */
+  private final Map<Long, List<NodeId>> announced = new ConcurrentHashMap<>();
+
+  private volatile @Nullable Seated seated;
   private volatile boolean logFailed;
   private volatile boolean applying;
   private volatile RaftServer.@Nullable Division division;
@@ -67,6 +80,11 @@ final class RatisMachine extends BaseStateMachine {
   /** Of the latest snapshot on disk. Unlike Ratis's own way of asking, it never reads a folder. */
   Position snapshotPosition() {
     return snapshotPosition;
+  }
+
+  /** Null if they have never changed. */
+  @Nullable Seated seated() {
+    return seated;
   }
 
   boolean isApplying() {
@@ -120,10 +138,27 @@ final class RatisMachine extends BaseStateMachine {
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
+  /** Ratis calls this too when it receives a snapshot, with an entry that may be far ahead. */
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto entry) {
+    announced.compute(index, (_, _) -> VoterEntries.of(entry));
+  }
+
   /** Ratis calls this for its own entries only. */
   @Override
   public void notifyTermIndexUpdated(long term, long index) {
+    List<NodeId> voters = announced.get(index);
+    announced.keySet().removeIf(each -> each <= index);
+    if (voters != null) {
+      machine.seat(voters);
+      noteSeated(index);
+    }
     apply(new Position(term, index), new byte[0]);
+  }
+
+  private void noteSeated(long index) {
+    List<NodeId> voters = machine.voters();
+    seated = voters == null ? null : new Seated(index, voters);
   }
 
   @Override
@@ -214,6 +249,7 @@ final class RatisMachine extends BaseStateMachine {
     if (latest != null) {
       byte[] state = Files.readAllBytes(latest.getFile().getPath());
       machine.restore(state);
+      noteSeated(latest.getIndex());
       budget.renew(state.length);
       setLastAppliedTermIndex(latest.getTermIndex());
     }

@@ -15,10 +15,11 @@ import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -52,7 +53,7 @@ final class Session {
   private final CallGate callGate;
   private final Progress progress;
   private final ElectionPace pace;
-  private final int majority;
+
   private final ClientId client = ClientId.randomId();
   private long lastCall;
   private long lastFlushed;
@@ -82,15 +83,19 @@ final class Session {
     this.progress = progress;
     this.pace = pace;
     pace.attach(division);
-    this.majority = division.getGroup().getPeers().size() / 2 + 1;
+
     long era = requireNonNullElse(end(), Position.START).era();
     this.callGate = new CallGate(division, machine, folder, vetting, progress, pace, era);
   }
 
-  /** Opens the log. A failure gives up nothing, so the caller may try again. */
+  /**
+   * Opens the log. A failure gives up nothing, so the caller may try again.
+   *
+   * @param presumed the voters of a better log, to go by until this one catches up, or null
+   */
   static Session open(
       LogFolder folder,
-      List<NodeId> controllers,
+      @Nullable List<NodeId> presumed,
       Calls calls,
       FloorRefusals vetting,
       Consensus.Machine fed,
@@ -99,7 +104,7 @@ final class Session {
     var progress = new Progress();
     var pace = new ElectionPace(folder::writeNanos);
     var rpc = new NetworkRpc(calls, vetting, progress, pace);
-    var budget = new LogBudget(controllers.indexOf(rpc.self()));
+    var budget = new LogBudget(placeOf(rpc.self(), folder.controllers()));
     var machine = new RatisMachine(fed, folder, budget, rpc::announceCommit, onBrokenEntry);
     folder.checkWritable();
     StoredLog stored;
@@ -110,7 +115,12 @@ final class Session {
       throw explain(failure);
     }
     stored.mend();
-    RaftServer server = start(folder, controllers, machine, rpc);
+    VoterEntries.forget(folder);
+    if (presumed != null) {
+      VoterEntries.presume(folder, presumed, stored.lastIndex() + 1);
+    }
+    RaftServer server =
+        start(folder, requireNonNullElse(fed.voters(), folder.controllers()), machine, rpc);
     try {
       if (machine.snapshotPosition().index() != stored.snapshotIndex()) {
         // Ratis takes a failure to read the folder for the lack of a snapshot.
@@ -127,15 +137,22 @@ final class Session {
     }
   }
 
+  private static int placeOf(NodeId self, List<NodeId> controllers) {
+    return controllers.contains(self)
+        ? controllers.indexOf(self)
+        : Math.floorMod(self.name().hashCode(), 7);
+  }
+
   private static RaftServer start(
       LogFolder folder, List<NodeId> controllers, RatisMachine machine, NetworkRpc rpc)
       throws IOException {
-    List<RaftPeer> peers =
-        controllers.stream().map(node -> RaftPeer.newBuilder().setId(node.name()).build()).toList();
+
+    // Ratis takes no group that lacks this server.
+    List<NodeId> group = controllers.contains(rpc.self()) ? controllers : List.of();
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(rpc.self().name()))
-            .setGroup(RaftGroup.valueOf(GROUP, peers))
+            .setGroup(RaftGroup.valueOf(GROUP, VoterEntries.peersOf(group)))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(machine)
             .setThreadGroup(threadsThatFail(machine))
@@ -182,9 +199,60 @@ final class Session {
   /** Null once the log has closed. */
   Readmission.@Nullable Log sample() {
     Position end = end();
+    // Read second: the voters may be ahead of the entries, and must not be behind them.
     return end == null
         ? null
-        : new Readmission.Log(folder.cluster(), division.getInfo().getCurrentTerm(), end);
+        : new Readmission.Log(folder.cluster(), division.getInfo().getCurrentTerm(), end, voters());
+  }
+
+  /** By the last entry that names any, committed or not. */
+  List<NodeId> voters() {
+    RatisMachine.Seated seated = machine.seated();
+    RaftConfiguration configuration = division.getRaftConf();
+    if (seated != null && configuration.getLogEntryIndex() < seated.index()) {
+      return seated.voters();
+    }
+    return configuration.getCurrentPeers().isEmpty()
+        ? folder.controllers()
+        : VoterEntries.of(configuration);
+  }
+
+  /** Whether Ratis would let it stand. Otherwise it waits for a leader's call, or closes. */
+  boolean mayStand() {
+    RaftConfiguration configuration = division.getRaftConf();
+    return VoterEntries.of(configuration).contains(rpc.self())
+        && configuration.getCurrentPeers().stream()
+            .anyMatch(peer -> peer.getId().equals(division.getId()));
+  }
+
+  boolean isDismissed() {
+    return rpc.isDismissed();
+  }
+
+  /** Takes one step, unless another is under way. Ratis first gives a newcomer the log. */
+  void changeVoters(List<NodeId> from, List<NodeId> to) {
+    if (!to.contains(rpc.self())) {
+      // A leader that removes itself closes its log, and leaves the others to their timers.
+      rpc.followersPast(division.getRaftLog().getLastCommittedIndex() - 1).stream()
+          .findFirst()
+          .ifPresent(this::handOver);
+      return;
+    }
+    var step =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(VoterEntries.peersOf(from))
+            .setServersInNewConf(VoterEntries.peersOf(to))
+            .build();
+    try {
+      var _ =
+          division
+              .getRaftServer()
+              .setConfigurationAsync(
+                  new SetConfigurationRequest(client, division.getId(), GROUP, ++lastCall, step));
+    } catch (IOException e) {
+      LOG.debug("The voters were not changed: {}", e.toString());
+    }
   }
 
   private @Nullable Position end() {
@@ -219,7 +287,10 @@ final class Session {
   byte @Nullable [] entryAt(long index) {
     try {
       LogEntryProto entry = division.getRaftLog().get(index);
-      return entry == null ? null : entry.getStateMachineLogEntry().getLogData().toByteArray();
+      boolean beginsStep = entry != null && entry.getConfigurationEntry().getOldPeersCount() > 0;
+      return entry == null || beginsStep
+          ? null
+          : entry.getStateMachineLogEntry().getLogData().toByteArray();
     } catch (IOException | IllegalStateException closed) {
       return null;
     }
@@ -245,6 +316,18 @@ final class Session {
   /** Why the log must be opened again, or null if it need not. Call it at every watch. */
   @Nullable String trouble(long elapsedMillis) {
     DivisionInfo info = division.getInfo();
+    if (!mayStand()) {
+      progress.tookPartInElection();
+    }
+    RatisMachine.Seated seated = machine.seated();
+    RaftConfiguration configuration = division.getRaftConf();
+    if (seated != null
+        && !configuration.getCurrentPeers().isEmpty()
+        && configuration.getLogEntryIndex() < seated.index()
+        && !seated.voters().equals(VoterEntries.of(configuration))) {
+      // After a snapshot, Ratis may fall back to voters that it had before.
+      return "it goes by %s, and has applied %s".formatted(configuration, seated);
+    }
     return hasFailed()
         ? "it could not write or read"
         : progress.watch(
@@ -302,7 +385,7 @@ final class Session {
     boolean stalled = division.getInfo().isLeader() && flushed == lastFlushed && !ahead.isEmpty();
     lastFlushed = flushed;
     stalledMillis = stalled ? stalledMillis + elapsedMillis : 0;
-    if (stalledMillis >= SLOW_FSYNC_MILLIS && ahead.size() >= majority) {
+    if (stalledMillis >= SLOW_FSYNC_MILLIS && ahead.size() > voters().size() / 2) {
       stalledMillis = 0;
       LOG.warn("The leader's disk is slow, so it hands over to {}", ahead.getFirst());
       handOver(ahead.getFirst());

@@ -50,6 +50,11 @@ final class StoredLog {
     return snapshot == null ? -1 : snapshot.index;
   }
 
+  /** The last entry that stays, or -1. */
+  long lastIndex() {
+    return segments.stream().mapToLong(SegmentFile::end).reduce(snapshotIndex(), Math::max);
+  }
+
   /** The term of the last entry that stays, or 0. */
   long lastTerm() {
     long ofSnapshot = snapshot == null ? 0 : positionOf(snapshot.path).getTerm();

@@ -43,6 +43,7 @@ import quillstone.model.runtime.Protocol;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.transport.disk.FileDisk;
+import quillstone.transport.fault.Fault;
 import quillstone.transport.fault.Faults;
 import quillstone.transport.thread.ThreadLoop;
 
@@ -55,6 +56,8 @@ final class LiveCluster implements AutoCloseable {
       IntStream.rangeClosed(1, Integer.getInteger("controllers", 3))
           .mapToObj(i -> new NodeId("c" + i))
           .toList();
+  static final List<NodeId> SPARES =
+      IntStream.rangeClosed(1, 3).mapToObj(i -> new NodeId("s" + i)).toList();
   static final NodeId COORDINATOR = new NodeId("front");
   static final long PATIENCE_NANOS = SECONDS.toNanos(60);
 
@@ -86,20 +89,27 @@ final class LiveCluster implements AutoCloseable {
       wire = new ThreadLoop(id + "-raft", failures::add);
       disk = new FileDisk(folder(id).resolve("membership"), faults.diskGate());
       var meters = new SimpleMeterRegistry();
-      boolean controls = CONTROLLERS.contains(id);
+      boolean controls = !id.equals(COORDINATOR);
       consensus =
           controls
               ? RatisConsensus.open(logFolder(id), this, loop, wire, CONTROLLERS, faults.diskGate())
               : null;
-      if (controls) {
-        Controller.start(
-            loop, this, consensus, CONTROLLERS, FOUNDING, ControlSettings.DEFAULT, meters);
-      }
-      var roles = controls ? List.of(Role.CONTROLLER, Role.DATA) : List.of(Role.COORDINATOR);
+      Controller controller =
+          controls
+              ? Controller.start(
+                  loop, this, consensus, CONTROLLERS, FOUNDING, ControlSettings.DEFAULT, meters)
+              : null;
+      var roles =
+          CONTROLLERS.contains(id)
+              ? List.of(Role.CONTROLLER, Role.DATA)
+              : List.of(controls ? Role.CONTROLLER : Role.COORDINATOR);
       var member = new Member(id, "rack of " + id, roles, id + ":1", "http://" + id);
       client =
           ControlClient.start(
               loop, this, disk, member, CONTROLLERS, ControlSettings.DEFAULT, meters);
+      if (controls) {
+        client.watch(loop, controller::follow);
+      }
     }
 
     Standing standing() {
@@ -229,8 +239,8 @@ final class LiveCluster implements AutoCloseable {
         "a leader",
         () -> {
           long best = -1;
-          for (NodeId id : CONTROLLERS) {
-            Standing standing = running.containsKey(id) ? node(id).standing() : Standing.UNSURE;
+          for (NodeId id : running.keySet()) {
+            Standing standing = id.equals(COORDINATOR) ? Standing.UNSURE : node(id).standing();
             if (standing.rank() == Standing.Rank.LEADER && standing.term() > best) {
               best = standing.term();
               found.add(id);
@@ -334,6 +344,27 @@ final class LiveCluster implements AutoCloseable {
     stopAll();
     if (!failures.isEmpty()) {
       throw new AssertionError("a node broke an invariant", failures.getFirst());
+    }
+  }
+
+  /** One of six faults. A cut or a stall lasts until it is cleared. */
+  void strike(NodeId victim, int kind, Path backups) throws IOException {
+    switch (kind) {
+      case 0 -> isolate(victim);
+      case 1 -> drop((from, to) -> to.equals(victim) && !from.equals(COORDINATOR));
+      case 2 -> node(victim).faults.add(new Fault.DiskStall(), 120_000);
+      default -> {
+        stop(victim);
+        Path backup = backups.resolve("backup of " + victim);
+        if (kind == 3) {
+          wipe(victim);
+        } else if (Files.exists(backup)) {
+          copy(backup, folder(victim));
+        } else {
+          copy(folder(victim), backup);
+        }
+        start(victim);
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package quillstone.control;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -13,6 +14,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.Controllers.MarksRead;
+import quillstone.control.Controllers.Receipt;
 import quillstone.control.client.CatalogFence;
 import quillstone.control.client.CatalogFile;
 import quillstone.control.client.Inspections;
@@ -28,6 +31,7 @@ import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
 import quillstone.control.state.CommandVersions;
+import quillstone.control.state.ControllerSet;
 import quillstone.control.state.Delta;
 import quillstone.control.state.KeptState;
 import quillstone.control.status.ClusterStatus;
@@ -77,6 +81,7 @@ public final class ControlClient implements Controllers {
   private volatile Supplier<List<String>> waits = List::of;
   private volatile Supplier<? extends @Nullable Fitness> fitness = () -> null;
   private volatile Supplier<? extends @Nullable Vitals> vitals = () -> null;
+  private volatile Consumer<Member> strangers = _ -> {};
   private volatile List<NodeId> unreached = List.of();
   private volatile LogPosition logEnd = LogPosition.START;
   private volatile long folder;
@@ -99,7 +104,7 @@ public final class ControlClient implements Controllers {
     this.settings = settings;
     this.link = link;
     memory = new MemoryFile(loop, disk);
-    copy = new LocalCopy(self);
+    copy = new LocalCopy(self, link);
     reads = new Reads(loop, link, copy, settings);
     catalogFile = new CatalogFile(loop, disk);
     fence = new CatalogFence(loop, network, link, copy, catalogFile, settings);
@@ -234,6 +239,20 @@ public final class ControlClient implements Controllers {
     return onLoop(result -> inspections.begin(result, timeoutNanos));
   }
 
+  /** The leader's own picture. This node's state then has all that was committed before it. */
+  CompletableFuture<ClusterStatus> leadersStatus(long timeoutNanos) {
+    return groundsForOverride(timeoutNanos)
+        .thenCompose(
+            grounds ->
+                grounds.status().leader() == null
+                    ? failedFuture(new TimeoutException("the controllers' leader does not answer"))
+                    : read(timeoutNanos).thenApply(_ -> grounds.status()));
+  }
+
+  ControllerSet controllerSet() {
+    return requireNonNullElse(state().controllers(), ControllerSet.of(link.configured()));
+  }
+
   CompletableFuture<Inspections.Grounds> groundsForOverride(long timeoutNanos) {
     return onLoop(result -> inspections.beginForOverride(result, timeoutNanos));
   }
@@ -273,11 +292,33 @@ public final class ControlClient implements Controllers {
         orderOnce(suspect, Requester.INSIDE, Operator.PATIENCE_NANOS), _ -> {}, _ -> later.run());
   }
 
-  List<NodeId> controllers() {
+  /** The voters, as far as this node knows. */
+  public List<NodeId> controllers() {
     return link.controllers();
   }
 
-  boolean isController(NodeId node) {
+  /** Looks for the controllers among these too, until their leader has been heard. */
+  public void refer(List<NodeId> controllers) {
+    loop.execute(() -> link.refer(controllers));
+  }
+
+  /**
+   * The action gets, on this client's loop, those that this node is referred to and did not know.
+   */
+  public void onStrangeController(Consumer<Member> action) {
+    strangers = action;
+  }
+
+  private void referred(List<Member> controllers) {
+    List<NodeId> known =
+        copy.memory().cluster() == 0
+            ? List.of()
+            : state().members().stream().map(Member::id).toList();
+    controllers.stream().filter(member -> !known.contains(member.id())).forEach(strangers);
+    link.refer(controllers.stream().map(Member::id).toList());
+  }
+
+  public boolean isController(NodeId node) {
     return link.controllers().contains(node);
   }
 
@@ -380,7 +421,7 @@ public final class ControlClient implements Controllers {
             submissions.boot(),
             logEnd,
             waits.get().stream().limit(MAX_WAITS).toList(),
-            link.controllers(),
+            link.configured(),
             problems(),
             fitness.get(),
             unreached,
@@ -438,6 +479,7 @@ public final class ControlClient implements Controllers {
     }
     switch (reply) {
       case Reply.Recall _ -> recollect(from);
+      case Reply.Referral(List<Member> controllers) -> referred(controllers);
       case Reply.Update update -> updated(from, update);
       case Reply.Reading reading -> reads.answered(from, reading);
       case Reply.Outcome outcome -> submissions.answered(outcome);
@@ -474,7 +516,8 @@ public final class ControlClient implements Controllers {
           Reply.Foreign _,
           Reply.Misconfigured _,
           Reply.Outdated _,
-          Reply.Recall _ ->
+          Reply.Recall _,
+          Reply.Referral _ ->
           null;
     };
   }
@@ -499,6 +542,9 @@ public final class ControlClient implements Controllers {
       return;
     }
     copy.take(update.delta());
+    if (update.fromLeader() && copy.memory().position().reaches(update.delta().position())) {
+      link.refer(List.of());
+    }
     if (update.fromLeader() && link.follow(from)) {
       submissions.resendAll();
     }

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,11 +21,15 @@ import quillstone.control.server.LogTail;
 import quillstone.control.server.Proposals;
 import quillstone.control.server.Publisher;
 import quillstone.control.server.StatusReport;
+import quillstone.control.server.Succession;
+import quillstone.control.state.ClusterState;
+import quillstone.control.state.ControllerSet;
 import quillstone.control.state.KeptState;
 import quillstone.control.state.Ledger;
 import quillstone.control.status.PackedStatus;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
+import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
@@ -36,6 +41,7 @@ import quillstone.model.runtime.Network;
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
   private static final int MAX_NAMED = 10;
+  private static final int TICKS_PER_REFERRAL = 4;
 
   private final Loop loop;
   private final NodeId self;
@@ -50,6 +56,7 @@ public final class Controller {
   private final Proposals proposals;
   private final Caretaker caretaker;
   private final CatalogRecovery recovery;
+  private final Succession succession;
   private final Counter termsLed;
 
   /** The last term in which this controller took up the lead. */
@@ -60,6 +67,9 @@ public final class Controller {
 
   /** A large cluster's status, until the next tick. */
   private @Nullable PackedStatus reusable;
+
+  /** The controllers by this node's own state, or none while they are the founders. */
+  private List<Member> latestKnown = List.of();
 
   private Controller(
       Loop loop,
@@ -82,16 +92,17 @@ public final class Controller {
     proposals = new Proposals(loop, self, consensus, settings, meters);
     recovery =
         new CatalogRecovery(
-            controllers,
+            group::voters,
             settings,
             attendance,
             node -> replies.send(node, new Reply.Recall()),
             proposals::add);
     publisher = new Publisher(loop, replies, attendance, recovery::isUnderWay);
+    succession = new Succession(self, consensus, attendance, settings, proposals::add);
     caretaker = new Caretaker(loop, founding, settings, attendance, proposals::add);
   }
 
-  public static void start(
+  public static Controller start(
       Loop loop,
       Network network,
       Consensus consensus,
@@ -107,11 +118,45 @@ public final class Controller {
           controller.tick();
         });
     network.listen(Request.PROTOCOL, loop, controller::receive);
+    return controller;
+  }
+
+  /**
+   * Takes its own node's state, on the loop. That goes on while this is only a spare, whose log
+   * stands still.
+   */
+  public void follow(ClusterState state) {
+    latestKnown = state.changedControllers();
+    if (!latestKnown.isEmpty()) {
+      consensus.suggest(latestKnown.stream().map(Member::id).toList());
+    }
+  }
+
+  private boolean isSpare() {
+    return !latestKnown.isEmpty() && latestKnown.stream().noneMatch(it -> it.id().equals(self));
+  }
+
+  /** A node that has been away may know none of the present controllers, and so call none. */
+  private void referTheSilent(Ledger ledger) {
+    ControllerSet set = ledger.controllers();
+    if (set != null && ticksWithLedger % TICKS_PER_REFERRAL == 0) {
+      var referral =
+          new Reply.Referral(
+              set.involved().stream()
+                  .flatMap(node -> Stream.ofNullable(ledger.roster().get(node)))
+                  .map(Ledger.Enrolment::member)
+                  .toList());
+      var silent = new TreeSet<>(ledger.roster().keySet());
+      attendance.alive().forEach(member -> silent.remove(member.id()));
+      silent.forEach(node -> replies.send(node, referral));
+    }
   }
 
   private void tick() {
     reusable = null;
-    attendance.callRoll(publisher.ledger());
+    // Nobody sends heartbeats to a spare.
+    attendance.callRoll(isSpare() ? null : publisher.ledger());
+    group.goBy(publisher.ledger(), consensus.voters());
     proposals.tick();
     publisher.tick();
     boolean leading = leads();
@@ -123,7 +168,9 @@ public final class Controller {
       recovery.tick(inDoubt);
     } else if (leading && ledger != null) {
       group.correctionsOf(ledger).forEach(proposals::add);
+      referTheSilent(ledger);
     }
+    succession.tick(leading && inDoubt == null ? ledger : null, group.voters());
     caretaker.tick(leading && inDoubt == null, ledger);
     loop.schedule(settings.heartbeatNanos(), this::tick);
   }
@@ -180,6 +227,9 @@ public final class Controller {
     watchReplay();
     boolean leading = leads();
     Ledger ledger = publisher.ledger();
+    if (!leading && !latestKnown.isEmpty() && heartbeat.known().equals(Position.START)) {
+      replies.send(from, new Reply.Referral(latestKnown));
+    }
     long cluster = ledger == null ? 0 : ledger.cluster();
     if (heartbeat.memory().cluster() != 0 && heartbeat.memory().cluster() != cluster) {
       if (ledger == null) {
@@ -195,7 +245,8 @@ public final class Controller {
       // Until a cluster exists, this controller may be the one that was told wrongly.
       if (ledger == null) {
         caretaker.noteObjection(objection);
-      } else {
+      } else if (!publisher.isReplaying() && (leading || consensus.leader() != null)) {
+        // An old ledger may be from before a change.
         replies.send(from, new Reply.Misconfigured(objection));
       }
       return;
@@ -241,6 +292,7 @@ public final class Controller {
       consensus.belongTo(ledger.cluster());
     }
     List<NodeId> affected = publisher.advance(step);
+    group.goBy(ledger, consensus.voters());
     watchReplay();
     proposals.applied(step);
     if (leads()) {

@@ -265,8 +265,12 @@ public record Operator(ControlClient client, Requester requester) {
         .thenApply(
             status ->
                 status.alive().contains(node)
-                    ? new NodeDuties(held + unpurged, client.isController(node), false)
-                    : new NodeDuties(held, client.isController(node), held + unpurged > 0));
+                    ? new NodeDuties(held + unpurged, isController(node), false)
+                    : new NodeDuties(held, isController(node), held + unpurged > 0));
+  }
+
+  private boolean isController(NodeId node) {
+    return client.controllerSet().involved().contains(node);
   }
 
   private static ShardSet held(ClusterState state, NodeId node) {

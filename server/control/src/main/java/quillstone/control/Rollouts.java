@@ -1,17 +1,16 @@
 package quillstone.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static quillstone.control.Operator.PATIENCE_NANOS;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Command;
+import quillstone.control.state.CommandVersions;
 import quillstone.control.state.Hold;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.ClusterStatus.NodeStatus;
@@ -30,7 +29,7 @@ public record Rollouts(ControlClient client, Requester requester) {
   private record Decision(List<Hold> holds, Optional<String> objection) {}
 
   public CompletableFuture<List<Hold>> holds() {
-    return look().thenApply(ClusterStatus::holds);
+    return client.leadersStatus(PATIENCE_NANOS).thenApply(ClusterStatus::holds);
   }
 
   /** Begins a hold, or gives it another end. */
@@ -68,7 +67,7 @@ public record Rollouts(ControlClient client, Requester requester) {
           return new Decision(
               with(new Hold(Hold.Kind.LEAVE, node.name(), untilMillis, own.process()), status),
               new StopRule(own.member(), status.nodes(), status.holds())
-                  .objectionAmong(client.state().groups(), client.controllers()));
+                  .objectionAmong(client.state().groups(), client.controllerSet()));
         });
   }
 
@@ -84,18 +83,21 @@ public record Rollouts(ControlClient client, Requester requester) {
 
   private CompletableFuture<Optional<String>> change(
       int attempts, Function<ClusterStatus, Decision> decide) {
-    return look()
+    return client
+        .leadersStatus(PATIENCE_NANOS)
         .thenCompose(
             status -> {
               Decision decision = decide.apply(status);
+              var command = new Command.ChangeHolds(status.holds(), decision.holds);
+              String early = CommandVersions.objectionTo(command, client.state().featureVersion());
+              if (early != null) {
+                throw new IllegalArgumentException(early);
+              }
               if (decision.objection.isPresent()) {
                 return completedFuture(decision.objection);
               }
               return client
-                  .orderOnce(
-                      new Command.ChangeHolds(status.holds(), decision.holds),
-                      requester,
-                      PATIENCE_NANOS)
+                  .orderOnce(command, requester, PATIENCE_NANOS)
                   .thenCompose(
                       receipt -> {
                         if (!(receipt.outcome() instanceof ShardOutcome.Rejected(String why))) {
@@ -106,17 +108,6 @@ public record Rollouts(ControlClient client, Requester requester) {
                             : completedFuture(Optional.of(why));
                       });
             });
-  }
-
-  /** The leader's picture, and a state with every mark from before it. */
-  private CompletableFuture<ClusterStatus> look() {
-    return client
-        .groundsForOverride(PATIENCE_NANOS)
-        .thenCompose(
-            grounds ->
-                grounds.status().leader() == null
-                    ? failedFuture(new TimeoutException("the controllers' leader does not answer"))
-                    : client.read(PATIENCE_NANOS).thenApply(_ -> grounds.status()));
   }
 
   private static List<Hold> with(Hold hold, ClusterStatus status) {

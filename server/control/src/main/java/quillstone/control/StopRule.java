@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
 import quillstone.control.shards.Seat;
+import quillstone.control.state.ControllerSet;
 import quillstone.control.state.Hold;
 import quillstone.control.status.ClusterStatus.NodeStatus;
 import quillstone.model.cluster.Member;
@@ -41,7 +42,7 @@ final class StopRule {
   }
 
   /** Why it may not stop yet, if that is so. */
-  Optional<String> objectionAmong(Groups groups, List<NodeId> controllers) {
+  Optional<String> objectionAmong(Groups groups, ControllerSet controllers) {
     return ofRacks()
         .or(() -> ofControllers(controllers))
         .or(() -> ofShards(groups))
@@ -56,7 +57,11 @@ final class StopRule {
   }
 
   /** A controller that starts must hear from a majority without itself. */
-  private Optional<String> ofControllers(List<NodeId> controllers) {
+  private Optional<String> ofControllers(ControllerSet set) {
+    if (!set.isSettled() && set.involved().contains(asker.id())) {
+      return Optional.of("the controllers are changing");
+    }
+    List<NodeId> controllers = set.voters();
     long voting = controllers.stream().filter(staying::containsKey).count();
     int needed = controllers.size() / 2 + 1;
     return !controllers.contains(asker.id()) || voting >= needed

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.consensus.RatisConsensus;
@@ -18,6 +20,7 @@ import quillstone.control.Controller;
 import quillstone.control.Founding;
 import quillstone.control.log.Standing;
 import quillstone.control.state.ClusterState;
+import quillstone.control.state.ControllerSet;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -40,6 +43,7 @@ final class Membership {
       throws IOException {
     List<NodeId> controllers = config.controllers().keySet().stream().sorted().toList();
     var settings = ControlSettings.DEFAULT.withRepairAfter(config.repairAfter());
+    Consumer<ControlClient> wiring = _ -> {};
     if (config.self().has(Role.CONTROLLER)) {
       var raft =
           RatisConsensus.open(
@@ -49,15 +53,24 @@ final class Membership {
               machine.newLoop("raft"),
               controllers,
               machine.diskGate());
-      vitals.requireForReadiness(() -> raft.standing().rank() != Standing.Rank.UNSURE);
+
       var founding =
           new Founding(
               config.collection(),
               config.foundingNodes(),
               config.copysetsPerNode(),
               config.restoring());
-      Controller.start(
-          loop, machine.network(), raft, controllers, founding, settings, machine.metrics());
+      Controller controller =
+          Controller.start(
+              loop, machine.network(), raft, controllers, founding, settings, machine.metrics());
+      wiring =
+          own -> {
+            own.watch(loop, controller::follow);
+            vitals.requireForReadiness(
+                () ->
+                    !own.isController(config.self().id())
+                        || raft.standing().rank() != Standing.Rank.UNSURE);
+          };
     }
     var disk = machine.disk(machine.folder().membership());
     var moved = new MovedControllers(config.controllers(), machine.folder().membership(), disk);
@@ -70,10 +83,18 @@ final class Membership {
     var client =
         ControlClient.start(
             loop, machine.network(), disk, config.self(), controllers, settings, machine.metrics());
+    wiring.accept(client);
+    moved.changed().forEach(machine.tcp()::learn);
+    client.refer(List.copyOf(moved.changed().keySet()));
+    client.onStrangeController(
+        member -> machine.tcp().learn(member.id(), Address.parse(member.address())));
     client.useFolder(machine.folder().number());
     client.reportHeap(Runtime.getRuntime().maxMemory());
     TcpNetwork tcp = machine.tcp();
-    client.watch(loop, new AddressWatcher(tcp, members -> moved.follow(members, loop)));
+    client.watch(
+        loop,
+        new AddressWatcher(
+            tcp, state -> moved.follow(state.members(), state.changedControllers(), loop)));
     client.reportProblemsFrom(machine::diskProblems);
     loop.execute(() -> probe(loop, disk));
     client.reportProblemsFrom(() -> tcp.nameClashes().stream().map(HealthProblem::yellow).toList());
@@ -111,20 +132,23 @@ final class Membership {
    */
   private static final class AddressWatcher implements Consumer<ClusterState> {
     private final TcpNetwork tcp;
-    private final Consumer<List<Member>> onChange;
+    private final Consumer<ClusterState> onChange;
+    private @Nullable ControllerSet controllers;
     private List<Member> known = List.of();
 
-    AddressWatcher(TcpNetwork tcp, Consumer<List<Member>> onChange) {
+    AddressWatcher(TcpNetwork tcp, Consumer<ClusterState> onChange) {
       this.onChange = onChange;
       this.tcp = tcp;
     }
 
     @Override
     public void accept(ClusterState state) {
-      if (!state.members().equals(known)) {
+      if (!state.members().equals(known) || !Objects.equals(state.controllers(), controllers)) {
+        controllers = state.controllers();
         known = state.members();
         known.forEach(member -> tcp.learn(member.id(), Address.parse(member.address())));
-        onChange.accept(known);
+        tcp.learnControllers(controllers == null ? List.of() : controllers.involved());
+        onChange.accept(state);
       }
     }
   }

@@ -124,6 +124,7 @@ public final class Node {
       http.serve(Console.routes(config.faults()));
       http.serve(MembershipApi.afterJoining(new Operator(control)));
       http.serve(new RolloutApi(control).routes());
+      http.serve(new ControllersApi(control).routes());
       http.serve(
           CoordinatorRole.start(
               machine, control, keys, catchUp, usages, collection, config.eraseWithin(), scatter));

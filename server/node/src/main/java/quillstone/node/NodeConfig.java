@@ -57,10 +57,9 @@ public record NodeConfig(
     if (controllers.size() % 2 == 0) {
       throw new IllegalArgumentException("name an odd number of controllers: three or five");
     }
-    if (self.has(Role.CONTROLLER) != controllers.containsKey(self.id())) {
+    if (!self.has(Role.CONTROLLER) && controllers.containsKey(self.id())) {
       throw new IllegalArgumentException(
-          self.id()
-              + " must have the role controller if, and only if, it is among the controllers");
+          self.id() + " is among the controllers, so it must have the role controller");
     }
     if (eraseWithin.toSeconds() < 1) {
       throw new IllegalArgumentException("the time for erasure must be 1 second or more");

@@ -10,6 +10,7 @@ import quillstone.control.ControlClient;
 import quillstone.http.HttpServer;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
 import quillstone.security.NodeCredentials;
 import quillstone.transport.net.Address;
@@ -21,8 +22,11 @@ final class Protection {
   private final @Nullable NodeCredentials credentials;
   private volatile Supplier<List<Member>> members = List::of;
 
+  private volatile Supplier<List<NodeId>> controllers;
+
   Protection(NodeConfig config) throws IOException {
     this.config = config;
+    controllers = () -> config.controllers().keySet().stream().sorted().toList();
     Path folder = config.credentials();
     credentials = folder == null ? null : NodeCredentials.read(folder, config.self().id());
     if (credentials == null) {
@@ -49,7 +53,7 @@ final class Protection {
             controlLoop,
             machine.network(),
             machine.disk(machine.folder().keys()),
-            config.controllers().keySet().stream().sorted().toList(),
+            () -> controllers.get(),
             () -> members.get().stream().map(Member::id).sorted().toList()));
   }
 
@@ -62,6 +66,7 @@ final class Protection {
   /** From now on revocations can spread among the members while the controllers are away. */
   void joined(ControlClient control) {
     members = () -> control.state().members();
+    controllers = control::controllers;
   }
 
   private static void requireLoopbackOrConsent(NodeConfig config) {

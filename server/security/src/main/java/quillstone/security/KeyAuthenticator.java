@@ -28,7 +28,7 @@ final class KeyAuthenticator implements Authenticator {
       Loop loop,
       Network network,
       Disk disk,
-      List<NodeId> controllers,
+      Supplier<List<NodeId>> controllers,
       Supplier<List<NodeId>> members) {
     this.list = list;
     this.revocations =

@@ -71,7 +71,7 @@ public final class NodeCredentials {
       Loop loop,
       Network network,
       Disk disk,
-      List<NodeId> controllers,
+      Supplier<List<NodeId>> controllers,
       Supplier<List<NodeId>> members) {
     return new KeyAuthenticator(keys, loop, network, disk, controllers, members);
   }

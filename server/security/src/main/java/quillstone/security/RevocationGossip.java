@@ -47,7 +47,7 @@ final class RevocationGossip {
   private final Loop loop;
   private final NodeId self;
   private final Network.Port<RevocationMessage> port;
-  private final List<NodeId> controllers;
+  private final Supplier<List<NodeId>> controllers;
   private final Supplier<List<NodeId>> members;
   private final RevokedKeys revoked;
 
@@ -68,12 +68,12 @@ final class RevocationGossip {
       Loop loop,
       Network network,
       Disk disk,
-      List<NodeId> controllers,
+      Supplier<List<NodeId>> controllers,
       Supplier<List<NodeId>> members) {
     this.loop = loop;
     this.self = network.self();
     this.port = network.port(RevocationMessage.PROTOCOL);
-    this.controllers = List.copyOf(controllers);
+    this.controllers = controllers;
     this.members = members;
     this.revoked = new RevokedKeys(loop, disk);
   }
@@ -88,7 +88,7 @@ final class RevocationGossip {
       Loop loop,
       Network network,
       Disk disk,
-      List<NodeId> controllers,
+      Supplier<List<NodeId>> controllers,
       Supplier<List<NodeId>> members,
       Collection<Long> listed) {
     var gossip = new RevocationGossip(loop, network, disk, controllers, members);
@@ -151,7 +151,7 @@ final class RevocationGossip {
   }
 
   private void askAround() {
-    Set<NodeId> asked = new LinkedHashSet<>(controllers);
+    Set<NodeId> asked = new LinkedHashSet<>(controllers.get());
     if (ticks > TICKS_PER_ROUND
         && !isMajority(
             answeredAt.values().stream().filter(at -> ticks - at <= TICKS_PER_ROUND + 1).count())) {
@@ -180,7 +180,7 @@ final class RevocationGossip {
         var _ = revoked.addAll(answer.revoked());
         if (answer.nonce() == nonce) {
           heardInformed |= answer.informed();
-          if (controllers.contains(from)) {
+          if (controllers.get().contains(from)) {
             answeredAt.put(from, ticks);
           }
           reconsider();
@@ -190,6 +190,7 @@ final class RevocationGossip {
   }
 
   private void reconsider() {
+    answeredAt.keySet().retainAll(controllers.get());
     boolean heardMajority = isMajority(answeredAt.size());
     if ((heardMajority && heardInformed)
         || (ticks > TICKS_OF_SILENCE && (heardMajority || heardInformed || wasInformed))) {
@@ -198,6 +199,6 @@ final class RevocationGossip {
   }
 
   private boolean isMajority(long count) {
-    return count > controllers.size() / 2;
+    return count > controllers.get().size() / 2;
   }
 }

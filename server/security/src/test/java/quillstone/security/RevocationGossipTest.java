@@ -148,7 +148,7 @@ class RevocationGossipTest {
             boot.loop(),
             boot.network(),
             boot.disk(),
-            MEMBERS.subList(0, 3),
+            () -> MEMBERS.subList(0, 3),
             () -> known,
             List.of());
     nodes.put(number, gossip);

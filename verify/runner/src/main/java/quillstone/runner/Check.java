@@ -34,7 +34,12 @@ record Check(String name, boolean needsPackagedProgram, String script) {
           amongIndices(
               "promises-with-delays",
               16850,
-              "hang_ups,old_commands,cut_from_controllers,pause_rack,surge,costly_searches"));
+              "hang_ups,old_commands,cut_from_controllers,pause_rack,surge,costly_searches"),
+          new Check(
+              "promises-with-changes",
+              true,
+              CHECKER
+                  + "--each-fault --seconds 1 --shards 12 --port 16950 --faults rack_away,rollout_onto_empty_disks,change_controllers,spare_takes_over"));
 
   /** A run that meets each of these faults while indices are created, joined and swapped. */
   private static Check amongIndices(String name, int port, String faults) {

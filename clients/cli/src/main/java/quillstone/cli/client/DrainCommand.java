@@ -21,11 +21,11 @@ import quillstone.client.Response;
     name = "drain",
     description =
         "Moves all replicas off some nodes, and returns once they can be stopped for good. The moves go"
-            + " on if this command is interrupted. A controller can never be stopped for good, and is refused.")
+            + " on if this command is interrupted. A controller is refused, until `controllers set` has dropped it.")
 public final class DrainCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final String REPLACEMENT =
-      "To retire its machine, start another under the same name with an empty folder.";
+      "To retire its machine, start another under the same name with an empty folder, or use `quillstone controllers set`.";
 
   @Mixin final Connection connection = new Connection();
 

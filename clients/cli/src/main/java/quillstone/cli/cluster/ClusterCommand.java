@@ -38,7 +38,9 @@ public final class ClusterCommand {
   void addNode(
       @Mixin FolderOption dir,
       @Option(names = "--rack", required = true, paramLabel = "RACK", description = "Its rack.")
-          String rack)
+          String rack,
+      @Option(names = "--spare", description = "Make it a spare controller, and nothing else.")
+          boolean spare)
       throws IOException, InterruptedException {
     try (var cluster = LocalCluster.open(dir.path)) {
       Map<String, String> settings = NodeFile.read(cluster.nodes().getLast().settings());
@@ -51,7 +53,8 @@ public final class ClusterCommand {
               UpCommand.LOOPBACK,
               port,
               port + 1);
-      settings.putAll(Layout.identity(place, List.of("data", "coordinator")));
+      settings.putAll(
+          Layout.identity(place, spare ? List.of("controller") : List.of("data", "coordinator")));
       cluster.add(place, settings);
       cluster.start(place.name());
       System.out.println(place.name());

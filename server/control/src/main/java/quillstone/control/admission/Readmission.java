@@ -1,14 +1,19 @@
 package quillstone.control.admission;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
@@ -23,6 +28,10 @@ import quillstone.model.runtime.Network;
  * where their terms and logs stand, adds what the nodes remember, and takes the highest as its
  * {@link Floor}. Until then it takes part in nothing. From then on it votes only for a log that
  * reaches the floor. Once its own log does, it is <em>admitted</em>, and counts in reads.
+ *
+ * <p>The others are those of the best log that it has heard of, which need not be those of its own.
+ * It needs a majority of them without itself. The first entry that this log lacks was committed by
+ * the same voters, or by one more or less, so one of those that answered would have it.
  *
  * <p>If too few others answer, it waits for as long as that lasts, or until an operator accepts the
  * loss. An old disk looks just like a whole one, and a silent controller may be the only one with
@@ -41,11 +50,20 @@ public final class Readmission {
    * Where the controller's own log stands.
    *
    * @param cluster the one that the disk is known to belong to, or 0 if the disk counts as empty
+   * @param voters by its last entries, in order of name, or none if it goes by the settings
    */
-  public record Log(long cluster, long term, Position end) {}
+  public record Log(long cluster, long term, Position end, List<NodeId> voters) {
+    public Log(long cluster, long term, Position end) {
+      this(cluster, term, end, List.of());
+    }
+  }
 
-  /** The lowest end that a controller has named since the restart, and its latest answer. */
-  private record Heard(Position end, ReadmissionMessage.Answer latest, long round) {}
+  /**
+   * The lowest end that a controller has named since the restart, that log's voters, and its latest
+   * answer.
+   */
+  private record Heard(
+      Position end, List<NodeId> voters, ReadmissionMessage.Answer latest, long round) {}
 
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -62,9 +80,9 @@ public final class Readmission {
 
   private final Loop loop;
   private final NodeId self;
-  private final List<NodeId> others;
+  private final List<NodeId> configured;
   private final Network.Port<ReadmissionMessage> port;
-  private final Map<NodeId, Heard> heard = new HashMap<>();
+  private final Map<NodeId, Heard> heard = new TreeMap<>();
   private final BooleanSupplier led;
 
   /** When each of the others last sent anything, even with its log closed. */
@@ -83,6 +101,15 @@ public final class Readmission {
   /** By cluster. */
   private final Map<Long, Position> remembered = new HashMap<>();
 
+  /** By the best log that is known. */
+  private volatile List<NodeId> voters;
+
+  private List<NodeId> others;
+  private List<NodeId> suggested = List.of();
+
+  /** Any that has asked since the restart may be a voter that no log at hand knows of. */
+  private final Set<NodeId> askers = new TreeSet<>();
+
   private Supplier<@Nullable Log> log = () -> null;
   private long nonce;
   private long round;
@@ -99,7 +126,9 @@ public final class Readmission {
     this.led = led;
     this.loop = loop;
     this.self = network.self();
-    this.others = controllers.stream().filter(node -> !node.equals(self)).toList();
+    this.configured = controllers.stream().sorted().toList();
+    this.voters = configured;
+    this.others = withoutSelf(configured);
     this.port = network.port(ReadmissionMessage.PROTOCOL);
     network.listen(ReadmissionMessage.PROTOCOL, loop, this::receive);
   }
@@ -122,6 +151,7 @@ public final class Readmission {
     admitted = false;
     lossAccepted = false;
     heard.clear();
+    askers.clear();
     holders.clear();
     if (promised == null) {
       writtenOff.clear();
@@ -152,8 +182,11 @@ public final class Readmission {
    * @param cluster that of its own disk, or 0
    */
   public boolean othersHold(long cluster) {
-    return holders.values().stream().filter(of -> Memory.areOfOneCluster(cluster, of)).count()
-        >= witnessesNeeded();
+    return voters.stream()
+            .map(holders::get)
+            .filter(of -> of != null && Memory.areOfOneCluster(cluster, of))
+            .count()
+        >= majority();
   }
 
   /** Null while this controller must take part in nothing. */
@@ -163,6 +196,16 @@ public final class Readmission {
 
   public boolean admitted() {
     return admitted;
+  }
+
+  /** By the best log that is known. Any thread may call it. */
+  public List<NodeId> voters() {
+    return voters;
+  }
+
+  /** Asks these too. */
+  public void suggest(List<NodeId> controllers) {
+    suggested = controllers;
   }
 
   public void witness(NodeId node, Memory memory) {
@@ -197,14 +240,38 @@ public final class Readmission {
     if (own == null) {
       return;
     }
+    goByBestLog(own);
     Floor before = floor;
-    if (before != null || hasHeardEnough()) {
+    if (before != null || hasHeardEnough(own)) {
       // Only terms from before the restart matter, so the first floor's term stands.
       long term = before != null ? before.term() : Math.max(othersTerm, own.term());
       Position end = lossAccepted ? bestEndAtHand(own) : bestEnd(own).max(rememberedEnd(own));
       floor = new Floor(term, end);
       admitted = own.end().reaches(end);
     }
+  }
+
+  private void goByBestLog(Log own) {
+    Position end = own.end();
+    List<NodeId> best = own.voters().isEmpty() ? configured : own.voters();
+    for (Heard answer : heard.values()) {
+      if (!end.reaches(answer.end) && !answer.voters.isEmpty()) {
+        end = answer.end;
+        best = answer.voters;
+      }
+    }
+    goBy(best);
+  }
+
+  private void goBy(List<NodeId> latest) {
+    if (!latest.equals(voters)) {
+      voters = latest;
+      others = withoutSelf(latest);
+    }
+  }
+
+  private List<NodeId> withoutSelf(Collection<NodeId> nodes) {
+    return nodes.stream().filter(node -> !node.equals(self)).toList();
   }
 
   public List<String> waits() {
@@ -281,11 +348,15 @@ public final class Readmission {
   }
 
   private int majority() {
-    return (others.size() + 1) / 2 + 1;
+    return voters.size() / 2 + 1;
   }
 
   private List<ReadmissionMessage.Answer> answersAtHand() {
-    return heard.values().stream().filter(this::isAtHand).map(Heard::latest).toList();
+    return answersOfOthers().filter(this::isAtHand).map(Heard::latest).toList();
+  }
+
+  private Stream<Heard> answersOfOthers() {
+    return others.stream().flatMap(other -> Stream.ofNullable(heard.get(other)));
   }
 
   private List<NodeId> inContact() {
@@ -312,26 +383,36 @@ public final class Readmission {
     }
     reconsider();
     if (!admitted) {
-      others.forEach(other -> port.send(other, new ReadmissionMessage.Question(nonce)));
+      Log own = log.get();
+      boolean isSpare =
+          floor != null && own != null && !voters.contains(self) && !own.voters().contains(self);
+      if (!isSpare) {
+        var asked = new LinkedHashSet<>(others);
+        asked.addAll(suggested);
+        asked.addAll(askers);
+        withoutSelf(asked).forEach(node -> port.send(node, new ReadmissionMessage.Question(nonce)));
+      }
       timer = loop.schedule(ROUND_NANOS, this::ask);
     }
   }
 
   private void receive(NodeId from, ReadmissionMessage message) {
     Log own = log.get();
-    if (!others.contains(from)) {
-      return;
-    }
     contactNanos.put(from, loop.nanos());
     if (own == null) {
       if (message instanceof ReadmissionMessage.Answer answer && answer.nonce() == nonce) {
         holders.compute(from, (_, _) -> answer.cluster() == 0 ? null : answer.cluster());
+        goBy(answer.led() && !answer.voters().isEmpty() ? answer.voters() : voters);
       }
       return;
     }
     writtenOff.remove(from);
     switch (message) {
       case ReadmissionMessage.Question(long asked) -> {
+        askers.add(from);
+        if (admitted && !own.voters().isEmpty()) {
+          goBy(own.voters());
+        }
         Floor known = floor;
         long term = Math.max(own.term(), known == null ? 0 : known.term());
         port.send(
@@ -344,7 +425,8 @@ public final class Readmission {
                 admitted,
                 List.copyOf(writtenOff),
                 inContact(),
-                led.getAsBoolean()));
+                led.getAsBoolean(),
+                own.voters()));
       }
       case ReadmissionMessage.Answer answer -> {
         if (answer.nonce() == nonce && Memory.areOfOneCluster(own.cluster(), answer.cluster())) {
@@ -357,26 +439,32 @@ public final class Readmission {
   private void note(NodeId from, ReadmissionMessage.Answer answer) {
     // Any answer since the restart will do, and the lowest is the soonest reached.
     Heard earlier = heard.get(from);
-    Position end =
-        earlier != null && answer.end().reaches(earlier.end) ? earlier.end : answer.end();
-    heard.put(from, new Heard(end, answer, round));
+    heard.put(
+        from,
+        earlier != null && answer.end().reaches(earlier.end)
+            ? new Heard(earlier.end, earlier.voters, answer, round)
+            : new Heard(answer.end(), answer.voters(), answer, round));
     othersTerm = Math.max(othersTerm, answer.term());
     othersCluster = answer.cluster() != 0 ? answer.cluster() : othersCluster;
     reconsider();
   }
 
-  private boolean hasHeardEnough() {
-    if (heard.values().stream().filter(answer -> answer.latest.admitted()).count()
-        >= witnessesNeeded()) {
+  private boolean hasHeardEnough(Log own) {
+    if (bestEnd(own).equals(Position.START) && !areFounders()) {
+      return false;
+    }
+    if (answersOfOthers().filter(answer -> answer.latest.admitted()).count() >= majority()) {
       return true;
     }
     // The others may have old disks too, but one member of each such majority does not.
     return others.stream().allMatch(this::isAccountedFor) && round > ROUNDS_FOR_NODES;
   }
 
-  /** So many others include a second member of every majority that this controller was in. */
-  private int witnessesNeeded() {
-    return others.size() / 2 + 1;
+  /** With no log to go by, all must have been given the same controllers, this one among them. */
+  private boolean areFounders() {
+    return voters.contains(self)
+        && answersOfOthers()
+            .allMatch(answer -> answer.voters.isEmpty() || answer.voters.equals(voters));
   }
 
   private boolean isAccountedFor(NodeId other) {

@@ -4,6 +4,7 @@ import java.util.List;
 import quillstone.control.log.Position;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Protocol;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.Tag;
 
@@ -23,6 +24,7 @@ sealed interface ReadmissionMessage {
    *     since
    * @param hears the other controllers that it has heard from lately
    * @param led whether it follows a leader or is one
+   * @param voters by its log. An earlier release names none, and has the founders
    */
   @Tag(2)
   record Answer(
@@ -33,6 +35,7 @@ sealed interface ReadmissionMessage {
       boolean admitted,
       List<NodeId> writtenOff,
       List<NodeId> hears,
-      boolean led)
+      boolean led,
+      @Added(1) List<NodeId> voters)
       implements ReadmissionMessage {}
 }

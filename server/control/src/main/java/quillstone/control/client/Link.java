@@ -1,9 +1,12 @@
 package quillstone.control.client;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.state.ControllerSet;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
@@ -14,7 +17,18 @@ public final class Link {
   private final Loop loop;
   private final NodeId self;
   private final Network.Port<Request> port;
-  private final List<NodeId> controllers;
+  private final List<NodeId> configured;
+
+  /** Until the node has a state, they are the best guess, and no read is made. */
+  private volatile List<NodeId> voters;
+
+  private @Nullable ControllerSet set;
+  private boolean hasState;
+  private List<NodeId> referred = List.of();
+
+  /** The voters, and any that may be or become so. */
+  private List<NodeId> addressed;
+
   private @Nullable NodeId leader;
   private long lastNumber;
 
@@ -22,11 +36,39 @@ public final class Link {
     this.loop = loop;
     this.self = network.self();
     this.port = network.port(Request.PROTOCOL);
-    this.controllers = List.copyOf(controllers);
+    configured = List.copyOf(controllers);
+    voters = configured;
+    addressed = configured;
+  }
+
+  /** Goes by the controllers of the node's state from now on. */
+  void goBy(@Nullable ControllerSet latest) {
+    if (!hasState || !Objects.equals(latest, set)) {
+      hasState = true;
+      set = latest;
+      voters = latest == null ? configured : latest.voters();
+      readdress();
+    }
+  }
+
+  /** Sends to these as well, in place of any that were named before. */
+  public void refer(List<NodeId> named) {
+    if (!named.equals(referred)) {
+      referred = named;
+      voters = hasState || named.isEmpty() ? voters : named;
+      readdress();
+    }
+  }
+
+  private void readdress() {
+    addressed =
+        Stream.concat((set == null ? configured : set.involved()).stream(), referred.stream())
+            .distinct()
+            .toList();
   }
 
   public void toAll(Request request) {
-    for (NodeId controller : controllers) {
+    for (NodeId controller : addressed) {
       port.send(controller, request);
     }
   }
@@ -59,8 +101,14 @@ public final class Link {
     return self;
   }
 
+  /** The voters. It is the same instance until they may have changed. Any thread may call it. */
   public List<NodeId> controllers() {
-    return controllers;
+    return voters;
+  }
+
+  /** As the node's settings name them. */
+  public List<NodeId> configured() {
+    return configured;
   }
 
   /** Rises with each call, from a random start, so that no reply to an earlier process fits. */

@@ -2,6 +2,7 @@ package quillstone.control.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,12 @@ public final class LocalCopy {
 
   private final List<Watcher> watchers = new ArrayList<>();
   private final Member self;
+  private final Link link;
   private volatile @Nullable ClusterState state;
   private Memory memory = Memory.BLANK;
 
-  public LocalCopy(Member self) {
+  public LocalCopy(Member self, Link link) {
+    this.link = link;
     this.self = self;
   }
 
@@ -69,8 +72,10 @@ public final class LocalCopy {
     }
     state = before == null ? ClusterState.of(delta) : before.with(delta);
     memory = new Memory(delta.cluster(), delta.position());
+    link.goBy(delta.controllers());
     if (before == null
         || delta.catalog() != null
+        || !Objects.equals(delta.controllers(), before.controllers())
         || !delta.groups().isEmpty()
         || !delta.members().isEmpty()
         || delta.revision() != before.groups().revision()) {

@@ -21,11 +21,17 @@ import quillstone.control.log.Standing.Rank;
 final class ReadQuorum {
   private static final long UNKNOWN = Long.MAX_VALUE;
 
-  private final Standing[] answers;
-  private final int majority;
+  private Standing[] answers = {};
+  private int majority;
   private long target = UNKNOWN;
 
   ReadQuorum(int controllers) {
+    restart(controllers);
+  }
+
+  /** Forgets every answer. */
+  void restart(int controllers) {
+    target = UNKNOWN;
     answers = new Standing[controllers];
     Arrays.fill(answers, Standing.UNSURE);
     majority = controllers / 2 + 1;

@@ -25,6 +25,11 @@ import quillstone.model.runtime.Loop;
  * that begin together share a round, and the answer to a round also serves all earlier ones. So a
  * controller that owes several answers is spared the rounds in between, and reads cost a slow one
  * no more than it can answer.
+ *
+ * <p>Invariant: a read ends only with a majority of the voters of the very state that it gives. If
+ * a later entry was committed, so was the one just after that state, by a majority that meets
+ * theirs ({@link quillstone.control.state.ControllerSet}). So a node that knows only former
+ * controllers is told of more, or gets no answer.
  */
 public final class Reads {
   /** One read. It has a set for unapplied marks if those may stand in for their entries. */
@@ -80,7 +85,8 @@ public final class Reads {
   private final LocalCopy copy;
   private final long probeNanos;
   private final Backoff backoff;
-  private final List<Asked> asked;
+  private List<NodeId> voters = List.of();
+  private List<Asked> asked = List.of();
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
 
   /** The number of the round that is about to be sent, or 0 for none. */
@@ -94,7 +100,19 @@ public final class Reads {
     this.copy = copy;
     this.probeNanos = settings.retryNanos();
     this.backoff = new Backoff(loop, settings.retryNanos() / 4, settings.longestRetryNanos());
-    this.asked = link.controllers().stream().map(Asked::new).toList();
+  }
+
+  /** Answers that were counted among other voters prove nothing, so those reads begin again. */
+  private void followVoters() {
+    if (voters.equals(link.controllers())) {
+      return;
+    }
+    voters = link.controllers();
+    asked = voters.stream().map(Asked::new).toList();
+    if (!pending.isEmpty()) {
+      pending.forEach(read -> read.quorum.restart(voters.size()));
+      queueRound();
+    }
   }
 
   public void begin(CompletableFuture<ClusterState> result, long timeoutNanos) {
@@ -115,20 +133,24 @@ public final class Reads {
       Consumer<ClusterState> finish,
       CompletableFuture<?> result,
       long timeoutNanos) {
-    var read =
-        new Pending(queueRound(), new ReadQuorum(link.controllers().size()), unapplied, finish);
+    followVoters();
+    var read = new Pending(queueRound(), new ReadQuorum(voters.size()), unapplied, finish);
     pending.add(read);
     link.expire(result, timeoutNanos, () -> pending.remove(read));
   }
 
   public void answered(NodeId from, Reply.Reading reading) {
-    int controller = link.controllers().indexOf(from);
     // A round above the last one sent is an earlier process's.
-    if (controller < 0 || reading.round() > lastRound) {
+    if (reading.round() > lastRound) {
       return;
     }
     if (reading.delta() != null) {
       copy.take(reading.delta());
+    }
+    followVoters();
+    int controller = voters.indexOf(from);
+    if (controller < 0) {
+      return;
     }
     asked.get(controller).answered(reading.round());
     if (!pending.isEmpty()) {
@@ -148,6 +170,7 @@ public final class Reads {
     if (pending.isEmpty()) {
       return;
     }
+    followVoters();
     long index = copy.memory().position().index();
     var reached = new ArrayList<Pending>();
     pending.removeIf(read -> read.quorum.target() <= index && reached.add(read));

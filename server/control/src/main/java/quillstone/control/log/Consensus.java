@@ -14,6 +14,14 @@ public interface Consensus {
     /** Takes each committed entry in order. An entry that the log made for itself is empty. */
     void apply(Position position, byte[] entry);
 
+    /** Says that the entry which is applied next makes these the voters. */
+    default void seat(List<NodeId> voters) {}
+
+    /** The voters as of the last entry or snapshot, or null if they have never changed. */
+    default @Nullable List<NodeId> voters() {
+      return null;
+    }
+
     /** The effect of every entry applied so far. */
     byte[] snapshot();
 
@@ -29,7 +37,11 @@ public interface Consensus {
 
   Standing standing();
 
-  /** The entry that the log holds there, committed or not, or null if that is not at hand. */
+  /**
+   * The entry that the log holds there, committed or not, or null if that is not at hand. It is
+   * null too for one that changes the voters: others may have committed what follows it, so no read
+   * may pass over it.
+   */
   default byte @Nullable [] entryAt(long index) {
     return null;
   }
@@ -41,6 +53,20 @@ public interface Consensus {
 
   /** Tells that a command has had to wait for the leader, which may have stopped. */
   default void doubtLeader() {}
+
+  /** The voters by this controller's own log, or null if it goes by its settings alone. */
+  default @Nullable List<NodeId> voters() {
+    return null;
+  }
+
+  /**
+   * Asks for one voter more or one less. Nothing happens unless this controller leads those voters,
+   * and their last change is committed. If it is to go itself, it only hands the lead on.
+   */
+  default void changeVoters(List<NodeId> from, List<NodeId> to) {}
+
+  /** Names nodes that may be controllers, for one whose log and settings are out of date. */
+  default void suggest(List<NodeId> controllers) {}
 
   /** Names the cluster that the log turned out to be of. */
   default void belongTo(long cluster) {}

@@ -13,16 +13,21 @@ import quillstone.control.ControlSettings;
  * @param repairAfterNanos of silence, after which a node's replicas are rebuilt elsewhere
  * @param repairRacksAfterNanos the same for the nodes of an {@linkplain Absentees absent rack}
  * @param shardsPerMove the most replicas that a node receives at once
+ * @param replaceControllerAfterNanos of silence, after which a spare takes a controller's place
  */
 public record PlacementSettings(
-    long repairAfterNanos, long repairRacksAfterNanos, int shardsPerMove) {
+    long repairAfterNanos,
+    long repairRacksAfterNanos,
+    int shardsPerMove,
+    long replaceControllerAfterNanos) {
   private static final String REPAIR_AFTER = "placement.repair_after_seconds";
   private static final String REPAIR_RACKS_AFTER = "placement.repair_racks_after_seconds";
   private static final String SHARDS_PER_MOVE = "placement.shards_per_move";
+  private static final String REPLACE_AFTER = "placement.replace_controller_after_seconds";
   private static final long MAX_VALUE = 999_999_999;
 
   public static final List<String> NAMES =
-      List.of(REPAIR_AFTER, REPAIR_RACKS_AFTER, SHARDS_PER_MOVE);
+      List.of(REPAIR_AFTER, REPAIR_RACKS_AFTER, SHARDS_PER_MOVE, REPLACE_AFTER);
 
   /** Throws an {@link IllegalArgumentException} for a value that is out of its range. */
   public static PlacementSettings of(Map<String, String> given, ControlSettings first) {
@@ -30,7 +35,8 @@ public record PlacementSettings(
     return new PlacementSettings(
         number(given, REPAIR_AFTER, silence).map(SECONDS::toNanos).orElse(first.repairAfterNanos()),
         number(given, REPAIR_RACKS_AFTER, silence).map(SECONDS::toNanos).orElse(Long.MAX_VALUE),
-        number(given, SHARDS_PER_MOVE, 1).map(Long::intValue).orElse(first.shardsPerMove()));
+        number(given, SHARDS_PER_MOVE, 1).map(Long::intValue).orElse(first.shardsPerMove()),
+        SECONDS.toNanos(number(given, REPLACE_AFTER, silence).orElse(60L)));
   }
 
   private static Optional<Long> number(Map<String, String> given, String name, long least) {

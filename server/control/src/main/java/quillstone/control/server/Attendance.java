@@ -18,6 +18,7 @@ import quillstone.control.wire.Request;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
 import quillstone.model.freshness.LogPosition;
 
 /**
@@ -75,6 +76,7 @@ public final class Attendance {
   private final ControlSettings settings;
   private final Map<NodeId, Attendee> attendees = new TreeMap<>();
   private long roll;
+  private long listeningSinceRoll;
 
   public Attendance(ControlSettings settings) {
     this.settings = settings;
@@ -88,6 +90,7 @@ public final class Attendance {
   /** Call it once a heartbeat period. It forgets silent nodes that the ledger does not list. */
   public void callRoll(@Nullable Ledger ledger) {
     roll++;
+    listeningSinceRoll = ledger == null ? roll : listeningSinceRoll;
     attendees
         .values()
         .removeIf(
@@ -125,6 +128,11 @@ public final class Attendance {
     return ends;
   }
 
+  boolean runsController(NodeId node) {
+    Attendee attendee = attendees.get(node);
+    return attendee != null && isAlive(attendee) && attendee.member.has(Role.CONTROLLER);
+  }
+
   boolean isAlive(NodeId node) {
     Attendee attendee = attendees.get(node);
     return attendee != null && isAlive(attendee);
@@ -134,10 +142,11 @@ public final class Attendance {
     return (roll - attendee.heardAtRoll) * settings.heartbeatNanos() < settings.silenceNanos();
   }
 
-  /** Since the node's last heartbeat, or since this controller started. */
+  /** Since the node's last heartbeat, or since this controller began to expect any. */
   long silentNanos(NodeId node) {
     Attendee attendee = attendees.get(node);
-    return (roll - (attendee == null ? 0 : attendee.heardAtRoll)) * settings.heartbeatNanos();
+    return (roll - (attendee == null ? listeningSinceRoll : attendee.heardAtRoll))
+        * settings.heartbeatNanos();
   }
 
   /** For how long the node has said that the peer does not answer it, or 0. */

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlSettings;
 import quillstone.control.shards.Group;
@@ -31,7 +32,7 @@ import quillstone.model.cluster.NodeId;
 public final class CatalogRecovery {
   private static final int MAX_NAMED = 10;
 
-  private final List<NodeId> controllers;
+  private final Supplier<List<NodeId>> controllers;
   private final ControlSettings settings;
   private final Attendance attendance;
   private final Consumer<NodeId> recall;
@@ -57,7 +58,7 @@ public final class CatalogRecovery {
   private boolean waived;
 
   public CatalogRecovery(
-      List<NodeId> controllers,
+      Supplier<List<NodeId>> controllers,
       ControlSettings settings,
       Attendance attendance,
       Consumer<NodeId> recall,
@@ -166,7 +167,8 @@ public final class CatalogRecovery {
 
   /** To accept the loss of an absent controller's log is to give up what else its disk knows. */
   private boolean isGivenUp(NodeId node) {
-    return givenUp.contains(node) || (controllers.contains(node) && !everHeard.contains(node));
+    return givenUp.contains(node)
+        || (controllers.get().contains(node) && !everHeard.contains(node));
   }
 
   private boolean isWitnessed(Placement placement) {

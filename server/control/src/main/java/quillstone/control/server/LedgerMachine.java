@@ -15,6 +15,7 @@ import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
 import quillstone.control.wire.Order;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
 
@@ -69,6 +70,16 @@ public final class LedgerMachine implements Consensus.Machine {
     batch.orders.forEach(order -> results.add(resultOf(order)));
     assemble(batch.piece, results);
     onStep.accept(new Step(position, ledger, true, results));
+  }
+
+  @Override
+  public void seat(List<NodeId> voters) {
+    ledger = ledger == null ? null : ledger.withVoters(voters);
+  }
+
+  @Override
+  public @Nullable List<NodeId> voters() {
+    return ledger == null || ledger.controllers() == null ? null : ledger.controllers().voters();
   }
 
   @Override

@@ -34,7 +34,8 @@ final class Adoption {
         Collections.unmodifiableMap(restores),
         old.signingKey(),
         null,
-        List.of());
+        List.of(),
+        old.controllers());
   }
 
   private static Map<NodeId, Enrolment> roster(KeptState kept) {

@@ -38,6 +38,7 @@ public final class ClusterState {
   private final List<Member> members;
   private final List<NodeId> draining;
   private final Map<NodeId, Long> folders;
+  private final @Nullable ControllerSet controllers;
   private final Groups groups;
   private final Map<String, String> settings;
   private final @Nullable SigningKey signingKey;
@@ -63,6 +64,7 @@ public final class ClusterState {
     this.members = List.copyOf(members);
     this.draining = List.of();
     this.folders = Map.of();
+    this.controllers = null;
     this.groups = groups;
     this.settings = Map.of();
     this.signingKey = null;
@@ -87,6 +89,7 @@ public final class ClusterState {
             : ShardLifecycle.without(
                 before.groups.with(delta.revision(), delta.groups()), catalog.dropped());
     this.draining = delta.draining();
+    this.controllers = delta.controllers();
     this.folders = delta.folders().isEmpty() ? before.folders : before.foldersAfter(delta);
     this.settings = delta.settings();
     this.signingKey =
@@ -150,6 +153,19 @@ public final class ClusterState {
 
   List<NodeId> draining() {
     return draining;
+  }
+
+  /** Null while they are those that founded the cluster. */
+  public @Nullable ControllerSet controllers() {
+    return controllers;
+  }
+
+  /** The members that are controllers or are to become so, or none while those are the founders. */
+  public List<Member> changedControllers() {
+    List<NodeId> involved = controllers == null ? List.of() : controllers.involved();
+    return involved.isEmpty()
+        ? List.of()
+        : members.stream().filter(member -> involved.contains(member.id())).toList();
   }
 
   Map<NodeId, Long> folders() {

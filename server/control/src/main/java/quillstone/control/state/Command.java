@@ -99,6 +99,14 @@ public sealed interface Command {
   @Tag(71)
   record ChangeHolds(List<Hold> seen, List<Hold> holds) implements Command {}
 
+  /**
+   * Names the controllers to be. The leader then gets there step by step.
+   *
+   * @param seen those that were wanted so far. It is rejected if they have changed since
+   */
+  @Tag(72)
+  record SetControllers(List<NodeId> seen, List<NodeId> wanted) implements Command {}
+
   /** Removes a node that holds nothing. If it returns, the leader drains it again. */
   @Tag(5005)
   record Forget(NodeId node) implements Command {}

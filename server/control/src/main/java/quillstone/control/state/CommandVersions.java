@@ -36,6 +36,7 @@ public final class CommandVersions {
               ? FeatureVersion.PROVENANCE
               : FeatureVersion.LATE_JOIN;
       case Command.DrainAll _, Command.ChangeHolds _ -> FeatureVersion.ROLLOUTS;
+      case Command.SetControllers _ -> FeatureVersion.CONTROLLER_SETS;
       case Command.Adopt _ -> FeatureVersion.KEPT_CATALOG;
       case Command.OnCollections on -> firstFor(on.command());
     };

@@ -27,6 +27,7 @@ import quillstone.model.wire.Added;
  * @param signingKey null if there is none, or it has not changed
  * @param draining all the nodes that are being drained, changed or not
  * @param folders the data folders that have changed
+ * @param controllers changed or not, and null while they are the founders
  */
 public record Delta(
     long cluster,
@@ -46,7 +47,8 @@ public record Delta(
     @Added(40) Map<String, String> settings,
     @Added(41) @Nullable SigningKey signingKey,
     @Added(42) List<NodeId> draining,
-    @Added(43) Map<NodeId, Long> folders) {
+    @Added(43) Map<NodeId, Long> folders,
+    @Added(44) @Nullable ControllerSet controllers) {
   /** One of a cluster in which no node is being drained. */
   public Delta(
       long cluster,
@@ -83,6 +85,7 @@ public record Delta(
         settings,
         signingKey,
         List.of(),
-        Map.of());
+        Map.of(),
+        null);
   }
 }

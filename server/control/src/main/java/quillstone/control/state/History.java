@@ -132,7 +132,8 @@ public final class History {
         ledger.settings(),
         keyAdoptedAt > seen ? ledger.signingKey() : null,
         draining,
-        foldersSince(seen));
+        foldersSince(seen),
+        ledger.controllers());
   }
 
   private Map<NodeId, Long> foldersSince(long seen) {

@@ -81,7 +81,7 @@ public record KeptState(
 
   /**
    * A new field must not delay its put, and the stores have it too. A bundle that is forgotten is
-   * sent again, and a hold is soon over.
+   * sent again, a hold is soon over, and the controllers are those of the log that survives.
    */
   public static Need needOf(Command command) {
     return switch (command) {
@@ -92,7 +92,8 @@ public record KeptState(
       case Command.OnShards _,
           Command.SettleBundle _,
           Command.AdoptSigningKey _,
-          Command.ChangeHolds _ ->
+          Command.ChangeHolds _,
+          Command.SetControllers _ ->
           Need.NONE;
       case Command.Drain _, Command.DrainAll _ -> Need.IF_POSSIBLE;
       case Command.Configure change

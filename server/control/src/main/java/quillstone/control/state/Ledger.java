@@ -43,6 +43,7 @@ import quillstone.model.wire.Added;
  * @param lostAfter where the log had got to before an accepted loss, until the next view. Only the
  *     leader goes by it, since an earlier release's snapshot lacks it
  * @param holds what keeps replicas where they are
+ * @param controllers null while they are those that founded the cluster
  */
 public record Ledger(
     long cluster,
@@ -56,7 +57,8 @@ public record Ledger(
     @Added(42) Map<Integer, Restoration> laterRestores,
     @Added(43) @Nullable SigningKey signingKey,
     @Added(44) KeptState.@Nullable Stamp lostAfter,
-    @Added(45) List<Hold> holds) {
+    @Added(45) List<Hold> holds,
+    @Added(46) @Nullable ControllerSet controllers) {
   /** The outcome of a command that succeeds and touches no shard. */
   public static final ShardOutcome DONE = new ShardOutcome.Changed(ShardSet.EMPTY);
 
@@ -95,7 +97,8 @@ public record Ledger(
             Map.of(),
             null,
             null,
-            List.of());
+            List.of(),
+            null);
     return empty.withRoster(
         roster -> found.members().forEach(m -> roster.put(m.id(), new Enrolment(m, false))));
   }
@@ -156,6 +159,7 @@ public record Ledger(
       case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
       case Command.DrainAll all -> drainAll(all);
       case Command.ChangeHolds change -> changeHolds(change);
+      case Command.SetControllers set -> setControllers(set);
       case Command.Forget(NodeId node) -> forget(node);
       case Command.OnShards(ShardCommand onShards) -> applyToShards(onShards);
       case Command.OnCollections change -> applyWithinHeap(change, era);
@@ -430,6 +434,26 @@ public record Ledger(
     return new Applied(copy.build(), DONE);
   }
 
+  private Applied setControllers(Command.SetControllers set) {
+    ControllerSet before = controllers == null ? ControllerSet.of(set.seen()) : controllers;
+    if (!before.wanted().equals(set.seen().stream().sorted().toList())) {
+      return rejected("another change of the controllers came in between: look at them again");
+    }
+    var copy = new Draft(this);
+    copy.controllers = before.wanting(set.wanted());
+    return new Applied(copy.build(), DONE);
+  }
+
+  /** This ledger once the log has committed these voters. */
+  public Ledger withVoters(List<NodeId> voters) {
+    if (controllers == null) {
+      return this;
+    }
+    var copy = new Draft(this);
+    copy.controllers = new ControllerSet(voters, controllers.wanted(), controllers.retired());
+    return copy.build();
+  }
+
   private Applied enrol(Enrolment enrolment) {
     NodeId node = enrolment.member().id();
     boolean same = enrolment.equals(roster.get(node));
@@ -488,6 +512,7 @@ public record Ledger(
     @Nullable SigningKey signingKey;
     KeptState.@Nullable Stamp lostAfter;
     List<Hold> holds;
+    @Nullable ControllerSet controllers;
     final long revision;
 
     Draft(Ledger original) {
@@ -503,6 +528,7 @@ public record Ledger(
       signingKey = original.signingKey;
       lostAfter = original.lostAfter;
       holds = original.holds;
+      controllers = original.controllers;
       revision = original.groups().revision();
     }
 
@@ -519,7 +545,8 @@ public record Ledger(
           laterRestores,
           signingKey,
           shards.groups().revision() == revision ? lostAfter : null,
-          holds);
+          holds,
+          controllers);
     }
   }
 }

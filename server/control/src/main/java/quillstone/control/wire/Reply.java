@@ -1,10 +1,12 @@
 package quillstone.control.wire;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Standing;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Delta;
 import quillstone.control.status.PackedStatus;
+import quillstone.model.cluster.Member;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
@@ -54,4 +56,8 @@ public sealed interface Reply {
   /** After an accepted loss, asks for the state that the node's heartbeat says it has kept. */
   @Tag(10)
   record Recall() implements Reply {}
+
+  /** Names the controllers to a node that may know only former ones. No read goes by it. */
+  @Tag(11)
+  record Referral(List<Member> controllers) implements Reply {}
 }

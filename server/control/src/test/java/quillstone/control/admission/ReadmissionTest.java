@@ -45,6 +45,35 @@ class ReadmissionTest {
   }
 
   @Test
+  void aDiskFromBeforeAChangeOfTheSetWaitsForTheNewVoters() {
+    var founders = new Log(CLUSTER, 2, OLD.end(), controllers);
+    var changed = new Log(CLUSTER, 4, CURRENT.end(), List.of(node(1), node(4), node(5)));
+    start(2, founders);
+    start(3, founders);
+    start(1, founders);
+    settle();
+    logs.put(2, changed);
+
+    Readmission restored = restart(1);
+    assertThat(restored.floor()).as("with only former voters heard").isNull();
+    assertThat(restored.waits()).singleElement().asString().contains("[n4, n5]");
+
+    start(4, changed);
+    start(5, new Log(CLUSTER, 4, new Position(4, 30), changed.voters()));
+    settle();
+    assertThat(restored.floor().end()).isEqualTo(new Position(4, 30));
+  }
+
+  @Test
+  void aSpareTakesEmptyDisksForNoSignOfANewCluster() {
+    List.of(1, 2, 3).forEach(number -> start(number, EMPTY));
+    Readmission spare = start(4, EMPTY);
+    settle();
+
+    assertThat(spare.floor()).isNull();
+  }
+
+  @Test
   void aSoleControllerDoesNotOutgrowWhatItLostByElectingItself() {
     controllers = List.of(node(1));
     Readmission sole = start(1, new Log(CLUSTER, 5, new Position(5, 12)));

@@ -63,6 +63,9 @@ public final class FeatureVersion {
   /** From here on a mapping may hide paths, and have aliases, default fields and more analyzers. */
   public static final int ARCHIVE_MAPPINGS = 8;
 
+  /** From here on the set of controllers can change. */
+  public static final int CONTROLLER_SETS = 8;
+
   private FeatureVersion() {}
 
   /**

@@ -20,6 +20,8 @@ final class AddressBook {
   private final Map<NodeId, Address> announced = new HashMap<>();
   private final Map<NodeId, Address> preferred;
 
+  private List<NodeId> changed = List.of();
+
   AddressBook(NodeIdentity self) {
     this.self = self;
     preferred = new HashMap<>(self.controllers());
@@ -54,6 +56,10 @@ final class AddressBook {
     }
   }
 
+  synchronized void setControllers(List<NodeId> present) {
+    changed = present;
+  }
+
   /** For an {@link Introduction}. */
   synchronized Map<NodeId, List<Address>> ofControllers() {
     var all = new TreeMap<NodeId, List<Address>>();
@@ -65,6 +71,9 @@ final class AddressBook {
                     known(
                         configured,
                         node.equals(self.name()) ? self.address() : registered.get(node))));
+    for (NodeId node : changed) {
+      all.putIfAbsent(node, known(registered.get(node), announced.get(node)));
+    }
     return all;
   }
 

@@ -105,6 +105,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
     }
   }
 
+  /** Names the present controllers, so that a new node which was given only those is let in. */
+  public void learnControllers(List<NodeId> controllers) {
+    addresses.setControllers(controllers);
+  }
+
   /** Completes, with the reason, if most controllers refuse this process for good. */
   public CompletableFuture<String> expelled() {
     return refusals.expelled();

@@ -91,5 +91,9 @@ public enum Fault {
   /** A rack of several nodes is away past the time of repair, and no replica may move. */
   RACK_AWAY,
   /** The trio get empty disks one after another, as soon as {@code may-stop} allows. */
-  ROLLOUT_ONTO_EMPTY_DISKS
+  ROLLOUT_ONTO_EMPTY_DISKS,
+  /** Three controllers become five, then three with other names, and then the first three again. */
+  CHANGE_CONTROLLERS,
+  /** A controller is killed, and returns once a spare has its seat. */
+  SPARE_TAKES_OVER
 }

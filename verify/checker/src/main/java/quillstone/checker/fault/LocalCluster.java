@@ -46,8 +46,9 @@ public final class LocalCluster implements AutoCloseable {
   /** An entry of {@code cluster.json}. */
   @JsonIgnoreProperties(ignoreUnknown = true)
   record Node(String name, String rack, long pid, List<String> roles, String http, String data) {
+    /** A spare has no other role, and votes only within a fault that is about that. */
     boolean isController() {
-      return roles.contains("controller");
+      return roles.contains("controller") && roles.size() > 1;
     }
   }
 

@@ -218,14 +218,18 @@ public final class Nemesis {
       case FAILED_WRITES -> failEverywhere("write,writev,pwrite64", /* onlyData= */ true);
       case FAILED_RENAMES -> failEverywhere("/^(rename|unlink)", /* onlyData= */ false);
       case RACK_AWAY -> {
-        if (rack.size() > 1) {
-          new PlannedWork(cluster, status, strikes).keepAway(rack);
+        List<String> largest = rackOf(bySizeOfRack(trio).getLast());
+        if (largest.size() > 1) {
+          new PlannedWork(cluster, status, strikes).keepAway(largest);
         }
       }
       case ROLLOUT_ONTO_EMPTY_DISKS -> {
         new PlannedWork(cluster, status, strikes).rollOntoEmptyDisks(trio, disks);
         emptied.addAll(trio);
       }
+      case CHANGE_CONTROLLERS -> new PlannedWork(cluster, status, strikes).changeControllers();
+      case SPARE_TAKES_OVER ->
+          new PlannedWork(cluster, status, strikes).loseToASpare(leader.getFirst());
       case COSTLY_SEARCHES -> {
         strikes.announce(List.of());
         workload.overload(Pressure.COSTLY_SEARCHES);

@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import quillstone.checker.fault.Status.StuckException;
 import quillstone.checker.load.Endpoint;
 
 /** What an operator does on purpose, with the commands that the manual gives for it. */
 record PlannedWork(LocalCluster cluster, Status status, Strikes strikes) {
+  private static final String REPLACE_AFTER = "placement.replace_controller_after_seconds";
   private static final String REPAIR_AFTER = "placement.repair_after_seconds";
 
   /** The rack is away for several times as long as a node may be. */
@@ -43,6 +45,66 @@ record PlannedWork(LocalCluster cluster, Status status, Strikes strikes) {
                   ? Optional.of(node + " is not ready")
                   : Optional.empty());
     }
+  }
+
+  void changeControllers() throws IOException, InterruptedException, StuckException {
+    List<String> founders = cluster.names(LocalCluster.Node::isController);
+    List<String> spares = spares(3);
+    strikes.announce(List.of());
+    choose(Stream.concat(founders.stream(), spares.stream()).limit(5).toList());
+    choose(spares);
+    strikes.holdUntilServed(List.of());
+    choose(founders);
+  }
+
+  void loseToASpare(String lost) throws IOException, InterruptedException, StuckException {
+    List<String> founders = cluster.names(LocalCluster.Node::isController);
+    String spare = spares(cluster.names(PlannedWork::isSpare).size() + 1).getLast();
+    set(REPLACE_AFTER, "3");
+    strikes.kill(List.of(lost));
+    Status.awaitEndOf(
+        () ->
+            stateOf(spare).equals("voter") && !stateOf(lost).equals("leaving")
+                ? Optional.empty()
+                : Optional.of(spare + " does not vote"));
+    set(REPLACE_AFTER, "null");
+    cluster.start(List.of(lost));
+    status.awaitHealthy();
+    strikes.announce(List.of());
+    choose(founders);
+  }
+
+  /** Each has a rack of its own, so that no other fault takes it for a data node. */
+  private List<String> spares(int count) throws IOException, InterruptedException, StuckException {
+    while (cluster.names(PlannedWork::isSpare).size() < count) {
+      cluster.operate("cluster", "add-node", "--spare", "--rack", "spare" + cluster.all().size());
+      String added = cluster.all().getLast();
+      Status.awaitEndOf(
+          () ->
+              stateOf(added).isEmpty() ? Optional.of(added + " has not joined") : Optional.empty());
+    }
+    return cluster.names(PlannedWork::isSpare).subList(0, count);
+  }
+
+  private static boolean isSpare(LocalCluster.Node node) {
+    return node.roles().equals(List.of("controller"));
+  }
+
+  private String stateOf(String controller) {
+    return status
+        .getFromAny("/_cluster/controllers")
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path("name").asText().equals(controller))
+        .map(node -> node.path("state").asText())
+        .findAny()
+        .orElse("");
+  }
+
+  private void choose(List<String> controllers) throws IOException, InterruptedException {
+    cluster.operate(
+        Stream.concat(Stream.of("controllers", "set"), controllers.stream())
+            .toArray(String[]::new));
   }
 
   private void set(String name, String value) throws InterruptedException, StuckException {

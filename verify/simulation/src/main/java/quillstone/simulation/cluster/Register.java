@@ -29,10 +29,18 @@ import quillstone.testkit.world.World;
 public final class Register {
   private static final long ELECTION_CHECK_NANOS = 100 * MILLIS;
 
-  private record Entry(Position position, byte[] bytes) {}
+  /** It has voters if it changes them. */
+  private record Entry(Position position, byte[] bytes, @Nullable List<NodeId> voters) {
+    void applyTo(Consensus.Machine machine) {
+      if (voters != null) {
+        machine.seat(voters);
+      }
+      machine.apply(position, bytes);
+    }
+  }
 
   private final World world;
-  private final int majority;
+  private final int founders;
   private final Predicate<NodeId> isConnected;
   private final List<Entry> log = new ArrayList<>();
   private final Map<NodeId, Voter> voters = new LinkedHashMap<>();
@@ -40,6 +48,10 @@ public final class Register {
   private LedgerMachine truth = newMachine();
   private @Nullable Ledger ledger;
   private @Nullable Voter leader;
+
+  /** Null while every controller is a voter. */
+  private @Nullable List<NodeId> seated;
+
   private long term;
   private int outages;
   private Delay latency = Delay.between(200 * MICROS, 2 * MILLIS);
@@ -47,7 +59,7 @@ public final class Register {
   Register(World world, int controllers, Predicate<NodeId> isConnected, Consumer<Ledger> onCommit) {
     this.onCommit = onCommit;
     this.world = world;
-    this.majority = controllers / 2 + 1;
+    this.founders = controllers;
     this.isConnected = isConnected;
     world.after(0, this::keepALeader);
   }
@@ -84,7 +96,8 @@ public final class Register {
   void acceptLoss(int kept) {
     log.subList(kept, log.size()).clear();
     truth = newMachine();
-    log.forEach(entry -> truth.apply(entry.position(), entry.bytes()));
+    log.forEach(entry -> entry.applyTo(truth));
+    seated = truth.voters();
     term = Position.nextEra(log.getLast().position().term());
     leader = null;
     voters.clear();
@@ -102,7 +115,7 @@ public final class Register {
       leader = elected;
       term++;
       world.trace(() -> elected.node + " leads the controllers in term " + term);
-      commit(new byte[0], quorum);
+      commit(new byte[0], null, quorum);
     }
   }
 
@@ -124,6 +137,7 @@ public final class Register {
     var present = new ArrayList<>(voters.values());
     present.removeIf(voter -> !voter.isPresent());
     Collections.shuffle(present, world.random());
+    int majority = (seated == null ? founders : seated.size()) / 2 + 1;
     return outages > 0 || present.size() < majority ? List.of() : present.subList(0, majority);
   }
 
@@ -139,14 +153,38 @@ public final class Register {
     if (!quorum.contains(proposer)) {
       quorum.set(0, proposer);
     }
-    commit(bytes, quorum);
+    commit(bytes, null, quorum);
   }
 
-  private void commit(byte[] bytes, List<Voter> quorum) {
-    var entry = new Entry(new Position(term, log.size()), bytes);
+  /**
+   * A majority of the new voters is enough, as when a new leader ends a step that another began.
+   */
+  private void offerVoters(Voter proposer, long inTerm, List<NodeId> from, List<NodeId> to) {
+    List<NodeId> before = seated;
+    if (inTerm != term || !proposer.isPresent() || (before != null && !before.equals(from))) {
+      return;
+    }
+    if (!to.contains(proposer.node)) {
+      elect();
+      return;
+    }
+    seated = to;
+    var quorum = new ArrayList<>(drawQuorum());
+    if (quorum.isEmpty()) {
+      seated = before;
+      return;
+    }
+    if (!quorum.contains(proposer)) {
+      quorum.set(0, proposer);
+    }
+    commit(new byte[0], to, quorum);
+  }
+
+  private void commit(byte[] bytes, @Nullable List<NodeId> newVoters, List<Voter> quorum) {
+    var entry = new Entry(new Position(term, log.size()), bytes, newVoters);
     log.add(entry);
     Ledger before = ledger;
-    truth.apply(entry.position(), bytes);
+    entry.applyTo(truth);
     Ledger after = ledger;
     if (after != null && (before == null || !before.groups().equals(after.groups()))) {
       world.trace(() -> "committed " + after.groups());
@@ -188,13 +226,20 @@ public final class Register {
     }
 
     @Override
+    public void changeVoters(List<NodeId> from, List<NodeId> to) {
+      long inTerm = standing.term();
+      world.after(latency.nanos(world.random()), () -> offerVoters(this, inTerm, from, to));
+    }
+
+    @Override
     public Standing standing() {
       return standing;
     }
 
     @Override
-    public byte[] entryAt(long index) {
-      return log.get((int) index).bytes();
+    public byte @Nullable [] entryAt(long index) {
+      Entry entry = log.get((int) index);
+      return entry.voters == null ? entry.bytes : null;
     }
 
     @Override
@@ -206,7 +251,10 @@ public final class Register {
      * Raft's messages arrive on the controller's loop, so a controller is absent while it stands.
      */
     boolean isPresent() {
-      return machine != null && loop.isRunning() && isConnected.test(node);
+      return machine != null
+          && loop.isRunning()
+          && isConnected.test(node)
+          && (seated == null || seated.contains(node));
     }
 
     void hear() {
@@ -227,7 +275,7 @@ public final class Register {
       }
       hear();
       for (; applied < committed; applied++) {
-        machine.apply(log.get(applied).position(), log.get(applied).bytes());
+        log.get(applied).applyTo(machine);
       }
     }
   }
