@@ -30,13 +30,15 @@ record Copysets(List<ShardSet> sets, long documents) {
   /** A merge reads its sources' dictionaries once for each, so more sets share segments. */
   private static final int MOST = 4;
 
+  /** With no groups, as at a start, it keeps apart what is so already. */
   static Copysets of(List<ShardSet> groups, List<MaskedSource> segments, MergeLimit limit) {
     long documents = documentsOf(segments);
     List<ShardSet> ordered =
-        groups.stream()
-            .filter(group -> !group.isEmpty())
-            .sorted(Comparator.comparingInt(group -> group.next(0)))
-            .toList();
+        (groups.isEmpty() ? keptApart(segments) : groups)
+            .stream()
+                .filter(group -> !group.isEmpty())
+                .sorted(Comparator.comparingInt(group -> group.next(0)))
+                .toList();
     int count = Math.min(MOST, ordered.size());
     boolean small = documents < 2L * count * LEAST_PIECE && limit.admits(segments);
     return count < 2 || small
@@ -97,6 +99,18 @@ record Copysets(List<ShardSet> sets, long documents) {
     var parts = new ArrayList<>(later);
     parts.addFirst(all.minus(ShardSet.unionOf(later, part -> part)));
     return parts;
+  }
+
+  private static List<ShardSet> keptApart(List<MaskedSource> segments) {
+    long least = Math.max(LEAST_PIECE, documentsOf(segments) / LARGE_PART);
+    List<ShardSet> sets =
+        segments.stream()
+            .filter(masked -> masked.hasIndex() && masked.keptVersions() >= least)
+            .map(MaskedSource::shards)
+            .distinct()
+            .toList();
+    int shards = sets.stream().mapToInt(ShardSet::size).sum();
+    return ShardSet.unionOf(sets, set -> set).size() == shards ? sets : List.of();
   }
 
   private static long documentsOf(List<MaskedSource> segments) {

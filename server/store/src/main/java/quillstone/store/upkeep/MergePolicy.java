@@ -140,7 +140,7 @@ record MergePolicy(
       List<MaskedSource> bySize, List<MaskedSource> all, MergeRoom room) {
     for (MaskedSource shared : bySize.reversed()) {
       List<MaskedSource> alone = List.of(shared);
-      if (copysets.divides(shared) && room.spares(alone)) {
+      if (copysets.divides(shared) && room.sparesToDivide(alone)) {
         boolean paid =
             copysets.isLarge(alone)
                 ? payoff.paysToDivide(shared)
@@ -156,9 +156,9 @@ record MergePolicy(
   }
 
   /** The files of documents that a rewrite of these segments is to write. */
-  List<Rewrite.Part> partsOf(List<MaskedSource> sources) {
+  List<Rewrite.Part> partsOf(List<MaskedSource> sources, MergeRoom room) {
     List<ShardSet> sets = copysets.filesOf(sources);
-    if (sets.size() > 1) {
+    if (sets.size() > 1 && room.sparesToDivide(sources)) {
       return sets.stream().map(Rewrite.Part::of).toList();
     }
     return sources.stream().anyMatch(limit::splits) ? Rewrite.Part.HALVES : Rewrite.Part.WHOLE;

@@ -40,6 +40,11 @@ public record MergeRoom(long spareBytes, long lendableBytes) {
     return neededBytes(sources) <= spareBytes && lends(sources);
   }
 
+  /** Each piece has a dictionary of its own, so they may take more room than one file would. */
+  boolean sparesToDivide(List<MaskedSource> sources) {
+    return 2 * keptBytes(sources) <= spareBytes && spares(sources);
+  }
+
   /** As many of the first sources as there is room for, which may be none. */
   List<MaskedSource> lendsTo(List<MaskedSource> sources) {
     int count = sources.size();

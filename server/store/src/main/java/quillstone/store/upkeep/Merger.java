@@ -479,15 +479,17 @@ public final class Merger implements AutoCloseable {
 
   private Rewrite rewrite(List<MaskedSource> sources, LongConsumer onWritten) throws IOException {
     try {
-      return Rewrite.write(sources, partsOf(sources), files, onWritten);
+      return Rewrite.write(sources, partsOf(sources, files.folder().space()), files, onWritten);
     } catch (CorruptSectionException | IOException | UncheckedIOException e) {
       verify(sources);
       throw e;
     }
   }
 
-  private synchronized List<Rewrite.Part> partsOf(List<MaskedSource> sources) {
-    return policy(MergePolicy.QUIET_FAN_IN, limit).partsOf(sources);
+  private synchronized List<Rewrite.Part> partsOf(List<MaskedSource> sources, Space space) {
+    long ofOthers = claimedBytes - MergeRoom.neededBytes(sources);
+    return policy(MergePolicy.QUIET_FAN_IN, limit)
+        .partsOf(sources, MergeRoom.of(space, ofOthers, state.bufferedBytes()));
   }
 
   private int backlog() {

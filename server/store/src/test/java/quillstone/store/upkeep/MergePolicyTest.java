@@ -153,16 +153,31 @@ class MergePolicyTest {
 
     MergePolicy policy = policyAfter(1L << 40, ANY);
     List<MaskedSource> shared = index.segments().subList(0, 1);
-    index.state.install(index.write(shared, policy.partsOf(shared)));
+    assertThat(policy.partsOf(shared, new MergeRoom(0, 1L << 40))).as("on a full disk").hasSize(1);
+    index.state.install(index.write(shared, policy.partsOf(shared, ROOMY)));
     assertThat(sizesOf(index.segments())).containsExactly(21_010, 8_000, 1_000);
     assertThat(chosenAfter(20_000, ANY, ROOMY)).as("before its pieces can be taken in").isEmpty();
     for (int step = 0; step < 3; step++) {
       List<MaskedSource> next = policy.choose(index.segments(), ROOMY);
-      index.state.install(index.write(next, policy.partsOf(next)));
+      index.state.install(index.write(next, policy.partsOf(next, ROOMY)));
     }
 
     assertThat(sizesOf(index.segments())).containsExactly(21_510, 8_500);
     assertThat(index.segments()).map(MaskedSource::shards).isEqualTo(copysets.sets());
+  }
+
+  @Test
+  void aStoreThatHasNotHeardOfItsCopysetsYetJoinsNone() throws IOException, InterruptedException {
+    index.put(0, 21_010, 70_000, 0);
+    index.flush();
+    index.mergeAll();
+    index.put(1, 70_000, 140_000, 0);
+    index.flush();
+
+    copysets = Copysets.of(List.of(), index.segments(), ANY);
+    assertThat(chosenAfter(1L << 40, ANY, ROOMY)).isEmpty();
+    copysets = Copysets.of(List.of(ShardSet.of(0, 1)), index.segments(), ANY);
+    assertThat(chosenAfter(1L << 40, ANY, ROOMY)).containsExactly(70_000, 70_000);
   }
 
   private List<Integer> chosenAfter(long searches, MergeLimit limit, MergeRoom room) {

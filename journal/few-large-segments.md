@@ -1,0 +1,76 @@
+# Few large segments, and one rewrite for merging and erasure
+
+## The problem
+
+One segment takes 0.62 of the time of nine, and real nodes kept 8 to 15. Just after a load, their merges took a third as much CPU as their searches.
+
+## What stopped them
+
+`LiveBenchmark` loaded 2.2 million documents in 111 shards into `622e13dd`, with a heap of 6 GB and a disk of 60 GB. It then took 670 writes and counted 8,000 searches a second, on four cores of a busy machine.
+
+| seconds after the load | thousands of documents in each segment and buffer |
+| --- | --- |
+| 20 | 49 segments, of which one thread was merging all |
+| 100 | 1,678, 525, 34, 3, 2, 1, 1 |
+| 240 | 1,678, 525, 49, 25, 17, 8, 3, 2, 2, 2, 1, 0, 0, while the two large ones were merged |
+| 300 | 2,202, 56, 8, 2, 0 |
+
+| cause | evidence |
+| --- | --- |
+| A large merge cost 41 µs a document, where 24 was assumed. | Finding pairs and renumbering miss the cache more as the segment grows. Merges took 174 s of CPU after the load. |
+| A load left one long merge, and all of its sources were searched until it ended. | The first row |
+| A segment could take a fifth of the free disk, and a sixth of all beyond 6 GB. | By arithmetic, 1.8 million documents on a disk of 30 GB, and 1.4 million beside 6 million others. |
+| Erasure rewrote a large segment alone, and began its count of searches afresh. | Taking others along would have doubled its cost. |
+
+**A wrong guess: that the policy was the cause.** In a model of the steady state, these are the ms a second for merges and for what searches pay above one segment:
+
+| documents; puts and searches a second | 2.2 million; 536; 8,333 | 2 million; 50; 2,800 | 500,000; 1,000; 4,333 |
+| --- | --- | --- | --- |
+| The former rule | 513 | 95 | 302 |
+| The best of six others | 498 | 101 | 299 |
+| The former rule, with carrying | 388 | 81 | 265 |
+| With carrying, and paying a half; all | 364; 366 | 77; 67 | 253; 268 |
+| The same, if a result inherits its largest source's count | 396; 362 | 94; 72 | 265; 249 |
+
+So the gain is in a cheaper merge. We took 0.7, with no inheritance.
+
+## What a segment costs
+
+One process ranked 5,000 queries by turns, for 37 of 111 shards, with the floor of 20 million documents.
+
+| | µs |
+| --- | --- |
+| A segment of 1.9 million | 90.5 |
+| A segment of just those shards, with 646,000 | 86.2 |
+| The first, and one of 220,000; of 26,000; of 4,400; a buffer of 1,000 | 102.8; 98.7; 94.4; 94.3 |
+| All seven | 127.4 |
+
+`MergePayoff` now prices a segment at 3 + 0.025 √n µs. The former 0.11 √n was a whole search's, most of which a merge does not save.
+
+## Each change
+
+| change | by itself |
+| --- | --- |
+| **Carrying.** A source with over half of the documents is only renumbered, pairs included, and the others are spliced in. Pairs are found in their documents alone. | 1.3 million taking in 131,000: 35 µs a document before, and 23 to 25. An erasure alone took 19 to 21. |
+| An erasure takes the smaller segments along. | It follows from the first. |
+| **A segment for each copyset.** | A job takes 0.95, and a document 1,378 bytes in place of 1,433. The three are merged side by side, and each rewrite needs a third of the disk and memory. |
+| A load merges 12 flushes at a time, and divides them. | With the last, the shape 730, 730, 642, 86 came 60 s after a load whose merges had fallen behind, in place of 280 s. Merges took 120 s of CPU. |
+| A third of the free disk. What a merge has written, and its sources until they are freed, no longer count against puts. | By arithmetic, 2 million documents beside 4 million others on 30 GB. |
+| No word rarer than one in 16,000 has pairs. | A segment of 2 million then has the pairs of one of a million. From [earlier figures](full-size-shards.md#pairs) that saves 4% of the memory for 2% of the time. Not timed again. |
+| Ids are merged from their segments' orders, with no object for each. | Not timed alone. Collections took at most 11 ms during three large merges. |
+
+A carried segment gets no new common words. So its pairs are found afresh once a word without any is a quarter over the threshold, which takes about a doubling.
+
+A larger segment has a price. A disk that another program fills at once can more easily leave it unerasable. And a node with no spare memory reads the result from its disk for some seconds, so each node draws its own margin, and replicas seldom do that together.
+
+## Not built
+
+| option | against it |
+| --- | --- |
+| Threads that share one segment's terms | Pairs need the earlier words' positions, and every offset would have to be moved. Copysets give the same three threads. |
+| Masking a copyset in the shared segments, in place of dividing them | It saves one rewrite of a tenth of the documents, but searches would read the masked lists meanwhile. |
+| Flushes of a load without pairs | A fifth of a flush, so a twentieth of a load. Common phrases would be very slow in the first seconds. |
+| One set of common words for all of a load, so that every merge carries | A flush would write a million tiny lists, and must know the final size. |
+| A bitmap of kept documents for renumbering, as erasure had | It cannot place spliced documents. Plain numbers cost an erasure about 1 µs a document more. |
+
+**A load is no faster.** It spends about 43 µs a document on analysis and buffers, and 34 on flushes, and none of this touches those.
