@@ -48,6 +48,15 @@ class BallotRulesTest {
   }
 
   @Test
+  void rivalsThatEachHoldOneOfTheTwoLiveReplicasDoNotBlockEachOtherForGood() {
+    script.crash(C);
+    for (int version = 1; version <= 150; version++) {
+      int next = version;
+      race(() -> script.put(next));
+    }
+  }
+
+  @Test
   void anUpdateThatIsHeldUpDoesNotUndoARedactionWithAnEarlierStamp() {
     Condition unchanged = putAndRead();
     Write redaction = script.put();

@@ -39,6 +39,8 @@ final class Proposer {
   private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(1);
   private static final long LONGEST_PAUSE_NANOS = MILLISECONDS.toNanos(64);
 
+  private static final int TRIES_PER_PATIENT_ONE = 4;
+
   /** A claim goes one ahead of the clock for each such time that its writer may have paused. */
   private static final long TICK_NANOS = MICROSECONDS.toNanos(100);
 
@@ -140,9 +142,14 @@ final class Proposer {
 
   /**
    * The least wait for that reply. One replica may keep refusing, and be quicker than the third.
+   * But the wait holds a lease, and rivals that always waited could keep both live replicas split
+   * between them for good. So one that has sent nothing waits only now and then.
    */
   long patienceNanos() {
-    return sent == null && plain == null ? pauseNanos : LONGEST_PAUSE_NANOS;
+    if (sent != null || plain != null) {
+      return LONGEST_PAUSE_NANOS;
+    }
+    return quorums.loop.random().nextInt(TRIES_PER_PATIENT_ONE) == 0 ? pauseNanos : 0;
   }
 
   /** Takes the next step, or gives it to {@code repairs} if it needs the version that was read. */
