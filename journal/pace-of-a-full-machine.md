@@ -1,5 +1,7 @@
 # Longer rounds on a full machine
 
+[The beat](beat.md) has since replaced these rounds.
+
 **The problem.** On a quiet machine of 32 cores, `f12fc68a` took 1.73 ms of CPU a query at 16,000 a second, and `f9b1651` 1.72. Half of it was not searching.
 The clients' threads took 225 µs a query there, and 97 on a coordinator with a machine of its own and almost no writes. Each loop woke about a thousand times a second, for two or three requests,
 and [found its code and data gone from the caches](cost-of-a-request.md). At 10,000 a second the median latency was 7 ms, of the 250 allowed.
