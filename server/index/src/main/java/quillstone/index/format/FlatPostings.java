@@ -8,7 +8,6 @@ import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
-import org.jspecify.annotations.Nullable;
 import quillstone.index.io.BitPacker;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.DocWindow;
@@ -36,13 +35,6 @@ final class FlatPostings extends ImpactArrayPostings {
 
   /** Going to another stretch costs about as much as reading so many postings on the way. */
   private static final int STRETCH_COST = 48;
-
-  /**
-   * Takes the postings from one rank up to another, whose documents have this beside their lows.
-   */
-  private interface Run {
-    void take(int from, int to, int base);
-  }
 
   private final int documents;
   private final int shift;
@@ -126,59 +118,49 @@ final class FlatPostings extends ImpactArrayPostings {
 
   @Override
   public void collect(DocWindow among, int minImpact, DocWindow found) {
-    long[] bits = found.bits();
-    int firstWord = found.firstWord();
-    boolean isLong = (long) size() * found.words() > 4L * STRETCH_COST * (documents / Long.SIZE);
-    forEachRun(
-        found.from(),
-        found.to(),
-        isLong ? among.stretches() : null,
-        (from, to, base) -> {
-          if (minImpact <= ImpactScale.MIN) {
-            collectAll(from, to, (base >> 6) - firstWord, bits);
-          } else {
-            collectBest(from, to, minImpact, (base >> 6) - firstWord, bits);
-          }
-        });
+    int rank = seek(found.from());
+    int end = seek(found.to());
+    Stretches stretches = end - rank < 4 * STRETCH_COST ? null : among.stretches();
+    if (stretches == null || !skipsBetween(stretches, found.words(), end - rank)) {
+      collect(rank, end, found.from(), minImpact, found);
+      return;
+    }
+    for (int i = 0; i < stretches.count(); i++) {
+      int first = Math.max(rank, rankBefore(stretches.from(i)));
+      rank = Math.min(end, rankAfter(stretches.to(i)));
+      collect(first, rank, stretches.from(i), minImpact, found);
+    }
   }
 
   @Override
   public void addAllTo(DocWindow found) {
-    forEachRun(
-        found.from(),
-        found.to(),
-        null,
-        (from, to, base) -> collectAll(from, to, (base >> 6) - found.firstWord(), found.bits()));
+    collect(seek(found.from()), seek(found.to()), found.from(), ImpactScale.MIN, found);
   }
 
-  /** Gives the postings from one document up to another, but perhaps only those in stretches. */
-  private void forEachRun(int from, int to, @Nullable Stretches stretches, Run run) {
-    int rank = seek(from);
-    int end = seek(to);
-    if (stretches == null
-        || end - rank < STRETCH_COST * stretches.count()
-        || (stretches.count() == 1 && stretches.to(0) - stretches.from(0) == to - from)) {
-      forEachBlock(rank, end, from, run);
-      return;
+  /** Whether it pays to read only those of a window's so many postings. If so, it loads them. */
+  private boolean skipsBetween(Stretches stretches, int words, int postings) {
+    if (postings < STRETCH_COST * stretches.count()
+        || (stretches.count() == 1 && stretches.to(0) - stretches.from(0) == words * Long.SIZE)) {
+      return false;
     }
     int loaded = 0;
     for (int i = 0; i < stretches.count(); i++) {
-      int first = start(stretches.from(i) >> shift >> 6);
+      int first = rankBefore(stretches.from(i));
       loaded += low(first) + impact(first);
     }
     Prefetcher.keep(loaded);
-    for (int i = 0; i < stretches.count(); i++) {
-      int first = Math.max(rank, start(stretches.from(i) >> shift >> 6));
-      rank = Math.min(end, start(Math.min(groups, groupCount(shift, stretches.to(i)))));
-      forEachBlock(first, rank, stretches.from(i), run);
-    }
+    return true;
   }
 
-  /** The first of the postings is in the block of this document, or in a later one. */
-  private void forEachBlock(int from, int to, int doc, Run run) {
+  /** Takes postings by rank. The first is in the block of this document, or in a later one. */
+  private void collect(int from, int to, int doc, int minImpact, DocWindow found) {
     for (int rank = from, base = doc & -BLOCK_DOCS; rank < to; base += BLOCK_DOCS) {
       int stop = Math.min(to, endOfBlock(base));
-      run.take(rank, stop, base);
+      if (minImpact <= ImpactScale.MIN) {
+        collectAll(rank, stop, (base >> 6) - found.firstWord(), found.bits());
+      } else {
+        collectBest(rank, stop, minImpact, (base >> 6) - found.firstWord(), found.bits());
+      }
       rank = stop;
     }
   }
@@ -249,21 +231,34 @@ final class FlatPostings extends ImpactArrayPostings {
 
   @Override
   public void addTo(ScoreSums sums) {
-    forEachRun(
-        sums.from(),
-        sums.to(),
-        sums.stretches(),
-        (from, to, base) -> {
-          long offset = lows + (long) from * Character.BYTES;
-          MemorySegment memory = section.memoryAt(offset, (int) (impacts + to - offset));
-          sums.addList(memory, base, offset, impacts + from, to - from);
-        });
+    int rank = seek(sums.from());
+    int end = seek(sums.to());
+    Stretches stretches = sums.stretches();
+    if (!skipsBetween(stretches, (sums.to() - sums.from()) / Long.SIZE, end - rank)) {
+      addTo(rank, end, sums.from(), sums);
+      return;
+    }
+    for (int i = 0; i < stretches.count(); i++) {
+      int first = Math.max(rank, rankBefore(stretches.from(i)));
+      rank = Math.min(end, rankAfter(stretches.to(i)));
+      addTo(first, rank, stretches.from(i), sums);
+    }
+  }
+
+  private void addTo(int from, int to, int doc, ScoreSums sums) {
+    for (int rank = from, base = doc & -BLOCK_DOCS; rank < to; base += BLOCK_DOCS) {
+      int count = Math.min(to, endOfBlock(base)) - rank;
+      long offset = lows + (long) rank * Character.BYTES;
+      MemorySegment memory = section.memoryAt(offset, (int) (impacts + rank + count - offset));
+      sums.addList(memory, base, offset, impacts + rank, count);
+      rank += count;
+    }
   }
 
   @Override
   public void prefetch(Prefetcher prefetcher, int from, int to) {
-    int first = start(from >> shift >> 6);
-    int end = start(Math.min(groups, groupCount(shift, to)));
+    int first = rankBefore(from);
+    int end = rankAfter(to);
     if (first < end) {
       prefetcher.add(
           section, lows + (long) first * Character.BYTES, lows + (long) end * Character.BYTES);
@@ -291,6 +286,16 @@ final class FlatPostings extends ImpactArrayPostings {
       rank += ((left + 1) / 2) & ((low(rank + left / 2) - (char) doc) >> 31);
     }
     return rank;
+  }
+
+  /** The first rank of the document's group. */
+  private int rankBefore(int doc) {
+    return start(doc >> shift >> 6);
+  }
+
+  /** The end of the ranks of the groups that have the documents before this one. */
+  private int rankAfter(int doc) {
+    return start(Math.min(groups, groupCount(shift, doc)));
   }
 
   private int endOfBlock(int base) {

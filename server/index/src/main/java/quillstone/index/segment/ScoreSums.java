@@ -214,9 +214,10 @@ public final class ScoreSums {
   }
 
   private int[] tabulate() {
-    for (int impact = isTabulated ? units.length : 0;
-        impact < units.length;
-        impact += INTS.length()) {
+    if (isTabulated) {
+      return units;
+    }
+    for (int impact = 0; impact < units.length; impact += INTS.length()) {
       IntVector.fromArray(INTS, curve, impact)
           .mul(weight)
           .add(ROUNDING)

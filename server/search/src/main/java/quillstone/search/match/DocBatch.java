@@ -21,10 +21,7 @@ import quillstone.index.segment.PostingBatch;
 final class DocBatch extends PostingBatch {
   private static final int SCORE_BINS = 64;
 
-  /** So many equal scores, and a share of the batch, make one of them typical. */
-  private static final int MIN_TIES = 8;
-
-  private static final int MIN_TIES_ONE_IN = 8;
+  private static final int SAMPLES = 8;
 
   private static final ThreadLocal<DocBatch> BATCHES =
       ThreadLocal.withInitial(() -> new DocBatch(new int[LENGTH]));
@@ -203,19 +200,14 @@ final class DocBatch extends PostingBatch {
     size = kept;
   }
 
-  /** A document whose score many others have, or -1. */
-  int typical() {
-    int likeTheLast = 0;
-    for (int i = 1; i < size; i++) {
-      likeTheLast += scores[i] == scores[i - 1] ? 1 : 0;
-    }
-    if (likeTheLast < 2) {
-      return -1;
-    }
+  /** A document whose score at least so many have, and one in so many of all, or else -1. */
+  int typical(int least, int oneIn) {
     int typical = -1;
+    int most = Math.max(least, size / oneIn) - 1;
     // Of a few documents that are spread over the batch, one will have any common score.
-    int most = Math.max(MIN_TIES, size / MIN_TIES_ONE_IN) - 1;
-    for (int i = 0; size >= MIN_TIES && i < size; i += size / MIN_TIES) {
+    for (int i = 0;
+        size > most && i < size;
+        i += Math.max(1, size / Math.min(SAMPLES, 2 * oneIn))) {
       int ties = 0;
       for (int other = 0; other < size; other++) {
         ties += scores[other] == scores[i] ? 1 : 0;

@@ -26,7 +26,10 @@ final class Pass {
   private static final int MAX_TIES = 1200;
 
   /** Fewer are scored sooner than a model is made of one. */
-  private static final int MIN_MODELLED = 150;
+  private static final int MIN_MODELLED = 500;
+
+  /** A model makes so many look-ups in the time that a tie is scored. */
+  private static final int MODELLED_PER_TIE = 4;
 
   /** Windows take so many documents in the time that a model looks one up in a list. */
   private static final double DOCS_PER_MODELLED = 40.0;
@@ -179,7 +182,8 @@ final class Pass {
     double likeThese = batch.size * ((searched.to() - searched.from()) / covered);
     boolean isWorthModels =
         batch.size * ((searched.to() - from) / covered) > MIN_MODELLED
-            && likeThese * (1 + checks.size()) < MAX_TIES + searched.docs / DOCS_PER_MODELLED;
+            && likeThese * (1 + checks.size())
+                < MODELLED_PER_TIE * MAX_TIES + searched.docs / DOCS_PER_MODELLED;
     if (isWorthModels && ties == null) {
       ties = new PassTies(root, driver, searched, space, top);
     }

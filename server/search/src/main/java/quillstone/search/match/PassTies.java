@@ -18,6 +18,11 @@ final class PassTies {
   /** A model is given up once it has dropped less than one in so many of a pass's postings. */
   private static final int MIN_DROPPED_ONE_IN = 12;
 
+  /** So many equal scores, and a share of their batch, are more than chance gives one word. */
+  private static final int MIN_TIES = 16;
+
+  private static final int MIN_TIES_ONE_IN = 2;
+
   private static final class Tried {
     final TieModel model;
 
@@ -59,7 +64,7 @@ final class PassTies {
 
   /** Looks for a common score in a batch. */
   void study(DocBatch scored) {
-    typical = typical < 0 && mayLearn() ? scored.typical() : typical;
+    typical = typical < 0 && mayLearn() ? scored.typical(MIN_TIES, MIN_TIES_ONE_IN) : typical;
   }
 
   /**

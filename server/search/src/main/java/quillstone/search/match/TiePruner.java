@@ -14,6 +14,11 @@ final class TiePruner {
   /** Fewer candidates are scored sooner than they are compared with a model. */
   static final int MIN_CANDIDATES = 40;
 
+  /** So many equal scores in a batch, and a share of it, make one of them a model. */
+  private static final int MIN_TIES = 8;
+
+  private static final int MIN_TIES_ONE_IN = 8;
+
   private static final int MAX_MODELS = 4;
 
   /** A model is given up when it removes less than one in so many of a window's candidates. */
@@ -39,7 +44,7 @@ final class TiePruner {
 
   /** Looks for a common score in a batch. */
   void study(DocBatch batch) {
-    int doc = failures < MAX_FAILURES ? batch.typical() : -1;
+    int doc = failures < MAX_FAILURES ? batch.typical(MIN_TIES, MIN_TIES_ONE_IN) : -1;
     typical = doc < 0 ? typical : doc;
   }
 

@@ -190,7 +190,7 @@ class RankingTest {
     Supplier<String> word = () -> form.get(random.nextInt(form.size()));
     var documents = new ArrayList<Change>();
     for (int i = 0; i < 5000; i++) {
-      boolean isCopy = random.nextInt(12) == 0;
+      boolean isCopy = random.nextInt(3) == 0;
       var body = new ArrayList<>(isCopy ? form : letters(random.nextInt(1, 12)));
       if (random.nextInt(isCopy ? 40 : 20) == 0) {
         body.set(random.nextInt(body.size()), word.get());
