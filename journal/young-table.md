@@ -4,7 +4,7 @@
 Half of the ranking was paid once for each segment. [Deriving a fast form of each segment](unpacked-segments.md) had given only 0.77.
 
 **Decision.** One appendable table covers a store's buffers and small segments, as a cache that follows snapshots ([the manual](../docs/internals/ranking.md#the-young-table)).
-The leaf now completes 25,000 a second. **It costs 0.66 of `f9b1651`, where we wanted 0.4,** and a large node gains almost nothing.
+The leaf now completes 25,000 a second. **It costs 0.66 of `f9b1651`, where we wanted 0.4,** and a large node gains almost nothing. [Without it](dates-and-ties-in-many-shards.md#the-young-table-stays) that leaf is still a quarter dearer.
 
 ## The whole leaf
 
