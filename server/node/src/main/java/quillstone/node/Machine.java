@@ -48,11 +48,13 @@ final class Machine {
   private final int cores = Runtime.getRuntime().availableProcessors();
 
   private final List<FileDisk> disks = new CopyOnWriteArrayList<>();
+  private final boolean warmsUp;
   private final DataFolder folder;
   private final TcpNetwork tcp;
   private final Network network;
 
   Machine(NodeConfig config, LinkSecurity security) throws IOException {
+    warmsUp = config.warmUp();
     folder = new DataFolder(config.data(), config.self().id());
     var sockets = new SocketThreads("sockets", Math.clamp(cores / 4, 1, 4));
     var identity =
@@ -139,7 +141,7 @@ final class Machine {
   }
 
   ShardSearcher withFaults(ShardSearcher searcher) {
-    return new FaultySearcher(searcher, faults);
+    return new FaultySearcher(searcher, faults, warmsUp ? FaultySearcher.DRILLED_JOBS : 0);
   }
 
   /** The network beneath any faults. */

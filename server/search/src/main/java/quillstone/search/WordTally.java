@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.PriorityQueue;
@@ -46,7 +47,13 @@ final class WordTally implements SteppedTask {
 
   WordTally(Mapping mapping, Task.Tally task, Snapshot snapshot, ShardSet shards) {
     this.task = task;
-    HolderCounter[] segments = HolderCounter.of(snapshot, shards);
+    HolderCounter[] counters = HolderCounter.of(snapshot, shards);
+    // The large segments of a node's other copysets have none of these shards.
+    List<HolderCounter> segments =
+        IntStream.range(0, counters.length)
+            .filter(i -> snapshot.views().get(i).segment().ranges(shards).length > 0)
+            .mapToObj(i -> counters[i])
+            .toList();
     List<String> fields = WordSlices.fieldsOf(mapping);
     var all = new ArrayList<Dictionary>();
     for (String name : fields) {

@@ -7,16 +7,34 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Task;
 import quillstone.model.store.ShardSearcher;
 
-/** Makes slow shards late. They are searched at once, as the contract demands, and answer later. */
+/**
+ * Makes slow shards late. They are searched at once, as the contract demands, and answer later.
+ *
+ * <p>It can also <i>drill</i> a node that has just started: a few of its first jobs get one shard
+ * that is a little late. Compiled code that has never met a straggler is thrown away at the first,
+ * here and at the askers, and that would be at peak load. See journal/warming-up.md.
+ */
 public final class FaultySearcher implements ShardSearcher {
   /** An answer may be this much later still. A wake-up for each would cost more than its search. */
   private static final long TICK_MILLIS = 10;
 
+  /** The compiler has seen all that it will of the path by then, if it is not far behind. */
+  public static final int DRILLED_JOBS = 30_000;
+
+  private static final int JOBS_PER_DRILL = 100;
+  private static final long DRILL_MILLIS = 20;
+
+  /** A job with so much time left is in time even if no other replica can take its hedge. */
+  private static final long DRILL_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(180);
+
+  private final AtomicInteger drillJobsLeft;
   private final ShardSearcher searcher;
   private final Faults faults;
   private final Timer timer =
@@ -25,7 +43,8 @@ public final class FaultySearcher implements ShardSearcher {
           TICK_MILLIS,
           TimeUnit.MILLISECONDS);
 
-  public FaultySearcher(ShardSearcher searcher, Faults faults) {
+  public FaultySearcher(ShardSearcher searcher, Faults faults, int drilledJobs) {
+    this.drillJobsLeft = new AtomicInteger(drilledJobs);
     this.searcher = searcher;
     this.faults = faults;
   }
@@ -35,8 +54,11 @@ public final class FaultySearcher implements ShardSearcher {
     List<? extends Job> slowed = jobs;
     for (Fault fault : faults.active()) {
       if (fault instanceof Fault.SlowShards slow) {
-        slowed = split(slowed, slow);
+        slowed = split(slowed, slow.delayMillis(), job -> drawSlow(job, slow.share()));
       }
+    }
+    if (drillJobsLeft.get() > 0) {
+      slowed = split(slowed, DRILL_MILLIS, this::drawDrilled);
     }
     searcher.search(slowed);
   }
@@ -46,13 +68,24 @@ public final class FaultySearcher implements ShardSearcher {
     return searcher.parallelism();
   }
 
-  private List<Job> split(List<? extends Job> jobs, Fault.SlowShards slow) {
+  private static ShardSet drawSlow(Job job, double share) {
     var random = ThreadLocalRandom.current();
-    Executor later =
-        task -> timer.newTimeout(_ -> task.run(), slow.delayMillis(), TimeUnit.MILLISECONDS);
+    return job.shards().filter(_ -> random.nextDouble() < share);
+  }
+
+  private ShardSet drawDrilled(Job job) {
+    boolean due = drillJobsLeft.decrementAndGet() % JOBS_PER_DRILL == 0;
+    return due && job.shards().size() > 1 && job.remainingNanos() > DRILL_SLACK_NANOS
+        ? ShardSet.of(job.shards().next(0))
+        : ShardSet.EMPTY;
+  }
+
+  private List<Job> split(
+      List<? extends Job> jobs, long delayMillis, Function<Job, ShardSet> draw) {
+    Executor later = task -> timer.newTimeout(_ -> task.run(), delayMillis, TimeUnit.MILLISECONDS);
     var parts = new ArrayList<Job>(2 * jobs.size());
     for (Job job : jobs) {
-      ShardSet late = job.shards().filter(_ -> random.nextDouble() < slow.share());
+      ShardSet late = draw.apply(job);
       if (late.isEmpty()) {
         parts.add(job);
       } else {
