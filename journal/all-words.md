@@ -32,6 +32,7 @@ Two observations made it cheap.
 - **BM25 weighs one holder like none.** So words with one holder, which are over half, are left out, and a word that is not found counts as 1. `cross_fields` and spans do tell 0 from 1, so they survey such a word.
 
 A round asks each leaf for its next 2,048 words. Leaves end at different words, so the round ends at the first of those, and the next begins there. A leaf counts the words that it passes, and not those that its shards hold, so a hedge for one shard is no longer than the rest.
+It skips the segments that hold only the node's other copysets.
 Parts are merged with others of about their size. One after another, 100 leaves would take 100 passes over a growing list.
 
 ## Measured
@@ -46,6 +47,13 @@ One census on a node of 1,000,000 documents in 111 shards, with 2,000 of them in
 | Words in the table | 449,000 | 625,000, in 4.3 MB |
 
 A look-up takes 0.4 to 0.7 µs, and a query has 5.7.
+
+| real clusters, under slow shards and pauses | *unique* queries that surveyed |
+| --- | --- |
+| 27 data machines, 10 coordinators, 20 million documents, in overload. Three windows of about 30 s. | **None of 1,286,000.** It was 4%. Each table had 3.19 million words. |
+| 3 nodes on four cores, 150,000 documents, 600 queries a second, from the 20th second | 0.2% of 43,000 |
+
+So small a collection's totals live for 0.3 s, and a coordinator that gets no query for that long surveys once. Those three nodes were cold and overloaded, and needed 15 to 20 s for their first census.
 
 ## At 2 billion documents
 

@@ -50,6 +50,8 @@ Mean µs of CPU for *unique* queries with titles, on a node of 1,000,000 documen
 
 So short lists cost 5 to 13% more search time than a pilot, less the pilot's messages, and save a round. They are the default up to 15 leaves, and `--pilot-leaves 6` brings the pilot back. From 3 to 5 leaves, which had no pilot, they are a plain gain.
 
+On the 27 machines, in overload and on hosts that stole 14 to 20%, the two could not be told apart by goodput. Short lists were too short for 0.07% of 913,000 queries, and the pilot's floor too high for 0.15%.
+
 The coordinator sends the ranking with a smaller limit, so leaves and the wire do not change. It need not even decode a list's last hit: a list can have left out a winner only if all of it has won.
 
 | not built | why |

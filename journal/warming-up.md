@@ -66,3 +66,22 @@ With 12 s and words from the archive it is 99.4 to 99.5%, in three runs. Countin
 
 `warm-up=false` is for clusters that live for minutes and serve no one, as on a laptop or in an application's tests. With three nodes on four cores, a start takes 7.6 s of processor time for each node in place of 21,
 and 410 MB in place of 760. It is on by default because a cold node's first searches miss their deadline. A coordinator still rehearses on the real shards, which its readiness rests on.
+
+## The first slow shard
+
+A warm cluster missed a step when slow shards began. The miniature cluster has slow shards, so we expected little to be left. But its leaves are stand-ins, and the real ones had never divided a job.
+
+Three nodes served 1,000 clean queries a second for 140 s, and then slow shards began. `-Xlog:deoptimization` showed what a node threw away in the next second: most of the path from the leaf's loop to the ranker, which met a new class of job, and the hedger's branch for stragglers.
+
+| | traps in that second | those outside the list of injected faults |
+| --- | --- | --- |
+| Before, on one node | 86 | 64 |
+| With the drill, on each of three | 17 to 19 | 4 to 13 |
+
+The builds also differ by other work on the query path. In the *drill*, one in 100 of a node's first 30,000 real jobs answers one shard 20 ms late, if it has 180 ms left. So the real leaf, sockets and hedger have met a straggler before they are compiled.
+Those queries take one hedge longer. Pauses are not drilled, and what the drill gains in goodput is not measured. `perf/scripts/warming` is there to show that.
+
+| not built | why |
+| --- | --- |
+| Rehearse searches during a load | The compiler needs 40 s of CPU on each node, and the load would pay for it. |
+| A longer warm-up at the start | It [reaches other methods](compiling.md#ready) than real searches do. |
