@@ -1,6 +1,6 @@
 # Dates and ties on a node of a hundred shards
 
-**Problem.** Searching is the one limit of a 27-machine cluster, and the aim was to halve it. Earlier work had timed one large shard, or 500 tiny ones. Such a node has 2.2 million documents in 111 shards, where a search cost about one and a half times what it does in one shard.
+**Problem.** Searching is the one limit of a 27-machine cluster, and the aim was to halve it. Earlier work had timed one large shard, or 500 tiny ones. A node of that cluster has 2.2 million documents in 111 shards.
 **With the same segments it now takes 0.83 of `622e13dd`. A hedge, 500,000 documents and real passages gained nothing here.** [Fewer segments](few-large-segments.md) are apart from all these figures.
 
 ## Method
@@ -40,7 +40,7 @@ A filter on dates made a search 1.7 times as *dear* as none. It leaves a piece o
 | Zones are compared 32 at a time, as places among 2,048 values. A pass finds a candidate's range in a bitmap. A window spans gaps, and long lists are read only in its `Stretches`. Tie winners are listed once for all windows. (`d3025fe0`, timed together) | 0.86; 0.62 with dates; 0.97 with no filter | yes |
 | A model drops ties inside passes, whatever their number | 1.04 for tied searches | no |
 | The same only up to a look-up for each 40 documents, with ties removed before sums, and small segments left to passes (`2f0af705`) | 0.95; 0.74 for tied searches | yes |
-| A larger budget for passes once they have a model | 1.05 to 1.10 for tied searches, timed with a second change | no |
+| A larger budget for passes once they have a model | 1.01 for tied searches, and 1.10 when timed with a second change | no |
 | Scoring up to 6,000 ties in a pass, not 1,200 | 1.01 | no |
 | A check drops the documents that an earlier pass has had | Nothing that showed | no |
 | Windows that begin at multiples of 65,536; other costs of gaps, segments and survivors | 1.00; 1.00 | no |
