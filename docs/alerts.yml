@@ -18,6 +18,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} shards take no writes."}
+      - alert: QuillstoneTakedownsNotOffsite
+        expr: max by (job) (quillstone_standby_broken_links + quillstone_standby_unconfirmed_takedowns) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A standby lacks takedowns, or takes none. Run quillstone standby status."}
       - alert: QuillstoneNodeDown
         expr: max by (job, node) (quillstone_cluster_node_down) == 1
         for: 5m

@@ -40,6 +40,10 @@
       <artifactId>quillstone-records</artifactId>
     </dependency>
     <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>

@@ -33,6 +33,8 @@ tests:
       - {series: 'quillstone_cluster_shards_without_majority{job="quillstone"}', values: 7x30}
       - {series: 'quillstone_cluster_node_down{job="quillstone",instance="a",node="n2"}', values: 1x30}
       - {series: 'quillstone_cluster_node_down{job="quillstone",instance="b",node="n2"}', values: 1x30}
+      - {series: 'quillstone_standby_broken_links{job="quillstone"}', values: 0x30}
+      - {series: 'quillstone_standby_unconfirmed_takedowns{job="quillstone"}', values: 3x30}
       - {series: 'up{job="quillstone"}', values: 0x30}
       - {series: 'quillstone_disk_free_bytes{job="quillstone"}', values: 9x30}
       - {series: 'quillstone_disk_size_bytes{job="quillstone"}', values: 100x30}
@@ -48,6 +50,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="QuillstoneHealthRed"}', value: 1}
           - {labels: '{alertname="QuillstoneShardsWithoutMajority"}', value: 1}
+          - {labels: '{alertname="QuillstoneTakedownsNotOffsite"}', value: 1}
           - {labels: '{alertname="QuillstoneDiskNearlyFull"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing",severity="warning"})
         eval_time: 20m

@@ -31,6 +31,7 @@ import quillstone.cli.load.LoadCommand;
 import quillstone.cli.records.BackupCommand;
 import quillstone.cli.records.ReceiptsCommand;
 import quillstone.cli.records.RestoreCommand;
+import quillstone.cli.records.StandbyCommand;
 import quillstone.cli.records.TakedownCommand;
 import quillstone.cli.records.VerifyBackupCommand;
 import quillstone.cli.records.VerifyReceiptsCommand;
@@ -59,6 +60,7 @@ import quillstone.client.NoAnswerException;
       BackupCommand.class,
       VerifyBackupCommand.class,
       RestoreCommand.class,
+      StandbyCommand.class,
       StatusCommand.class,
       DrainCommand.class,
       ControllersCommand.class,

@@ -101,13 +101,16 @@ public record ClientOptions(
    */
   public ClientOptions withCredentials(@Nullable Path certificate, @Nullable Path keyFile)
       throws IOException {
-    return withTls(
-            certificate == null
-                ? tls
-                : SslContextBuilder.forClient()
-                    .trustManager(new ByteArrayInputStream(readText(certificate).getBytes(UTF_8)))
-                    .build())
+    return (certificate == null ? this : trusting(readText(certificate)))
         .withApiKey(keyFile == null ? apiKey : readKey(keyFile));
+  }
+
+  /** Trusts the certificates in this PEM text, and no others. */
+  public ClientOptions trusting(String pem) throws IOException {
+    return withTls(
+        SslContextBuilder.forClient()
+            .trustManager(new ByteArrayInputStream(pem.getBytes(UTF_8)))
+            .build());
   }
 
   private static String readKey(Path file) throws IOException {

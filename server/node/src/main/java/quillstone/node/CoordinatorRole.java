@@ -40,9 +40,11 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.records.api.BackupApi;
+import quillstone.records.api.HeldStandbyApi;
 import quillstone.records.api.ReceiptApi;
 import quillstone.records.api.RestoreApi;
 import quillstone.records.api.RestoreBinding;
+import quillstone.records.api.StandbyApi;
 import quillstone.records.erasure.Registrar;
 import quillstone.records.jobs.ByQueryApi;
 import quillstone.records.jobs.JobInquiries;
@@ -50,6 +52,7 @@ import quillstone.records.jobs.LocalJobs;
 import quillstone.records.jobs.TasksApi;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.lineage.JoinCheck;
+import quillstone.records.lineage.StandbyInbox;
 import quillstone.records.listing.Lister;
 import quillstone.records.reindex.ReindexApi;
 import quillstone.records.reindex.Swaps;
@@ -120,10 +123,12 @@ final class CoordinatorRole {
             network,
             () -> controllers.state().shardMap(),
             new MarkReader(controllers, System::nanoTime, settings, metrics));
+    var links = new HttpStandbyLinks();
     var means =
         new Registrar.Means(
             controllers,
             coordinator::documentsOf,
+            links,
             () -> controllers.status(STATUS_NANOS),
             InstantSource.system());
     controllers.reportProblemsFrom(
@@ -138,9 +143,12 @@ final class CoordinatorRole {
             searches::searchesOf,
             searches.gate(),
             listings,
+            links,
             InstantSource.system(),
             Indices.OFF_LOOP);
     var collections = new CollectionService(writes, network.self(), collectionMeans);
+    controllers.reportProblemsFrom(collections.standbys()::problems);
+    collections.standbys().measureIn(metrics);
     var restores = new RestoreBinding(controllers, collections, new JoinCheck(collectionMeans));
     var probed = new ProbedCollection(collections);
     var contact = new SearchContact(probed, System::nanoTime);
@@ -200,6 +208,8 @@ final class CoordinatorRole {
             new NodesApi(network.self(), status, usages).routes(),
             new FieldCapsApi(indices).routes(),
             new ReceiptApi(indices, collections, listings, controllers).routes(),
+            new StandbyApi(indices, collections, controllers, links).routes(),
+            new HeldStandbyApi(indices, new StandbyInbox(collections), controllers).routes(),
             new BackupApi(indices, listings, controllers, collections).routes(),
             new RestoreApi(indices, listings, restores).routes())
         .flatMap(List::stream)

@@ -44,6 +44,26 @@ public final class Connection {
   @Option(names = "--api-key-file", paramLabel = "FILE", description = "Holds the API key.")
   @Nullable Path apiKeyFile;
 
+  /** To a cluster that other options have named. */
+  public static Connection to(List<URI> urls, @Nullable Path certificate, @Nullable Path keyFile) {
+    var connection = new Connection();
+    connection.urls = urls;
+    connection.certificate = certificate;
+    connection.apiKeyFile = keyFile;
+    return connection;
+  }
+
+  /** To another index of the same cluster. */
+  public Connection about(String index) {
+    var other = new Connection();
+    other.urls = urls;
+    other.dir = dir;
+    other.certificate = certificate;
+    other.apiKeyFile = apiKeyFile;
+    other.collection = index;
+    return other;
+  }
+
   public Client open() throws IOException {
     if (dir != null && urls != null) {
       throw new IllegalArgumentException("give --url or --dir, not both");

@@ -7,6 +7,8 @@ import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.model.document.Action;
@@ -42,6 +44,7 @@ final class EarlierTakedowns implements AutoCloseable {
 
   private @Nullable ReceiptList list;
   private final BitSet shardsWithUnlisted = new BitSet();
+  private boolean ofStandby;
   private long listed;
   private long unlisted;
 
@@ -54,22 +57,31 @@ final class EarlierTakedowns implements AutoCloseable {
   /** See {@link ReceiptList#readFor}. */
   ReceiptList readList(Path file, ReceiptList.Word word, @Nullable Path keyFile)
       throws IOException {
+    String key = keyFile == null ? null : PublicKeyFile.read(keyFile);
+    return keep(takedowns -> ReceiptList.readFor(manifest, file, word, key, takedowns));
+  }
+
+  ReceiptList readList(StandbyList standby) throws IOException, InterruptedException {
+    Path file = scratch.path().resolve("standby");
+    String key = standby.exportTo(file);
+    ofStandby = true;
+    return keep(takedowns -> ReceiptList.ofStandby(standby.name(), file, key, takedowns));
+  }
+
+  private ReceiptList keep(IOFunction<IOConsumer<Write>, ReceiptList> reader) throws IOException {
     try (var out =
         new BundleStream.Writer(
             Files.newOutputStream(checked), RECEIPTS_PER_BUNDLE, BUNDLE_BYTES)) {
-      list =
-          ReceiptList.readFor(
-              manifest,
-              file,
-              word,
-              keyFile == null ? null : PublicKeyFile.read(keyFile),
+      ReceiptList read =
+          reader.apply(
               takedown -> {
                 out.add(takedown);
                 ids.addListed(takedown.id());
                 listed++;
               });
       out.finish();
-      return list;
+      list = read;
+      return read;
     }
   }
 
@@ -110,7 +122,7 @@ final class EarlierTakedowns implements AutoCloseable {
         parallel,
         some ->
             requests.restoreTakedowns(some, listParameter + (verified ? "&verified=true" : "")));
-    report(listed, "list");
+    report(listed, ofStandby ? "standby" : "list");
     forEachUnlisted(parallel, some -> requests.restoreTakedowns(some, listParameter));
     report(unlisted, "backup");
   }
@@ -150,7 +162,9 @@ final class EarlierTakedowns implements AutoCloseable {
         shard,
         (_, some) -> {
           for (Write write : some.writes()) {
-            boolean old = Receipt.parse(write.body()).time().isBefore(began);
+            Receipt receipt = Receipt.parse(write.body());
+            // A standby may lack one that got a 500, but none that says erased.
+            boolean old = ofStandby ? receipt.erased() != null : receipt.time().isBefore(began);
             ids.addSought(write.id(), old ? BEFORE_THE_BACKUP : shard);
           }
         });

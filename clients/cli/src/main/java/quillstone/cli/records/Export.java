@@ -1,15 +1,21 @@
 package quillstone.cli.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Map;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.client.Request;
 import quillstone.client.Response;
 import quillstone.records.backup.Origin;
 import quillstone.records.listing.KnownVersions;
+import quillstone.records.listing.Listings;
+import quillstone.records.listing.Page;
 
 /**
  * Reads the pages of a backup or of a list of takedowns, from the cluster and the index that it
@@ -65,8 +71,29 @@ record Export(
     return seal.has("origin") ? originIn(seal.get("origin")) : null;
   }
 
-  /** A page of the list. */
-  Response receipts(String after, @Nullable String chain) throws IOException, InterruptedException {
+  /** Writes the list, and gives its origin with all that was left out while it was read. */
+  Origin writeList(OutputStream list, IOConsumer<String> ids)
+      throws IOException, InterruptedException {
+    String chain = null;
+    Origin read = origin;
+    for (String after = Page.cursor(Listings.START); after != null; ) {
+      JsonNode page = receipts(after, chain).json();
+      for (JsonNode receipt : page.required("receipts")) {
+        list.write((receipt + "\n").getBytes(UTF_8));
+        ids.accept(receipt.required("_id").asText());
+      }
+      after = page.required("next").textValue();
+      chain = page.path("chain").textValue();
+      if (after == null && !incomplete) {
+        list.write((page.required("seal") + "\n").getBytes(UTF_8));
+        read = read.leavingOut(LeftOutCopies.of(originOfSeal(page.get("seal"))));
+      }
+    }
+    return read;
+  }
+
+  private Response receipts(String after, @Nullable String chain)
+      throws IOException, InterruptedException {
     return session.get(
         "/_takedowns"
             + pageParameters(after)

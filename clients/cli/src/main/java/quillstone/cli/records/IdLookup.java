@@ -31,6 +31,8 @@ record IdLookup(Client client) {
   enum State {
     LIVE,
     TAKEN_DOWN,
+    /** Taken down, but not yet at a standby. */
+    ON_SITE,
     ABSENT,
     /** The cluster could not tell just now. */
     UNKNOWN,
@@ -148,6 +150,9 @@ record IdLookup(Client client) {
       return live.isNull() ? State.UNKNOWN : live.asBoolean() ? State.LIVE : State.ABSENT;
     }
     boolean same = Connection.expectOk(response).path("_id").asText().equals(id);
-    return same ? State.TAKEN_DOWN : State.ABSENT;
+    if (!same) {
+      return State.ABSENT;
+    }
+    return response.json().path("offsite").asBoolean(true) ? State.TAKEN_DOWN : State.ON_SITE;
   }
 }

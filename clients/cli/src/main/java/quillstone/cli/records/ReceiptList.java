@@ -18,10 +18,11 @@ import quillstone.records.backup.Origin;
 /**
  * An exported list of takedowns, which a restore trusts to have all that its backup lacks.
  *
+ * @param name where it is from, for messages
  * @param verified whether it is signed with a key that the backup or the operator names
  * @param origin null in a list of the first release
  */
-record ReceiptList(Path file, Instant asOf, boolean verified, @Nullable Origin origin) {
+record ReceiptList(String name, Instant asOf, boolean verified, @Nullable Origin origin) {
   /**
    * What the operator vouches for.
    *
@@ -67,7 +68,22 @@ record ReceiptList(Path file, Instant asOf, boolean verified, @Nullable Origin o
               .formatted(file, seal.asOf(), began));
     }
     return new ReceiptList(
-        file, seal.asOf(), verify(file, seal, backup.origin(), publicKey), seal.origin());
+        file.toString(),
+        seal.asOf(),
+        verify(file, seal, backup.origin(), publicKey),
+        seal.origin());
+  }
+
+  /** The list that was just read from a standby, which has been found to fit the backup. */
+  static ReceiptList ofStandby(
+      String name, Path file, @Nullable String publicKey, IOConsumer<Write> takedowns)
+      throws IOException {
+    TakedownList.Seal seal = TakedownList.read(file, entry -> takedowns.accept(takedown(entry)));
+    if (seal == null || publicKey == null) {
+      throw new IOException(name + " gave no signed list");
+    }
+    seal.requireSignedBy(file, publicKey);
+    return new ReceiptList(name, seal.asOf(), true, seal.origin());
   }
 
   /** Empty in the list of an earlier release. */
@@ -118,7 +134,7 @@ record ReceiptList(Path file, Instant asOf, boolean verified, @Nullable Origin o
     return new IOException(
         Terminal.safe(
             "%s lacks the takedown of [%s], which the backup has, so it may lack later ones too. Find a list that has it. If there is none, give this one to `quillstone takedown --file`, and restore with --no-takedowns-since-backup"
-                .formatted(file, id)));
+                .formatted(name, id)));
   }
 
   /**

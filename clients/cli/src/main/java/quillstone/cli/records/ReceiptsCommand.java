@@ -1,11 +1,9 @@
 package quillstone.cli.records;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,8 +26,6 @@ import quillstone.cli.text.LockFile;
 import quillstone.cli.text.Terminal;
 import quillstone.model.runtime.OperatorFiles;
 import quillstone.records.backup.Origin;
-import quillstone.records.listing.Listings;
-import quillstone.records.listing.Page;
 
 /** Exports the list of takedowns. */
 @Command(
@@ -113,25 +109,15 @@ public final class ReceiptsCommand implements Callable<Integer> {
 
   private Written write(Export export, OutputStream list, IdDifference ids)
       throws IOException, InterruptedException {
-    String chain = null;
-    long count = 0;
-    Origin origin = export.origin();
-
-    for (String after = Page.cursor(Listings.START); after != null; ) {
-      JsonNode page = export.receipts(after, chain).json();
-      for (JsonNode receipt : page.required("receipts")) {
-        list.write((receipt + "\n").getBytes(UTF_8));
-        ids.addListed(receipt.required("_id").asText());
-        count++;
-      }
-      after = page.required("next").textValue();
-      chain = page.path("chain").textValue();
-      if (after == null && !incomplete) {
-        list.write((page.required("seal") + "\n").getBytes(UTF_8));
-        origin = origin.leavingOut(LeftOutCopies.of(Export.originOfSeal(page.get("seal"))));
-      }
-    }
-    return new Written(count, origin);
+    var count = new AtomicLong();
+    Origin origin =
+        export.writeList(
+            list,
+            id -> {
+              ids.addListed(id);
+              count.incrementAndGet();
+            });
+    return new Written(count.get(), origin);
   }
 
   /** A takedown is for good, so a list that has lost one is not the earlier list's successor. */

@@ -1,6 +1,7 @@
 package quillstone.cli.records;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,6 +47,15 @@ public final class RestoreCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "The latest list from the command receipts.")
   @Nullable Path takedowns;
+
+  @Option(
+      names = "--takedowns-from",
+      split = ",",
+      paramLabel = "URL",
+      description = "In place of a list: the coordinators of the cluster that holds a standby.")
+  @Nullable List<URI> standby;
+
+  @Mixin final SecondSite secondSite = new SecondSite();
 
   @Option(
       names = "--no-takedowns-since-backup",
@@ -118,12 +129,16 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (noTakedowns == (takedowns != null)) {
+    if (Stream.of(noTakedowns, takedowns != null, standby != null).filter(it -> it).count() != 1) {
       throw new IllegalArgumentException(
-          "a backup may hold documents that have been taken down since. Give either --takedowns with the latest list from `quillstone receipts`, or --no-takedowns-since-backup");
+          "a backup may hold documents that have been taken down since. Give either --takedowns with the latest list from `quillstone receipts`, --takedowns-from with a standby's cluster, or --no-takedowns-since-backup");
     }
     if (!lineage.equals("join") && !(lineage.equals("separate") && copyOf.isEmpty())) {
       throw new IllegalArgumentException("--lineage must be join, or separate without --copy-of");
+    }
+    if (standby != null && publicKey != null) {
+      throw new IllegalArgumentException(
+          "--public-key is for a list: a standby is known by its certificate");
     }
     if (parallel != null) {
       var _ = ParallelWork.requireParallel(parallel);
@@ -140,11 +155,14 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Manifest manifest = backup.manifest();
     var word = new ReceiptList.Word(ofSuccessor, listOf);
-    ReceiptList list = takedowns == null ? null : earlier.readList(takedowns, word, publicKey);
+    ReceiptList list =
+        standby != null
+            ? earlier.readList(StandbyList.find(secondSite.at(standby), manifest, word))
+            : takedowns == null ? null : earlier.readList(takedowns, word, publicKey);
     if (!evenIfLeftOut) {
       LeftOutCopies.requireNone(manifest.origin(), path.toString(), IF_LEFT_OUT);
       if (list != null) {
-        LeftOutCopies.requireNone(list.origin(), list.file().toString(), IF_LEFT_OUT);
+        LeftOutCopies.requireNone(list.origin(), list.name(), IF_LEFT_OUT);
       }
     }
     var source = new RestoreSource(manifest, list, copyOf, lineage.equals("separate"));

@@ -153,7 +153,7 @@ final class TakedownRun {
       for (Item item : items) {
         IdLookup.Finding finding = findings.next();
         switch (finding.state()) {
-          case LIVE -> {
+          case LIVE, ON_SITE -> {
             item.toSend = true;
             item.seenLive = true;
           }
@@ -275,7 +275,8 @@ final class TakedownRun {
     if (status / 100 == 2 && wasLive.isBoolean()) {
       // An earlier try may have removed the document.
       boolean absent = !wasLive.asBoolean() && !item.seenLive && !item.mayBeStored;
-      done(item, absent ? "is taken down. No document had that id." : "is taken down.");
+      String where = answer.path("offsite").asBoolean(true) ? "" : " It may not be off site yet.";
+      done(item, (absent ? "is taken down. No document had that id." : "is taken down.") + where);
       if (absent && !singly) {
         tally.hadNoDocument(item.entry.place(), item.entry.id());
       }

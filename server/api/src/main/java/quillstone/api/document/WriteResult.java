@@ -88,8 +88,7 @@ public sealed interface WriteResult {
 
     /** For a takedown whose first try, of which the client knows nothing, found the document. */
     Acknowledged asLive() {
-      return new Acknowledged(
-          status, result, new Outcome.Written(written.head(), true, written.receipt()), source);
+      return new Acknowledged(status, result, written.asLive(), source);
     }
 
     void writeFields(JsonGenerator json) throws IOException {
@@ -113,6 +112,9 @@ public sealed interface WriteResult {
       if (written.receipt().length > 0) {
         // An id may be taken down before it is loaded, so only this shows a mistyped one.
         json.writeBooleanField("was_live", written.wasLive());
+        if (written.offsite() != null) {
+          json.writeBooleanField("offsite", written.offsite());
+        }
         Response.writeRawField(json, "receipt", written.receipt());
       }
     }

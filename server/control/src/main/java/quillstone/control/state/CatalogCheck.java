@@ -77,6 +77,7 @@ final class CatalogCheck {
       case Join join -> objectionTo(join.ids());
       case Shut shut -> objectionTo(shut.ids());
       case Settle _ -> null;
+      case CollectionCommand.OnOffsite on -> OffsiteDraft.objectionTo(on.command(), before);
       case Template template -> objectionTo(template);
       case Track track -> objectionTo(track);
       case Remap remap -> objectionToRemaps(List.of(remap));

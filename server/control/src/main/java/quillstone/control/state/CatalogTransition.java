@@ -59,7 +59,7 @@ import quillstone.model.schema.PendingJoin;
  * that settles in that view has a coordinator which knows of the change, and one that settled
  * earlier is found by whoever settles the lineage.
  */
-final class CatalogTransition {
+final class CatalogTransition implements OffsiteDraft.Views {
   /** Entries that an accepted loss gave up may have given out numbers, which nodes still know. */
   private static final int SKIPPED_PER_ERA = 1 << 22;
 
@@ -79,6 +79,7 @@ final class CatalogTransition {
   private final TreeMap<String, String> templates;
   private final TreeMap<Integer, Restoration> restores;
   private final CopyRecordDraft copies;
+  private final OffsiteDraft offsite;
   private final List<PendingJoin> joins;
   private final TreeMap<Integer, BackupStanding> standings;
   private ShardLedger shards;
@@ -99,6 +100,7 @@ final class CatalogTransition {
     templates = new TreeMap<>(catalog.templates());
     restores = new TreeMap<>(before.laterRestores());
     copies = new CopyRecordDraft(catalog.copies());
+    offsite = new OffsiteDraft(catalog);
     joins = new ArrayList<>(catalog.joins());
     standings = new TreeMap<>(catalog.standings());
     shards = before.shards();
@@ -136,6 +138,7 @@ final class CatalogTransition {
           case StageTakedowns(int id, boolean wanted) -> wanted ? addStage(id) : dropStage(id);
           case JoinAsSeen join -> join(join.ids());
           case Join(List<Integer> ids) -> join(ids);
+          case CollectionCommand.OnOffsite on -> offsite.apply(on.command(), this);
           case Settle settle -> settle(settle);
           case Remap remap -> remap(List.of(remap));
           case RemapAll all -> remap(all.remaps());
@@ -312,7 +315,13 @@ final class CatalogTransition {
     return entries.containsKey(id) ? entry(id).shards() : ShardSet.EMPTY;
   }
 
-  private long nextView() {
+  @Override
+  public ShardSet beginView(int lineage, boolean settle) {
+    return settle ? unsettle(lineage) : renew(membersOf(lineage));
+  }
+
+  @Override
+  public long nextView() {
     return shards.groups().revision() + 1;
   }
 
@@ -389,6 +398,8 @@ final class CatalogTransition {
       return ShardSet.EMPTY;
     }
     int joined = lineages.first();
+    offsite.join(
+        lineages, joined, lineages.stream().flatMap(it -> membersOf(it).stream()).toList());
     entries.replaceAll(
         (_, each) -> lineages.contains(each.lineage()) ? each.at(joined, each.revision()) : each);
     formerNames.replaceAll((_, lineage) -> lineages.contains(lineage) ? joined : lineage);
@@ -406,8 +417,10 @@ final class CatalogTransition {
       return ShardSet.EMPTY;
     }
     List<CollectionEntry> members = membersOf(lineage);
+    offsite.settle(lineage);
     if (members.stream().allMatch(CollectionEntry::isClosing)) {
-      if (settle.anyTakedown() && !members.getFirst().isStage()) {
+      // An index that takes up one of its names must have its standbys too.
+      if ((settle.anyTakedown() || offsite.hasStandby(lineage)) && !members.getFirst().isStage()) {
         return addKeeper(members.getFirst());
       }
       formerNames.values().removeIf(each -> each == lineage);
@@ -540,6 +553,7 @@ final class CatalogTransition {
             Collections.unmodifiableMap(templates),
             before.featureVersion() < FeatureVersion.PROVENANCE ? null : copies.build(entries))
         .withJoins(List.copyOf(joins), releases)
-        .withStandings(standings);
+        .withStandings(standings)
+        .with(offsite.build(entries));
   }
 }

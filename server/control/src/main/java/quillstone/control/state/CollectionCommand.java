@@ -315,4 +315,8 @@ public sealed interface CollectionCommand {
    */
   @Tag(24)
   record StageTakedowns(int collection, boolean wanted) implements CollectionCommand {}
+
+  /** Changes the standbys, or the record of backups. */
+  @Tag(50)
+  record OnOffsite(OffsiteCommand command) implements CollectionCommand {}
 }

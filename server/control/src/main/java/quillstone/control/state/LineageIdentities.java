@@ -132,7 +132,8 @@ public record LineageIdentities(
         catalog.remains(),
         catalog.joins(),
         catalog.standings(),
-        catalog.releases());
+        catalog.releases(),
+        catalog.offsiteRecord());
   }
 
   /** Gives the catalog that one command has made of this one its identities. */

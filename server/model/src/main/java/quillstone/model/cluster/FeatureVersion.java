@@ -31,6 +31,9 @@ public final class FeatureVersion {
   /** From here on a restore stages its new takedowns, and joins them to its lineage once. */
   public static final int LATE_JOIN = 8;
 
+  /** From here on a lineage may have standbys, and its last backup is on record. */
+  public static final int OFFSITE = 8;
+
   /** From here on a reindex is on record before it checks anything. */
   public static final int EARLY_COPIES = 8;
 

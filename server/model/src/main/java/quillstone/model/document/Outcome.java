@@ -13,11 +13,26 @@ public sealed interface Outcome {
    *     Otherwise empty.
    * @param overwritten whether another write has replaced it already. If that is the next of its
    *     call, it has lent it its version
+   * @param offsite of a takedown, whether its lineage's standbys all have it. Null with none
    */
-  record Written(Head head, boolean wasLive, byte[] receipt, boolean overwritten)
+  record Written(
+      Head head, boolean wasLive, byte[] receipt, boolean overwritten, @Nullable Boolean offsite)
       implements Outcome {
+    public Written(Head head, boolean wasLive, byte[] receipt, boolean overwritten) {
+      this(head, wasLive, receipt, overwritten, null);
+    }
+
     public Written(Head head, boolean wasLive, byte[] receipt) {
       this(head, wasLive, receipt, false);
+    }
+
+    /** For a takedown that has found a document after all. */
+    public Written asLive() {
+      return new Written(head, true, receipt, false, offsite);
+    }
+
+    public Written withOffsite(boolean inAll) {
+      return new Written(head, wasLive, receipt, overwritten, inAll);
     }
   }
 

@@ -32,6 +32,7 @@ import quillstone.model.wire.Added;
  * @param joins those that are being checked, or are made and not yet settled
  * @param standings by id, that of the backup which a collection was restored or copied from
  * @param releases rises whenever a {@linkplain PendingJoin hold} ends
+ * @param offsiteRecord null while it would be empty. Use {@link #offsite}
  */
 public record CollectionCatalog(
     List<CollectionEntry> entries,
@@ -48,7 +49,8 @@ public record CollectionCatalog(
     @Added(9) List<Remains> remains,
     @Added(10) List<PendingJoin> joins,
     @Added(11) Map<Integer, BackupStanding> standings,
-    @Added(12) long releases) {
+    @Added(12) long releases,
+    @Added(13) @Nullable Offsite offsiteRecord) {
   /** Every node is sent them all whenever one changes. */
   public static final int MAX_COLLECTIONS = 1000;
 
@@ -96,7 +98,8 @@ public record CollectionCatalog(
         List.of(),
         List.of(),
         Map.of(),
-        0);
+        0,
+        null);
   }
 
   public CollectionCatalog with(
@@ -116,7 +119,8 @@ public record CollectionCatalog(
         remains,
         joins,
         standings,
-        releases);
+        releases,
+        offsiteRecord);
   }
 
   public CollectionCatalog withCopies(CopyRecord newRecord) {
@@ -135,7 +139,8 @@ public record CollectionCatalog(
         remains,
         joins,
         standings,
-        releases);
+        releases,
+        offsiteRecord);
   }
 
   public CollectionCatalog withRemains(List<Remains> newRemains) {
@@ -154,7 +159,8 @@ public record CollectionCatalog(
         newRemains,
         joins,
         standings,
-        releases);
+        releases,
+        offsiteRecord);
   }
 
   public CollectionCatalog withJoins(List<PendingJoin> newJoins, long newReleases) {
@@ -173,7 +179,8 @@ public record CollectionCatalog(
         remains,
         newJoins,
         standings,
-        newReleases);
+        newReleases,
+        offsiteRecord);
   }
 
   public CollectionCatalog withStandings(Map<Integer, BackupStanding> newStandings) {
@@ -192,7 +199,32 @@ public record CollectionCatalog(
         remains,
         joins,
         Collections.unmodifiableMap(new TreeMap<>(newStandings)),
-        releases);
+        releases,
+        offsiteRecord);
+  }
+
+  public CollectionCatalog with(Offsite newOffsite) {
+    return new CollectionCatalog(
+        entries,
+        unsettled,
+        formerNames,
+        leftBehind,
+        dropped,
+        nextShard,
+        era,
+        templates,
+        copyRecord,
+        identities,
+        ended,
+        remains,
+        joins,
+        standings,
+        releases,
+        newOffsite.equals(Offsite.NONE) ? null : newOffsite);
+  }
+
+  public Offsite offsite() {
+    return offsiteRecord == null ? Offsite.NONE : offsiteRecord;
   }
 
   /** That of a cluster which has only the collection that it was created with. */
@@ -272,6 +304,12 @@ public record CollectionCatalog(
   /** The members that must have every takedown of the lineage. */
   public List<CollectionEntry> heirsOf(int lineage) {
     return membersOf(lineage).stream().filter(each -> !each.isClosing()).toList();
+  }
+
+  /** Those of the lineage of the collection that has the shard. */
+  public List<Standby> standbysOf(int shard) {
+    CollectionEntry owner = ownerOf(shard);
+    return owner == null ? List.of() : offsite().standbysOf(owner.lineage());
   }
 
   /** Rises with each change of the lineage's members. */

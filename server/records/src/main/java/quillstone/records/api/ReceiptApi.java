@@ -50,7 +50,7 @@ public final class ReceiptApi {
     this.listings = listings;
     this.controllers = controllers;
     this.unreached = new UnreachedHolders(controllers);
-    this.lineages = new LineageReceipts(controllers::state, collections::documentsOf);
+    this.lineages = new LineageReceipts(controllers::state, collections::onSiteDocumentsOf);
   }
 
   public List<Route> routes() {
@@ -134,7 +134,13 @@ public final class ReceiptApi {
               boolean found = change.version().takenDown();
               body.put("found", found);
               return found
-                  ? receipt(body, index, change, signer)
+                  ? collections
+                      .confirmOffsite(change, (dueNanos - request.clock().nanos()) / 2)
+                      .thenCompose(
+                          offsite -> {
+                            offsite.ifPresent(inAll -> body.put("offsite", inAll));
+                            return receipt(body, index, change, signer);
+                          })
                   : noReceipt(body, index, change, dueNanos - request.clock().nanos());
             });
   }

@@ -27,14 +27,18 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.Standby;
+import quillstone.records.lineage.StandbyLinks;
 
 /**
  * Writes <em>erased</em> into the receipts of one round of the {@link Registrar}. In a lineage of
  * several collections that waits until the text is gone from all, and it first takes the id down in
- * any that an interrupted takedown did not reach. Its steps run on the loop.
+ * any that an interrupted takedown did not reach. It first gives them to the lineage's standbys
+ * too, since no sweep looks at an erased one. Its steps run on the loop.
  */
 final class ReceiptAmender {
   private static final long WRITE_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long OFFSITE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int RECEIPTS_PER_WRITE = 250;
 
   /** Of each lineage. Replicas report the first ids too, so the members' lists overlap. */
@@ -42,13 +46,18 @@ final class ReceiptAmender {
 
   private final Loop loop;
   private final Function<CollectionEntry, Documents> documents;
+  private final StandbyLinks links;
+
+  /** The standbys that have failed in this round. */
+  private final Set<Standby> silent = new HashSet<>();
 
   /** By lineage and id, the members whose text is gone. */
   private final Map<Integer, TreeMap<String, Set<Integer>>> shared = new TreeMap<>();
 
   private long amended;
 
-  ReceiptAmender(Loop loop, Function<CollectionEntry, Documents> documents) {
+  ReceiptAmender(Loop loop, Function<CollectionEntry, Documents> documents, StandbyLinks links) {
+    this.links = links;
     this.loop = loop;
     this.documents = documents;
   }
@@ -75,7 +84,15 @@ final class ReceiptAmender {
         continue;
       }
       if (state.catalog().membersOf(collection.lineage()).size() == 1) {
-        steps = steps.thenCompose(_ -> amend(List.of(collection), ids, (_, _) -> true, erased));
+        steps =
+            steps.thenCompose(
+                _ ->
+                    amend(
+                        List.of(collection),
+                        state.catalog().standbysOf(collection.id()),
+                        ids,
+                        (_, _) -> true,
+                        erased));
       } else {
         var clean = shared.computeIfAbsent(collection.lineage(), _ -> new TreeMap<>());
         ids.forEach(id -> clean.computeIfAbsent(id, _ -> new HashSet<>()).add(collection.id()));
@@ -98,6 +115,7 @@ final class ReceiptAmender {
                 _ ->
                     amend(
                         state.catalog().membersOf(lineage.getKey()),
+                        state.catalog().offsite().standbysOf(lineage.getKey()),
                         List.copyOf(clean.keySet()),
                         (member, id) -> clean.getOrDefault(id, Set.of()).contains(member.id()),
                         erased));
@@ -117,10 +135,11 @@ final class ReceiptAmender {
    */
   private CompletableFuture<Void> amend(
       List<CollectionEntry> members,
+      List<Standby> standbys,
       List<String> ids,
       BiPredicate<CollectionEntry, String> isClean,
       Instant erased) {
-    if (ids.isEmpty()) {
+    if (ids.isEmpty() || standbys.stream().anyMatch(silent::contains)) {
       return completedFuture(null);
     }
     List<String> some = ids.subList(0, Math.min(ids.size(), RECEIPTS_PER_WRITE));
@@ -141,14 +160,12 @@ final class ReceiptAmender {
                     erased,
                     writes);
               }
-              return CompletableFuture.allOf(
-                  writes.entrySet().stream()
-                      .map(each -> write(each.getKey(), each.getValue()))
-                      .toArray(CompletableFuture<?>[]::new));
+              return writeOnceOffsite(writes, standbys);
             },
             loop)
         .thenComposeAsync(
-            _ -> amend(members, ids.subList(some.size(), ids.size()), isClean, erased), loop);
+            _ -> amend(members, standbys, ids.subList(some.size(), ids.size()), isClean, erased),
+            loop);
   }
 
   /** Adds what one id needs, given what each member has of it. */
@@ -187,6 +204,25 @@ final class ReceiptAmender {
             .add(receipt.withErased(gone ? erased : null).takedown(id));
       }
     }
+  }
+
+  private CompletableFuture<Void> writeOnceOffsite(
+      Map<CollectionEntry, List<Write>> writes, List<Standby> standbys) {
+    List<Write> all = writes.values().stream().flatMap(List::stream).toList();
+    return links
+        .giveAll(standbys, all, OFFSITE_NANOS)
+        .thenComposeAsync(
+            obstacle -> {
+              if (obstacle.isPresent()) {
+                silent.addAll(standbys);
+                return completedFuture(null);
+              }
+              return CompletableFuture.allOf(
+                  writes.entrySet().stream()
+                      .map(each -> write(each.getKey(), each.getValue()))
+                      .toArray(CompletableFuture<?>[]::new));
+            },
+            loop);
   }
 
   private CompletableFuture<Void> write(CollectionEntry member, List<Write> writes) {

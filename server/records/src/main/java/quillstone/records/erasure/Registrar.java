@@ -32,6 +32,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.records.lineage.StandbyLinks;
 
 /**
  * Writes into receipts when their text was erased. Each <em>round</em> takes the groups in turn,
@@ -71,6 +72,7 @@ public final class Registrar {
   public record Means(
       Controllers controllers,
       Function<CollectionEntry, Documents> documents,
+      StandbyLinks standbys,
       Supplier<CompletableFuture<ClusterStatus>> status,
       InstantSource clock) {}
 
@@ -155,7 +157,8 @@ public final class Registrar {
     private ShardSet unexamined;
     private long seenNanos = loop.nanos();
     private final Set<NodeId> silent = new TreeSet<>();
-    private final ReceiptAmender amender = new ReceiptAmender(loop, means.documents);
+    private final ReceiptAmender amender =
+        new ReceiptAmender(loop, means.documents, means.standbys);
     private ShardSet heldUp = ShardSet.EMPTY;
     private long open;
 

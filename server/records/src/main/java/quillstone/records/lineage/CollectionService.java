@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +45,9 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Standby;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 import quillstone.model.store.CollectionAccess;
@@ -68,6 +71,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       Function<ShardSet, Searches> searches,
       Gate gate,
       Listings listings,
+      StandbyLinks standbys,
       InstantSource clock,
       Executor offLoop) {}
 
@@ -89,7 +93,9 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     joins = ImpliedJoins.start(loop, self, means);
     steward =
         LineageSteward.start(
-            loop, self, new LineageSteward.Means(orders, means.documents, means.listings));
+            loop,
+            self,
+            new LineageSteward.Means(orders, means.documents, means.listings, means.standbys));
   }
 
   @Override
@@ -104,6 +110,12 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
 
   @Override
   public Documents documentsOf(CollectionEntry collection) {
+    return new StandbyDocuments(
+        onSiteDocumentsOf(collection), collection.id(), means.standbys, this::catalog, loop::nanos);
+  }
+
+  /** The same, but that its takedowns wait for no standby. */
+  public Documents onSiteDocumentsOf(CollectionEntry collection) {
     var spreading =
         new LineageDocuments(
             collection, means.documents, this::catalog, steward.finisher().finished(), loop::nanos);
@@ -150,7 +162,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
 
   @Override
   public CompletableFuture<Void> finishTakedowns(int id, WriteTerms terms) {
-    return steward.finisher().finish(id, terms);
+    return steward.finisher().finish(id, terms, Standby::required);
   }
 
   @Override
@@ -255,6 +267,30 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   /** Whether this node already knows that the whole lineage has a member's takedown. */
   public boolean isKnownFinished(Change takedown) {
     return steward.finisher().finished().has(takedown, catalog());
+  }
+
+  /**
+   * Whether the standbys of a member's lineage have its takedown, which it sends them if in doubt.
+   * Empty if there are none.
+   */
+  public CompletableFuture<Optional<Boolean>> confirmOffsite(Change takedown, long timeoutNanos) {
+    List<Standby> standbys = catalog().standbysOf(takedown.key().shard());
+    if (standbys.isEmpty() || isKnownFinished(takedown)) {
+      return completedFuture(standbys.isEmpty() ? Optional.empty() : Optional.of(true));
+    }
+    var again = List.of(LineageDocuments.reopened(takedown.key().id(), takedown.body()));
+    return means
+        .standbys
+        .giveAll(standbys, again, timeoutNanos)
+        .thenApply(obstacle -> Optional.of(obstacle.isEmpty()));
+  }
+
+  public StandbyWatch standbys() {
+    return steward.standbys();
+  }
+
+  LineageIdentity identityOf(CollectionEntry member) {
+    return LineageIdentities.in(means.controllers.state()).of(member.lineage());
   }
 
   /** As this node last heard. */
@@ -423,7 +459,13 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
               steps
                   .thenCompose(_ -> level(catalog.membersOf(entry.lineage())))
                   .thenCompose(
-                      _ -> finishTakedowns(entry.id(), WriteTerms.within(timeoutNanos).patiently()))
+                      _ ->
+                          steward
+                              .finisher()
+                              .finish(
+                                  entry.id(),
+                                  WriteTerms.within(timeoutNanos).patiently(),
+                                  _ -> false))
                   .thenRun(this::progressed);
         }
       }

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.StringHelper;
 import quillstone.api.document.Receipt;
 import quillstone.control.shards.Group;
@@ -36,8 +37,8 @@ final class FinishedTakedowns {
 
   private static final Known NONE = new Known(List.of(), OverrideStanding.NONE, new long[0]);
 
-  /** Sorted hashes of one shard's ids, which these collections have all taken down. */
-  private record Known(List<Integer> heirs, OverrideStanding overrides, long[] hashes) {}
+  /** Sorted hashes of one shard's ids, which these {@linkplain #heirsOf heirs} all have. */
+  private record Known(List<Long> heirs, OverrideStanding overrides, long[] hashes) {}
 
   private final Map<Integer, Known> byShard = new ConcurrentHashMap<>();
   private final Supplier<List<Group>> groups;
@@ -76,18 +77,22 @@ final class FinishedTakedowns {
   private OverrideStanding overridesOf(int shard, CollectionCatalog catalog) {
     CollectionEntry owner = catalog.ownerOf(shard);
     List<CollectionEntry> heirs = owner == null ? List.of() : catalog.heirsOf(owner.lineage());
-    if (heirs.size() < 2) {
+    if (heirs.size() < 2 && catalog.standbysOf(shard).isEmpty()) {
       return OverrideStanding.NONE;
     }
     return OverrideStanding.of(
         groups.get(), shards -> heirs.stream().anyMatch(heir -> heir.shards().intersects(shards)));
   }
 
-  private static List<Integer> heirsOf(int shard, CollectionCatalog catalog) {
+  /** The collections by their ids, and the standbys by their views, negated. */
+  private static List<Long> heirsOf(int shard, CollectionCatalog catalog) {
     CollectionEntry owner = catalog.ownerOf(shard);
     return owner == null
         ? List.of()
-        : catalog.heirsOf(owner.lineage()).stream().map(CollectionEntry::id).toList();
+        : Stream.concat(
+                catalog.heirsOf(owner.lineage()).stream().map(heir -> (long) heir.id()),
+                catalog.standbysOf(shard).stream().map(standby -> -standby.view()))
+            .toList();
   }
 
   void keepOnly(ShardSet shards) {
@@ -103,14 +108,14 @@ final class FinishedTakedowns {
   /** What one walk has found finished. That replaces what was known, so erased ones drop out. */
   final class Review {
     private final int shard;
-    private final List<Integer> heirs;
+    private final List<Long> heirs;
     private final OverrideStanding overrides;
     private final boolean overridden;
     private final long[] earlier;
     private final LongStream.Builder found = LongStream.builder();
     private int room;
 
-    private Review(int shard, List<Integer> heirs, OverrideStanding overrides) {
+    private Review(int shard, List<Long> heirs, OverrideStanding overrides) {
       this.shard = shard;
       this.heirs = heirs;
       Known known = byShard.getOrDefault(shard, NONE);

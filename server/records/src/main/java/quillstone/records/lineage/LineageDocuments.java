@@ -226,7 +226,7 @@ record LineageDocuments(
           outcomes.set(
               first,
               switch (outcomes.get(first)) {
-                case Outcome.Written own -> new Outcome.Written(own.head(), true, own.receipt());
+                case Outcome.Written own -> own.asLive();
                 case Outcome.Unknown own -> new Outcome.Unknown(own.detail(), true);
                 case Outcome other -> other;
               });

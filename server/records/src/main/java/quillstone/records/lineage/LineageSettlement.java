@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -27,11 +29,13 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
 import quillstone.model.schema.Remains;
+import quillstone.model.schema.Standby;
 import quillstone.records.listing.Selection;
 
 /**
- * Settles one lineage: it fences the members, gives each the others' takedowns, and tells the
- * controllers. It repeats a step that fails, until the members have changed. Owned by the loop.
+ * Settles one lineage: it fences the members, gives each the others' takedowns, gives each standby
+ * those that it is not known to get anyway, and tells the controllers. It repeats a step that
+ * fails, until the members have changed. Owned by the loop.
  */
 final class LineageSettlement {
   private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -45,6 +49,7 @@ final class LineageSettlement {
   private final long revision;
   private final List<CollectionEntry> members;
   private final List<CollectionEntry> heirs;
+  private final List<Standby> standbys;
   private final Deque<Runnable> steps = new ArrayDeque<>();
   private Runnable onProgress = () -> {};
   private boolean anyTakedown;
@@ -56,6 +61,7 @@ final class LineageSettlement {
     this.revision = catalog.revisionOf(lineage);
     this.members = catalog.membersOf(lineage);
     this.heirs = catalog.heirsOf(lineage);
+    this.standbys = catalog.offsite().standbysOf(lineage);
   }
 
   /** The listener hears of each step that has succeeded. */
@@ -69,9 +75,12 @@ final class LineageSettlement {
                   raised -> raised,
                   _ -> proceed()));
     }
-    for (CollectionEntry source : members) {
+    // So a new, empty member is listed before it gets the others' takedowns, and needs no link.
+    var uncopiedFirst = Comparator.comparing((CollectionEntry it) -> lacking(it).isEmpty());
+    for (CollectionEntry source : members.stream().sorted(uncopiedFirst).toList()) {
       // One that has not opened was given each of its takedowns after another member had it.
-      if (source.phase() != Phase.OPENING && !heirs.equals(List.of(source))) {
+      if (source.phase() != Phase.OPENING
+          && !(heirs.equals(List.of(source)) && lacking(source).isEmpty())) {
         steps.add(() -> list(source, new Key(source.id(), "")));
       }
     }
@@ -88,7 +97,8 @@ final class LineageSettlement {
   }
 
   private boolean isWantedIn(CollectionCatalog catalog) {
-    if (!catalog.unsettled().contains(lineage)) {
+    if (!catalog.unsettled().contains(lineage)
+        || !catalog.offsite().standbysOf(lineage).equals(standbys)) {
       return false;
     }
     Map<Integer, Phase> phases = phasesOf(members);
@@ -135,14 +145,31 @@ final class LineageSettlement {
           anyTakedown |= !page.changes().isEmpty();
           Key next = page.next();
           // With no heir yet, one takedown is enough to show that a keeper is needed.
-          if (next != null && !(anyTakedown && heirs.isEmpty())) {
+          if (next != null && !(anyTakedown && heirs.isEmpty() && lacking(source).isEmpty())) {
             steps.addFirst(() -> list(source, next));
           }
           heirs.stream()
               .filter(heir -> !heir.equals(source))
               .forEach(heir -> planCopies(page.changes(), source, heir));
+          planOffsite(page.changes(), lacking(source));
           proceed();
         });
+  }
+
+  private List<Standby> lacking(CollectionEntry source) {
+    return standbys.stream().filter(each -> each.uncopied().contains(source.id())).toList();
+  }
+
+  private void planOffsite(List<Change> takedowns, List<Standby> lacking) {
+    if (!lacking.isEmpty()) {
+      List<Write> writes = takedowns.stream().map(change -> copyOf(change, true)).toList();
+      steps.addFirst(
+          () ->
+              persist(
+                  () -> means.standbys().giveAll(lacking, writes, WRITE_NANOS),
+                  Optional::isEmpty,
+                  _ -> proceed()));
+    }
   }
 
   private void planCopies(List<Change> takedowns, CollectionEntry source, CollectionEntry heir) {

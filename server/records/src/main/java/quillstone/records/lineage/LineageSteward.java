@@ -37,7 +37,10 @@ final class LineageSteward {
    * @param documents each collection's own, which reach no other
    */
   record Means(
-      CollectionOrders orders, Function<CollectionEntry, Documents> documents, Listings listings) {
+      CollectionOrders orders,
+      Function<CollectionEntry, Documents> documents,
+      Listings listings,
+      StandbyLinks standbys) {
     CollectionCatalog catalog() {
       return orders.client().state().catalog();
     }
@@ -77,6 +80,7 @@ final class LineageSteward {
   private final NodeId self;
   private final Means means;
   private final TakedownFinisher finisher;
+  private final StandbyWatch standbys;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Map<Integer, LineageSettlement> running = new TreeMap<>();
 
@@ -90,6 +94,7 @@ final class LineageSteward {
     this.self = self;
     this.means = means;
     this.finisher = new TakedownFinisher(loop, means);
+    this.standbys = new StandbyWatch(loop, means, finisher::unconfirmed);
   }
 
   static LineageSteward start(Loop loop, NodeId self, Means means) {
@@ -121,8 +126,13 @@ final class LineageSteward {
     return finisher;
   }
 
+  StandbyWatch standbys() {
+    return standbys;
+  }
+
   private void review() {
     finisher.review();
+    standbys.review();
     CollectionCatalog catalog = means.catalog();
     for (Waiter waiter : waiters) {
       if (waiter.done.test(catalog)) {

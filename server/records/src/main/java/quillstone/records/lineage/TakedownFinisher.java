@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import quillstone.http.ApiException;
 import quillstone.model.cluster.Role;
@@ -13,6 +14,7 @@ import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.Standby;
 
 /**
  * Finishes the takedowns that have reached only part of their lineage. Nothing records which those
@@ -32,6 +34,8 @@ final class TakedownFinisher {
   /** Whether a round is due or under way. */
   private boolean watching;
 
+  private volatile long unconfirmed;
+
   TakedownFinisher(Loop loop, LineageSteward.Means means) {
     this.loop = loop;
     this.means = means;
@@ -42,7 +46,12 @@ final class TakedownFinisher {
     return finished;
   }
 
-  /** Hears of each new state. It is idle for as long as no lineage has several members. */
+  /** How many the last round could not get a standby to confirm. Any thread may call it. */
+  long unconfirmed() {
+    return unconfirmed;
+  }
+
+  /** Hears of each new state. It is idle while no lineage has several members or a standby. */
   void review() {
     if (!watching && !sharedShards().isEmpty()) {
       watching = true;
@@ -50,26 +59,39 @@ final class TakedownFinisher {
     }
   }
 
-  /** Any thread may call it. See {@link CollectionService#finishTakedowns}. */
-  CompletableFuture<Void> finish(int id, WriteTerms terms) {
+  /**
+   * Any thread may call it. See {@link CollectionService#finishTakedowns}.
+   *
+   * @param awaited the standbys that must have them too
+   */
+  CompletableFuture<Void> finish(int id, WriteTerms terms, Predicate<Standby> awaited) {
     CollectionCatalog catalog = means.catalog();
     CollectionEntry entry = catalog.ownerOf(id);
-    if (entry == null || catalog.membersOf(entry.lineage()).size() == 1) {
+    if (entry == null
+        || (catalog.membersOf(entry.lineage()).size() == 1
+            && catalog.standbysOf(id).stream().noneMatch(awaited))) {
       return CompletableFuture.completedFuture(null);
     }
-    var demand = new Demand(entry.name(), terms);
+    var demand = new Demand(entry.name(), terms, awaited);
     loop.execute(() -> demand.start(shardsOf(catalog.membersOf(entry.lineage()))));
     return demand.result;
   }
 
-  /** Of the lineages that have several members. A settlement sees to the deleted ones. */
+  /**
+   * Of the lineages that have several members or a standby. A settlement sees to the deleted ones.
+   */
   private ShardSet sharedShards() {
+    CollectionCatalog catalog = means.catalog();
     Map<Integer, List<CollectionEntry>> heirs =
-        means.catalog().entries().stream()
+        catalog.entries().stream()
             .filter(entry -> !entry.isClosing())
             .collect(Collectors.groupingBy(CollectionEntry::lineage));
     return ShardSet.unionOf(
-        heirs.values(), members -> members.size() > 1 ? shardsOf(members) : ShardSet.EMPTY);
+        heirs.values(),
+        members ->
+            members.size() > 1 || !catalog.standbysOf(members.getFirst().id()).isEmpty()
+                ? shardsOf(members)
+                : ShardSet.EMPTY);
   }
 
   private static ShardSet shardsOf(List<CollectionEntry> members) {
@@ -91,8 +113,14 @@ final class TakedownFinisher {
     finished.keepOnly(shards);
     watching = !shards.isEmpty();
     if (watching) {
-      var sweep = new TakedownSweep(loop, means, finished, shards, _ -> {});
-      sweep.start(_ -> pause(sweep.restNanos()));
+      var sweep = new TakedownSweep(loop, means, finished, shards, _ -> true, _ -> {});
+      sweep.start(
+          _ -> {
+            unconfirmed = sweep.unconfirmed();
+            pause(sweep.restNanos());
+          });
+    } else {
+      unconfirmed = 0;
     }
   }
 
@@ -101,10 +129,12 @@ final class TakedownFinisher {
     final CompletableFuture<Void> result = new CompletableFuture<>();
     private final String name;
     private final WriteTerms terms;
+    private final Predicate<Standby> awaited;
     private final Map<Integer, Integer> mostPages = new HashMap<>();
     private Loop.Timer timeout = () -> {};
 
-    Demand(String name, WriteTerms terms) {
+    Demand(String name, WriteTerms terms, Predicate<Standby> awaited) {
+      this.awaited = awaited;
       this.name = name;
       this.terms = terms;
     }
@@ -125,6 +155,7 @@ final class TakedownFinisher {
               means,
               finished,
               shards,
+              awaited,
               shard -> reached(shard, pages.merge(shard, 1, Integer::sum)));
       loop.when(result, _ -> {}, _ -> sweep.cancel());
       sweep.start(
@@ -156,8 +187,12 @@ final class TakedownFinisher {
           new ApiException(
               503,
               "unavailable_shards_exception",
-              "the indices of the lineage of [%s] did not all confirm its takedowns in time: send the request again once their shards answer"
-                  .formatted(name)));
+              "the indices%s of the lineage of [%s] did not all confirm its takedowns in time: send the request again once their shards answer"
+                  .formatted(
+                      means.catalog().offsite().standbys().stream().anyMatch(awaited)
+                          ? " and standbys"
+                          : "",
+                      name)));
     }
   }
 }

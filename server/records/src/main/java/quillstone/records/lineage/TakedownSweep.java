@@ -3,18 +3,21 @@ package quillstone.records.lineage;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import quillstone.api.document.Receipt;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
-import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.Standby;
 import quillstone.records.listing.Page;
 import quillstone.records.listing.Selection;
 
@@ -25,6 +28,7 @@ import quillstone.records.listing.Selection;
  */
 final class TakedownSweep {
   private static final long WRITE_NANOS = SECONDS.toNanos(2);
+  private static final long OFFSITE_NANOS = SECONDS.toNanos(5);
 
   /** So background sweeps list at most 500 pages or 33,000 takedowns a second, or send 10,000. */
   private static final long REST_PER_PAGE_NANOS = MICROSECONDS.toNanos(2000);
@@ -35,7 +39,13 @@ final class TakedownSweep {
   private final Loop loop;
   private final LineageSteward.Means means;
   private final FinishedTakedowns finished;
+  private final Predicate<Standby> awaited;
   private final IntConsumer onProgress;
+
+  /** The lineages with a standby that has failed. Each further page would take as long to fail. */
+  private final Set<Integer> cutOff = new HashSet<>();
+
+  private long unconfirmed;
   private Consumer<ShardSet> onEnd = _ -> {};
   private ShardSet left;
   private ShardSet failed = ShardSet.EMPTY;
@@ -47,7 +57,9 @@ final class TakedownSweep {
       LineageSteward.Means means,
       FinishedTakedowns finished,
       ShardSet shards,
+      Predicate<Standby> awaited,
       IntConsumer onProgress) {
+    this.awaited = awaited;
     this.loop = loop;
     this.means = means;
     this.finished = finished;
@@ -68,6 +80,11 @@ final class TakedownSweep {
   /** The pause that its work has earned. Time spent waiting for a shard earns none. */
   long restNanos() {
     return restNanos;
+  }
+
+  /** How many takedowns it could not get an awaited standby to confirm. */
+  long unconfirmed() {
+    return unconfirmed;
   }
 
   private void nextShard() {
@@ -121,22 +138,53 @@ final class TakedownSweep {
       proceed(shard, page, review);
       return;
     }
+    if (cutOff.contains(member.lineage()) && means.catalog().heirsOf(member.lineage()).size() < 2) {
+      leaveOnSite(shard, takedowns.size());
+      proceed(shard, page, review);
+      return;
+    }
     // One replica gave the page, so the takedown may not yet be safe even in this member.
     loop.when(
         new LineageDocuments(member, means.documents(), means::catalog, finished, loop::nanos)
             .write(takedowns, WriteTerms.within(WRITE_NANOS).patiently()),
         outcomes -> {
-          for (int i = 0; i < outcomes.size(); i++) {
-            if (outcomes.get(i) instanceof Outcome.Written) {
-              review.add(takedowns.get(i).id());
-              restNanos += REST_PER_FINISHED_NANOS;
-            } else {
-              failed = failed.union(ShardSet.of(shard));
-            }
+          List<Write> done = StandbyDocuments.acknowledgedIn(outcomes);
+          restNanos += REST_PER_FINISHED_NANOS * done.size();
+          if (done.size() < takedowns.size()) {
+            failed = failed.union(ShardSet.of(shard));
           }
-          proceed(shard, page, review);
+          sendOffsite(member.lineage(), shard, done, review, () -> proceed(shard, page, review));
         },
         _ -> passOver(shard));
+  }
+
+  /** A takedown is finished only once every standby has it, even one that nobody waits for. */
+  private void sendOffsite(
+      int lineage, int shard, List<Write> done, FinishedTakedowns.Review review, Runnable then) {
+    if (cutOff.contains(lineage)) {
+      leaveOnSite(shard, done.size());
+      then.run();
+      return;
+    }
+    List<Standby> standbys = means.catalog().standbysOf(shard);
+    List<Standby> asked = standbys.stream().filter(awaited).toList();
+    loop.when(
+        means.standbys().giveAll(asked, done, OFFSITE_NANOS),
+        obstacle -> {
+          if (obstacle.isPresent()) {
+            cutOff.add(lineage);
+            leaveOnSite(shard, done.size());
+          } else if (asked.size() == standbys.size()) {
+            done.forEach(takedown -> review.add(takedown.id()));
+          }
+          then.run();
+        },
+        _ -> passOver(shard));
+  }
+
+  private void leaveOnSite(int shard, int takedowns) {
+    unconfirmed += takedowns;
+    failed = failed.union(ShardSet.of(shard));
   }
 
   private void proceed(int shard, Page page, FinishedTakedowns.Review review) {

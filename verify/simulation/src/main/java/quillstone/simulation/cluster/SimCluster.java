@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
@@ -19,7 +20,9 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
+import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Mapping;
+import quillstone.records.lineage.StandbyLinks;
 import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Request;
 import quillstone.simulation.oracle.Oracle;
@@ -47,6 +50,7 @@ public final class SimCluster {
   private Instant timeOfStart = Instant.parse("2027-01-01T00:00:00Z");
   private Groups committed = new Groups(0, List.of());
   private Consumer<Change> onStoredElsewhere = _ -> {};
+  private Function<Loop, StandbyLinks> links = _ -> new NoSecondSite();
   private boolean audited;
   private Delay storeLatency = Delay.between(10 * MICROS, 200 * MICROS);
 
@@ -121,6 +125,15 @@ public final class SimCluster {
   /** The same for the collections beside the founding one, of which the oracle knows nothing. */
   public void onStoredElsewhere(Consumer<Change> listener) {
     onStoredElsewhere = listener;
+  }
+
+  /** Gives the coordinators that start from now on their way to other clusters. */
+  public void linkBy(Function<Loop, StandbyLinks> ofLoop) {
+    links = ofLoop;
+  }
+
+  public StandbyLinks linksOf(Loop loop) {
+    return links.apply(loop);
   }
 
   /** Starts the node on whatever its drive holds, unless it is up. */

@@ -27,6 +27,7 @@ import quillstone.model.search.Searches;
 import quillstone.model.store.OpenOnlySearcher;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.listing.Lister;
+import quillstone.records.listing.Listings;
 import quillstone.records.listing.PageReader;
 import quillstone.replication.coordinator.Coordinator;
 import quillstone.replication.coordinator.MarkReader;
@@ -55,7 +56,8 @@ public final class SimNode {
       Searches searches,
       EvidenceSource evidence,
       CollectionService collections,
-      Function<CollectionEntry, Documents> own) {}
+      Function<CollectionEntry, Documents> own,
+      Listings listings) {}
 
   /** Records nothing. Each thread has its own, since even that takes a lock. */
   private static final ThreadLocal<MeterRegistry> NO_METERS =
@@ -187,13 +189,15 @@ public final class SimNode {
       var searches =
           SearchCoordinator.start(
               boot.newLoop(), boot.network(), maps, evidence, shape.scatter(), meters);
+      var listings = Lister.start(writes, boot.network(), maps, evidence);
       var means =
           new CollectionService.Means(
               control,
               coordinator::documentsOf,
               searches::searchesOf,
               searches.gate(),
-              Lister.start(writes, boot.network(), maps, evidence),
+              listings,
+              cluster.linksOf(writes),
               InstantSource.fixed(Instant.EPOCH),
               writes);
       var collections = new CollectionService(writes, member.id(), means);
@@ -204,7 +208,8 @@ public final class SimNode {
               collections.searchesOf(founding),
               evidence,
               collections,
-              coordinator::documentsOf);
+              coordinator::documentsOf,
+              listings);
     }
     cluster.serving(this);
   }

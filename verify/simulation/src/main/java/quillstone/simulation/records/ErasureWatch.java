@@ -98,6 +98,7 @@ public final class ErasureWatch {
     }
     if (node.front() != null) {
       // This clock has nothing to do with the receipts' own, and makes each amendment different.
+      var loop = node.boot().newLoop();
       var means =
           new Registrar.Means(
               control,
@@ -105,9 +106,10 @@ public final class ErasureWatch {
                   entry.id() == 0
                       ? new Client(cluster, node)
                       : requireNonNull(node.front()).own().apply(entry),
+              cluster.linksOf(loop),
               () -> control.status(SECONDS),
               () -> Instant.ofEpochSecond(++amendments));
-      var registrar = Registrar.start(node.boot().newLoop(), network, means, within, node.meters());
+      var registrar = Registrar.start(loop, network, means, within, node.meters());
       control.reportProblemsFrom(registrar::problems);
     }
   }

@@ -1,0 +1,38 @@
+# Takedowns at a second site
+
+## The problem
+
+A takedown left its site only when somebody exported the whole list. In a drill the site was lost 18 s after an export. The restored cluster was green, lacked 35 acknowledged takedowns, and served 17 of those documents.
+
+## The design
+
+A *standby* is one more member of a lineage, in another cluster. Each step is one that the lineages had already:
+
+| a lineage's member | its standby |
+| --- | --- |
+| `LineageDocuments` gives it a takedown before the answer. | The same, over HTTPS. |
+| Adding one begins a view, so no coordinator can overlook it. | The same. |
+| `LineageSettlement` copies the earlier takedowns to it. | The same, but only from the members in `Standby.uncopied`. |
+| `TakedownFinisher` sends again what is not erased. | The same. |
+| A receipt says `erased` only once every member has the takedown. | The same, which is what lets the sweep pass over erased ones. |
+
+So there is no queue and no cursor. The open takedowns are the queue, and they are as durable as the takedowns themselves.
+
+The second site keeps them in an ordinary index, which has the first lineage's identity. Its ledger has a `HeldStandby`, which says whose they are, whether the earlier ones have all come, and whether the link has been ended.
+
+## Where a standby differs from a member
+
+- **Reads and refusals do not wait for it.** A `GET` shows a takedown only once every member has it. With the standby in that rule, a broken link would turn every 404 and 410 of a recent takedown into a 503, and stop `receipts` just when it is the only way off site. So only a takedown's own 200 promises the second site. A receipt that is not there yet says `"offsite": false`.
+- **Nor do creations, deletions and moves of aliases.** A settlement that copied everything again would make each rollover depend on the link. What the standby lacks of a covered member is open, stays open as it is copied, and is swept. Only a join that brings takedowns of its own waits.
+- **A lineage with a standby never ends.** It gets a keeper even with no takedown. Otherwise an index that is deleted and created again would silently have no standby, while the second site's list still fitted its backups.
+
+## Options
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| When to send | After the local majority | Side by side would save the local write's few milliseconds. But the second site would get takedowns that are then refused here, and other receipts than those that stand. |
+| Where the link's key is | In the ledger, with the scope `takedown` | A file on each coordinator must be handed out, and one that lacks it fails takedowns. Whoever has a node can take down here, and so there. No backup has the ledger. Signing with the cluster's key needs no secret, but a route that takes strangers' bodies, and cannot be revoked. |
+| One index for each link | Yes | A shared name would let a drill's cluster, or a stranger with an index of the same name, pour takedowns into the real list. |
+| How a stale standby is known | `remove` tells the second site first | A stored time of the last contact costs an entry in its log every few seconds, and would refuse a good list when the site is lost just after a backup. |
+| A first site that was only cut off | `standby fence`, a step of the recovery | Fencing inside `restore` would make every drill break the real takedowns. |
+| The client | `clients/java`, which hedges between coordinators | The JDK's has no failover. |

@@ -1,0 +1,206 @@
+package quillstone.control.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.state.OffsiteCommand.Cover;
+import quillstone.control.state.OffsiteCommand.DropStandby;
+import quillstone.control.state.OffsiteCommand.Fence;
+import quillstone.control.state.OffsiteCommand.Hold;
+import quillstone.control.state.OffsiteCommand.NoteBackup;
+import quillstone.control.state.OffsiteCommand.Release;
+import quillstone.control.state.OffsiteCommand.SetStandby;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.HeldStandby;
+import quillstone.model.schema.Offsite;
+import quillstone.model.schema.Standby;
+
+/** The {@link Offsite} while a {@link CatalogTransition} changes it. */
+final class OffsiteDraft {
+  private static final String GONE = "the index has been deleted meanwhile";
+
+  /** The views of the transition's lineages. */
+  interface Views {
+    long nextView();
+
+    /** Begins a view, and has the lineage settled again if that is wanted. Gives its shards. */
+    ShardSet beginView(int lineage, boolean settle);
+  }
+
+  private final CollectionCatalog before;
+  private final List<Standby> standbys;
+  private final List<HeldStandby> held;
+  private final TreeMap<Integer, Long> backups;
+
+  OffsiteDraft(CollectionCatalog before) {
+    this.before = before;
+    standbys = new ArrayList<>(before.offsite().standbys());
+    held = new ArrayList<>(before.offsite().held());
+    backups = new TreeMap<>(before.offsite().backups());
+  }
+
+  /** Why the command must be rejected, or null if it may be applied. */
+  static @Nullable String objectionTo(OffsiteCommand command, Ledger ledger) {
+    CollectionCatalog catalog = ledger.catalog();
+    return switch (command) {
+      case SetStandby set -> objectionTo(set, ledger);
+      case Hold hold -> catalog.isListed(hold.index()) ? null : GONE;
+      case NoteBackup note -> catalog.isListed(note.index()) ? null : GONE;
+      case Cover cover -> objectionToUseOf(catalog.offsite().heldIn(cover.index()));
+      case Fence(int index) ->
+          catalog.offsite().heldIn(index) == null ? objectionToUseOf(null) : null;
+      case DropStandby _, Release _ -> null;
+    };
+  }
+
+  private static @Nullable String objectionToUseOf(@Nullable HeldStandby standby) {
+    return standby == null ? "this index is no standby" : standby.fenced() ? "it is fenced" : null;
+  }
+
+  private static @Nullable String objectionTo(SetStandby set, Ledger ledger) {
+    CollectionCatalog catalog = ledger.catalog();
+    CollectionEntry member = catalog.ownerOf(set.member());
+    if (member == null) {
+      return GONE;
+    }
+    long chars = set.link().chars();
+    boolean isNew = true;
+    for (Standby other : catalog.offsite().standbys()) {
+      boolean sameLineage = other.lineage() == member.lineage();
+      if (other.link().id().equals(set.link().id())) {
+        isNew = false;
+        if (!sameLineage) {
+          return "that index is the standby of another lineage";
+        }
+      } else {
+        chars += other.link().chars();
+      }
+    }
+    List<Standby> own = catalog.offsite().standbysOf(member.lineage());
+    if (isNew && own.stream().anyMatch(other -> other.name().equals(set.name()))) {
+      return "the index has another standby called [%s]: remove that first".formatted(set.name());
+    }
+    if (isNew
+        && catalog.heirsOf(member.lineage()).stream()
+            .anyMatch(each -> ledger.restorationOf(each.id()).mayLackTakedowns())) {
+      return "an index of this lineage is being restored, and lacks its earlier takedowns";
+    }
+    return chars <= Offsite.MAX_LINK_CHARS
+        ? null
+        : "the links to all standbys may have at most %d characters together"
+            .formatted(Offsite.MAX_LINK_CHARS);
+  }
+
+  /** Gives the shards of the collections that it concerns. */
+  ShardSet apply(OffsiteCommand command, Views views) {
+    return switch (command) {
+      case SetStandby set -> set(set, views);
+      case DropStandby(String link) -> {
+        Standby dropped = remove(link);
+        yield dropped == null ? ShardSet.EMPTY : views.beginView(dropped.lineage(), false);
+      }
+      case Hold(int index, String cluster, String collection) -> {
+        if (before.offsite().heldIn(index) == null) {
+          held.add(new HeldStandby(index, cluster, collection, false, false));
+        }
+        yield entry(index).shards();
+      }
+      case Cover(int index, _) -> {
+        edit(index, it -> new HeldStandby(index, it.cluster(), it.collection(), true, false));
+        yield entry(index).shards();
+      }
+      case Fence(int index) -> {
+        edit(index, it -> new HeldStandby(index, it.cluster(), it.collection(), it.whole(), true));
+        yield views.beginView(entry(index).lineage(), true);
+      }
+      case Release(int index) ->
+          held.removeIf(each -> each.index() == index) ? entry(index).shards() : ShardSet.EMPTY;
+      case NoteBackup(int index, long beganMillis) -> {
+        backups.merge(entry(index).lineage(), beganMillis, Math::max);
+        yield entry(index).shards();
+      }
+    };
+  }
+
+  /** A takedown that settles in the new view has a coordinator which knows of the standby. */
+  private ShardSet set(SetStandby set, Views views) {
+    int lineage = entry(set.member()).lineage();
+    Standby earlier = remove(set.link().id());
+    List<Integer> uncopied =
+        earlier == null || set.required()
+            ? NameHomes.idsOf(before.membersOf(lineage))
+            : earlier.uncopied();
+    standbys.add(
+        new Standby(set.name(), lineage, set.link(), set.required(), views.nextView(), uncopied));
+    return views.beginView(lineage, !uncopied.isEmpty());
+  }
+
+  /** Call it while the members still have their own lineages. */
+  void join(Set<Integer> lineages, int joined, List<CollectionEntry> members) {
+    standbys.replaceAll(
+        standby -> {
+          Stream<Integer> strangers =
+              members.stream()
+                  .filter(each -> each.lineage() != standby.lineage())
+                  .map(CollectionEntry::id);
+          return lineages.contains(standby.lineage())
+              ? standby.in(joined, Stream.concat(standby.uncopied().stream(), strangers).toList())
+              : standby;
+        });
+    for (int lineage : lineages) {
+      Long began = backups.remove(lineage);
+      if (began != null) {
+        backups.merge(joined, began, Math::max);
+      }
+    }
+  }
+
+  void settle(int lineage) {
+    standbys.replaceAll(each -> each.lineage() == lineage ? each.in(lineage, List.of()) : each);
+  }
+
+  boolean hasStandby(int lineage) {
+    return standbys.stream().anyMatch(each -> each.lineage() == lineage);
+  }
+
+  /** Without what was of the collections that are gone. */
+  Offsite build(Map<Integer, CollectionEntry> entries) {
+    List<Integer> lineages = entries.values().stream().map(CollectionEntry::lineage).toList();
+    var kept = new TreeMap<>(backups);
+    kept.keySet().retainAll(Set.copyOf(lineages));
+    return new Offsite(
+        List.copyOf(standbys),
+        held.stream()
+            .filter(
+                each ->
+                    entries.containsKey(each.index())
+                        && requireNonNull(entries.get(each.index())).isListed())
+            .toList(),
+        Collections.unmodifiableMap(kept));
+  }
+
+  private @Nullable Standby remove(String link) {
+    Standby found =
+        standbys.stream().filter(each -> each.link().id().equals(link)).findFirst().orElse(null);
+    standbys.remove(found);
+    return found;
+  }
+
+  private void edit(int index, UnaryOperator<HeldStandby> change) {
+    held.replaceAll(each -> each.index() == index ? change.apply(each) : each);
+  }
+
+  private CollectionEntry entry(int id) {
+    return requireNonNull(before.ownerOf(id));
+  }
+}

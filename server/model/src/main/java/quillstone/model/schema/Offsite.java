@@ -1,0 +1,37 @@
+package quillstone.model.schema;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What would outlive the loss of this cluster, and what it keeps against the loss of others.
+ *
+ * @param backups by lineage, when its latest whole backup began, in milliseconds
+ */
+public record Offsite(List<Standby> standbys, List<HeldStandby> held, Map<Integer, Long> backups) {
+  public static final Offsite NONE = new Offsite(List.of(), List.of(), Map.of());
+
+  /** Of all links together, since every node is sent them with the collections. */
+  public static final int MAX_LINK_CHARS = 2 << 20;
+
+  public List<Standby> standbysOf(int lineage) {
+    return standbys.isEmpty()
+        ? List.of()
+        : standbys.stream().filter(each -> each.lineage() == lineage).toList();
+  }
+
+  public @Nullable HeldStandby heldIn(int index) {
+    return held.stream().filter(each -> each.index() == index).findFirst().orElse(null);
+  }
+
+  /** The earliest of these collections' latest backups. Null if none has had one. */
+  public @Nullable Instant oldestBackupOf(List<CollectionEntry> collections) {
+    return collections.stream()
+        .filter(each -> each.isListed() && backups.containsKey(each.lineage()))
+        .map(each -> Instant.ofEpochMilli(backups.getOrDefault(each.lineage(), 0L)))
+        .min(Instant::compareTo)
+        .orElse(null);
+  }
+}

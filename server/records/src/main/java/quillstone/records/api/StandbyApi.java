@@ -1,0 +1,200 @@
+package quillstone.records.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import quillstone.api.index.ControlFailures;
+import quillstone.api.index.IndexJson;
+import quillstone.api.index.IndexNames;
+import quillstone.api.index.Indices;
+import quillstone.api.index.TreeResponse;
+import quillstone.api.input.Names;
+import quillstone.api.input.Options;
+import quillstone.control.Controllers;
+import quillstone.control.state.ClusterState;
+import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.LineageIdentities;
+import quillstone.control.state.OffsiteCommand;
+import quillstone.http.Access;
+import quillstone.http.ApiException;
+import quillstone.http.Request;
+import quillstone.http.Response;
+import quillstone.http.Route;
+import quillstone.model.cluster.ClusterIds;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.HeldStandby;
+import quillstone.model.schema.LineageIdentity;
+import quillstone.model.schema.Standby;
+import quillstone.records.lineage.CollectionService;
+import quillstone.records.lineage.StandbyLinks;
+
+/** Adds and removes a lineage's standbys, and shows them beside those that this cluster holds. */
+public record StandbyApi(
+    Indices indices, CollectionService collections, Controllers controllers, StandbyLinks links) {
+  private static final long LINK_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("PUT", "/{index}/_standby/{name}", Access.ADMIN, on(this::set)),
+        Route.of("DELETE", "/{index}/_standby/{name}", Access.ADMIN, on(this::remove))
+            .taking("unreachable"),
+        Route.of(
+            "GET",
+            "/_standby",
+            Access.TAKEDOWN,
+            request -> indices.withLatest(_ -> describe(request, controllers.state()))));
+  }
+
+  /** A deleted index keeps its standbys, as it does its takedowns. */
+  private Route.Handler on(BiFunction<Request, CollectionEntry, CompletableFuture<?>> change) {
+    return request ->
+        indices.withConfirmed(
+            request,
+            names ->
+                change
+                    .apply(
+                        request,
+                        names
+                            .withTakedownsOf(request.parameters().text("index"), request.caller())
+                            .entry())
+                    .thenApply(_ -> Response.acknowledged())
+                    .exceptionally(ControlFailures::explain));
+  }
+
+  private CompletableFuture<?> set(Request request, CollectionEntry member) {
+    String name = Names.requireIndexName(request.parameters().required("name"));
+    Options body = Options.parse("standby", request.body());
+    boolean required = body.choice("takedowns", "required", "async").equals("required");
+    boolean linked = body.node("link") != null;
+    Standby.Link link =
+        linked ? StandbyLinkJson.parse(body.object("link")) : named(request, member).link();
+    body.finish();
+    if (link.cluster().equals(ClusterIds.textOf(controllers.state().cluster()))) {
+      throw ApiException.badRequest("a standby must be in another cluster");
+    }
+    // To stop waiting for a broken link must not take that link.
+    CompletableFuture<Optional<String>> tried =
+        linked || required
+            ? links.greet(link, LineageIdentity.NONE, LINK_NANOS)
+            : completedFuture(Optional.empty());
+    return tried.thenCompose(
+        obstacle -> {
+          if (obstacle.isPresent()) {
+            throw ApiException.badRequest(
+                "nothing was changed, since this cluster cannot use the link: " + obstacle.get());
+          }
+          return give(request, new OffsiteCommand.SetStandby(member.id(), name, link, required));
+        });
+  }
+
+  /** The second site hears first, so that it never passes for whole while it is not. */
+  private CompletableFuture<?> remove(Request request, CollectionEntry member) {
+    boolean unreachable = request.parameters().flag("unreachable", false);
+    Standby standby = named(request, member);
+    return links
+        .release(standby.link(), LINK_NANOS)
+        .thenCompose(
+            obstacle -> {
+              if (obstacle.isPresent() && !unreachable) {
+                throw ApiException.badRequest(
+                    "the standby stays, since it could not be told (%s), and a restore would go on trusting it. To stop waiting for it, make it async. To remove it anyway, add --unreachable, and delete its index [%s] if that cluster is ever back"
+                        .formatted(obstacle.get(), standby.link().index()));
+              }
+              return give(request, new OffsiteCommand.DropStandby(standby.link().id()));
+            });
+  }
+
+  private CompletableFuture<?> give(Request request, OffsiteCommand command) {
+    return collections.give(new CollectionCommand.OnOffsite(command), request.sender());
+  }
+
+  /** A join may have brought two of one name together. */
+  private Standby named(Request request, CollectionEntry member) {
+    String name = request.parameters().required("name");
+    return collections.catalog().standbysOf(member.id()).stream()
+        .filter(each -> each.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    404,
+                    "resource_not_found_exception",
+                    "the index has no standby called [%s]".formatted(name)));
+  }
+
+  private CompletableFuture<Response> describe(Request request, ClusterState state) {
+    CollectionCatalog catalog = state.catalog();
+    ObjectNode body = JsonNodeFactory.instance.objectNode();
+    body.put("cluster_uuid", ClusterIds.textOf(state.cluster()));
+    ArrayNode standbys = body.putArray("standbys");
+    var greetings = new ArrayList<CompletableFuture<?>>();
+    if (request.caller().indices().isEmpty()) {
+      body.put("unconfirmed_takedowns", collections.standbys().unconfirmed());
+      for (Standby standby : catalog.offsite().standbys()) {
+        ObjectNode json = describe(standby, catalog, standbys.addObject());
+        greetings.add(
+            collections
+                .standbys()
+                .greet(standby, state)
+                .thenAccept(
+                    obstacle ->
+                        json.put("problem", obstacle.orElse(null))
+                            .put(
+                                "state",
+                                obstacle.isPresent()
+                                    ? "broken"
+                                    : standby.uncopied().isEmpty() ? "ready" : "copying")));
+      }
+    }
+    ArrayNode held = body.putArray("held");
+    for (HeldStandby each : catalog.offsite().held()) {
+      CollectionEntry index = catalog.ownerOf(each.index());
+      if (index != null && IndexNames.permits(request.caller(), index.name())) {
+        ObjectNode json = held.addObject().put("index", index.name());
+        json.put("index_uuid", IndexJson.uuidOf(index))
+            .put("of_cluster", each.cluster())
+            .put("of_index", each.collection())
+            .put("whole", each.whole())
+            .put("fenced", each.fenced());
+        LineageIdentities.in(state)
+            .of(index.lineage())
+            .marks()
+            .forEach(json.putArray("lineage")::add);
+      }
+    }
+    return CompletableFuture.allOf(greetings.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> TreeResponse.of(body));
+  }
+
+  private static ObjectNode describe(Standby standby, CollectionCatalog catalog, ObjectNode json) {
+    json.put("name", standby.name()).put("takedowns", standby.required() ? "required" : "async");
+    ArrayNode names = json.putArray("names");
+    catalog
+        .byName()
+        .forEach(
+            (name, holders) -> {
+              if (holders.stream().allMatch(each -> each.lineage() == standby.lineage())) {
+                names.add(name);
+              }
+            });
+    catalog
+        .formerNames()
+        .forEach(
+            (name, lineage) -> {
+              if (lineage == standby.lineage()) {
+                names.add(name);
+              }
+            });
+    json.set("link", StandbyLinkJson.withoutSecrets(standby.link()));
+    return json;
+  }
+}

@@ -1,0 +1,207 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static quillstone.system.harness.Program.quillstone;
+import static quillstone.system.harness.RunningCluster.PATIENCE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.JsonCalls;
+import quillstone.system.harness.Program;
+import quillstone.system.harness.RunningCluster;
+
+/** Two real clusters, of which the second takes TLS and keys. Each test has its own index. */
+class StandbyTest {
+  @TempDir static Path folder;
+
+  @SuppressWarnings("NullAway.Init")
+  private static RunningCluster first;
+
+  @SuppressWarnings("NullAway.Init")
+  private static RunningCluster second;
+
+  private final Http http = first.http("n1");
+  private final JsonCalls calls = new JsonCalls(http);
+
+  @BeforeAll
+  static void start() {
+    first = new RunningCluster(folder.resolve("first"), 3, 1);
+    second = new RunningCluster(folder.resolve("second"), 3, 1, "--secure");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    try (var _ = second) {
+      first.close();
+    }
+  }
+
+  @Test
+  void aBrokenLinkFailsOnlyTheAnswersOfTakedownsWhichFollowByThemselves() {
+    fill("filings");
+    add("filings").expectSuccess();
+    assertThat(calls.ok("POST /filings/_takedown/1", "").get("offsite").asBoolean()).isTrue();
+
+    second.names().forEach(second::pause);
+    try {
+      Http.Reply unconfirmed = http.post("/filings/_takedown/2?timeout=4s", "");
+      assertThat(unconfirmed.status()).isEqualTo(500);
+      assertThat(unconfirmed.text()).contains("holds here, and is not yet off site", "[site-b]");
+      assertThat(calls.ids("filings", "")).containsExactly("3");
+      assertThat(calls.send("GET /filings/_doc/2", "").status()).isEqualTo(404);
+      assertThat(calls.send("PUT /filings/_doc/2", "{}").status()).isEqualTo(410);
+      assertThat(http.get("/filings/_takedown/2?timeout=4s").text()).contains("\"offsite\":false");
+      assertThat(here("receipts", "filings").expectSuccess()).contains("\"_id\":\"2\"");
+      calls.ok("PUT /filings-2", "");
+      calls.ok("POST /_reindex", "{'source':{'index':'filings'},'dest':{'index':'filings-2'}}");
+      await()
+          .atMost(PATIENCE)
+          .until(() -> http.metric("quillstone_standby_unconfirmed_takedowns") > 0);
+      await()
+          .atMost(PATIENCE)
+          .until(() -> http.get("/_cluster/health").text().contains("[site-b] takes no takedowns"));
+
+      assertThat(standby("remove", "filings", "site-b").output()).contains("--unreachable");
+      standby("add", "filings", "site-b", "--takedowns=async").expectSuccess();
+      assertThat(calls.ok("POST /filings/_takedown/3", "").get("offsite").asBoolean()).isFalse();
+    } finally {
+      second.names().forEach(second::resume);
+    }
+
+    await().atMost(PATIENCE).until(() -> heldOf("filings").contains("\"receipts\":3"));
+    standby("remove", "filings", "site-b").expectSuccess();
+    assertThat(calls.ok("POST /filings/_takedown/4", "").has("offsite")).isFalse();
+  }
+
+  @Test
+  void aRestoreTakesTheStandbysTakedownsAndAFenceEndsTheAcknowledgements() {
+    fill("dockets");
+    Path backup = folder.resolve("dockets");
+    here("backup", "dockets", backup).expectSuccess();
+    here("takedown", "dockets", "1", "--reason=Sealed").expectSuccess();
+    assertThat(restore(backup, "early").output()).contains("no whole standby");
+    add("dockets").expectSuccess();
+    // The standby is the lineage's, and outlives the index.
+    calls.ok("DELETE /dockets", "");
+    calls.ok("PUT /dockets", "");
+    calls.ok("POST /dockets/_takedown/2", "");
+
+    quillstone("standby", "fence", "--dir", second.folder(), "--collection=dockets")
+        .expectSuccess();
+    assertThat(calls.send("POST /dockets/_takedown/3", "").text()).contains("is fenced");
+    restore(backup, "dockets").expectSuccess();
+
+    assertThat(there("search", "dockets", "*").expectSuccess())
+        .contains("third")
+        .doesNotContain("first", "second");
+    assertThat(there("receipts", "dockets").expectSuccess())
+        .contains("Sealed")
+        .doesNotContain("\"signed\":false");
+    standby("remove", "dockets", "site-b").expectSuccess();
+    assertThat(restore(backup, "late").output()).contains("no whole standby");
+  }
+
+  @Test
+  void aLinkThatCannotWorkIsRefusedAndAKeyIsNeverShown() throws IOException {
+    fill("briefs");
+    assertThat(add("briefs", key("read")).output()).contains("cannot use the link", "403");
+    assertThat(standby("add", "briefs", "site-b", "--to", http.url()).output())
+        .contains("this very cluster");
+    assertThat(standby("add", "briefs", "site-b").output()).contains("no standby called");
+    assertThat(statusOf(second)).doesNotContain("briefs");
+
+    add("briefs").expectSuccess();
+    add("briefs").expectSuccess();
+    assertThat(statusOf(second)).containsOnlyOnce("standby-briefs-");
+    String secret = Files.readString(key("takedown")).strip();
+    assertThat(http.get("/_standby").text()).contains("ready").doesNotContain(secret);
+    for (String node : first.names()) {
+      assertThat(first.folder().resolve(node + ".log")).content().doesNotContain(secret);
+    }
+    standby("remove", "briefs", "site-b").expectSuccess();
+  }
+
+  private void fill(String index) {
+    calls.ok("PUT /" + index, "");
+    List<String> titles = List.of("first", "second", "third");
+    for (int i = 0; i < titles.size(); i++) {
+      calls.ok("PUT /%s/_doc/%d".formatted(index, i + 1), "{'title':'" + titles.get(i) + "'}");
+    }
+  }
+
+  private static String heldOf(String index) {
+    String held = statusOf(second).replaceFirst("(?s).*(standby-" + index + "-\\w+).*", "$1");
+    return there("receipts", held).output();
+  }
+
+  private static String statusOf(RunningCluster site) {
+    return quillstone("standby", "status", "--dir", site.folder()).output();
+  }
+
+  private static Program.Result add(String index) {
+    return add(index, key("takedown"));
+  }
+
+  private static Program.Result add(String index, Path linkKey) {
+    return standby(
+        "add",
+        index,
+        "site-b",
+        "--to=" + urls(),
+        "--standby-ca=" + authority(),
+        "--standby-api-key-file=" + key("admin"),
+        "--link-key-file=" + linkKey);
+  }
+
+  private static Program.Result restore(Path backup, String index) {
+    return there(
+        "restore",
+        index,
+        backup,
+        "--takedowns-from=" + urls(),
+        "--standby-ca=" + authority(),
+        "--standby-api-key-file=" + key("takedown"));
+  }
+
+  private static String urls() {
+    return second.names().stream()
+        .map(node -> second.http(node).url())
+        .collect(Collectors.joining(","));
+  }
+
+  private static Path authority() {
+    return second.folder().resolve("credentials/ca.pem");
+  }
+
+  private static Path key(String scope) {
+    return second.folder().resolve("credentials/keys/" + scope + ".key");
+  }
+
+  private static Program.Result standby(String verb, String index, Object... rest) {
+    return run(List.of("standby", verb), first, index, rest);
+  }
+
+  private static Program.Result here(String command, String index, Object... rest) {
+    return run(List.of(command), first, index, rest);
+  }
+
+  private static Program.Result there(String command, String index, Object... rest) {
+    return run(List.of(command), second, index, rest);
+  }
+
+  private static Program.Result run(
+      List<String> command, RunningCluster site, String index, Object... rest) {
+    Object[] where = {"--dir", site.folder(), "--collection", index};
+    return quillstone(Stream.of(command.toArray(), where, rest).flatMap(Stream::of).toArray());
+  }
+}
