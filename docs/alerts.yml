@@ -28,6 +28,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The controllers do not hear {{ $labels.node }}."}
+      - alert: QuillstoneBackupOld
+        expr: max by (job) (quillstone_cluster_backup_age_seconds) > 2 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "An index's last whole backup began over two days ago."}
       - alert: QuillstoneNotScraped
         expr: up{job=~"quillstone.*"} == 0
         for: 5m

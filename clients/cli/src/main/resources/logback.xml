@@ -23,6 +23,7 @@
   </turboFilter>
 
   <logger name="org.apache.ratis" level="error"/>
+  <logger name="software.amazon.awssdk" level="error"/>
   <root level="info">
     <appender-ref ref="queue"/>
   </root>

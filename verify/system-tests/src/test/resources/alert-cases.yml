@@ -35,6 +35,7 @@ tests:
       - {series: 'quillstone_cluster_node_down{job="quillstone",instance="b",node="n2"}', values: 1x30}
       - {series: 'quillstone_standby_broken_links{job="quillstone"}', values: 0x30}
       - {series: 'quillstone_standby_unconfirmed_takedowns{job="quillstone"}', values: 3x30}
+      - {series: 'quillstone_cluster_backup_age_seconds{job="quillstone"}', values: 200000x30}
       - {series: 'up{job="quillstone"}', values: 0x30}
       - {series: 'quillstone_disk_free_bytes{job="quillstone"}', values: 9x30}
       - {series: 'quillstone_disk_size_bytes{job="quillstone"}', values: 100x30}
@@ -57,6 +58,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="QuillstoneHealthNotGreen"}', value: 1}
           - {labels: '{alertname="QuillstoneNodeDown"}', value: 1}
+          - {labels: '{alertname="QuillstoneBackupOld"}', value: 1}
           - {labels: '{alertname="QuillstoneNotScraped"}', value: 1}
           - {labels: '{alertname="QuillstoneDiskLow"}', value: 1}
           - {labels: '{alertname="QuillstoneIndexOutgrowsMemory"}', value: 1}

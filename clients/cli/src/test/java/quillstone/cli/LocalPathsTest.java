@@ -19,6 +19,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.OptionSpec;
+import quillstone.cli.bucket.Location;
 
 class LocalPathsTest {
   private static final String URL = "s3://offsite/monday";
@@ -28,7 +29,7 @@ class LocalPathsTest {
     var lines = new ArrayList<List<String>>();
     addLines(Quillstone.commandLine(), List.of(), lines);
 
-    assertThat(lines).contains(List.of("backup", URL), List.of("node", "--data", URL));
+    assertThat(lines).contains(List.of("load", URL), List.of("node", "--data", URL));
     assertThat(lines)
         .allSatisfy(
             line ->
@@ -67,8 +68,17 @@ class LocalPathsTest {
                 .parseArgs("backup", local)
                 .subcommand()
                 .matchedPositional(0)
-                .<Path>getValue())
-        .isEqualTo(Path.of(local));
+                .<Location>getValue())
+        .isEqualTo(new Location.Local(Path.of(local)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"s3://", "s3://clerk:secret@offsite/a", "s3://offsite//a", "s3://offsite/a/../b"})
+  void anOddPlaceInABucketIsRefusedWithoutBeingRepeated(String odd) {
+    assertThat(errorsOf(ExitCode.USAGE, "backup", odd))
+        .contains("expected s3://BUCKET/PATH")
+        .doesNotContain("secret");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package quillstone.cli.legacy;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import quillstone.cli.records.ParallelWork;
@@ -13,7 +12,7 @@ public final class UnboundRestoreCheck {
   private UnboundRestoreCheck() {}
 
   /** A restored write yields to one that is there, so another backup's would stay for good. */
-  public static void requireAllFromBackup(long[] digests, Backup backup, Path path)
+  public static void requireAllFromBackup(long[] digests, Backup backup, String path)
       throws IOException, InterruptedException {
     if (digests.length == 0) {
       return;

@@ -2,6 +2,7 @@ package quillstone.cli.records;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -11,8 +12,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quillstone.cli.bucket.Location;
+import quillstone.cli.bucket.Stores;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Tally;
+import quillstone.client.Request;
 import quillstone.model.document.Key;
 import quillstone.records.backup.Backup;
 import quillstone.records.backup.BackupFolder;
@@ -23,18 +27,24 @@ import quillstone.records.backup.Origin;
 import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Page;
 
-/** Copies a running cluster's collection to a folder. */
+/** Copies a running cluster's collection to a folder or a bucket. */
 @Command(
     name = "backup",
     description =
         "Copies every write acknowledged so far to a new folder, while the cluster goes on serving.")
 public final class BackupCommand implements Callable<Integer> {
   private static final int NODES_PER_READER = 4;
+  private static final Duration ANNOUNCING = Duration.ofSeconds(5);
 
   @Mixin final Connection connection = new Connection();
 
-  @Parameters(paramLabel = "FOLDER", description = "A folder that is new or empty.")
-  Path path = Path.of("");
+  @Parameters(
+      paramLabel = "FOLDER",
+      converter = Location.Parser.class,
+      description = "A folder or s3://BUCKET/PATH that is new or empty.")
+  Location path = new Location.Local(Path.of(""));
+
+  @Mixin final Stores stores = new Stores();
 
   @Option(
       names = "--parallel",
@@ -45,9 +55,10 @@ public final class BackupCommand implements Callable<Integer> {
   @Option(
       names = "--base",
       paramLabel = "FOLDER",
+      converter = Location.Parser.class,
       description =
           "Copy only what differs from this earlier backup, which the new one then needs.")
-  @Nullable Path basePath;
+  @Nullable Location basePath;
 
   @Option(
       names = "--resume",
@@ -65,9 +76,9 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var folder = new BackupFolder(path);
+    var folder = new BackupFolder(stores.backupAt(path));
     var tally = new Tally("copied");
-    Backup base = basePath == null ? null : Backup.open(basePath);
+    Backup base = basePath == null ? null : Backup.open(stores.backupAt(basePath));
     try (var session = new Session(connection)) {
       session.requireChosen();
       Export export = Export.begin(session, "/_backup", false);
@@ -75,6 +86,11 @@ public final class BackupCommand implements Callable<Integer> {
         requireFit(base, export);
       }
       folder.create(resume || part != null);
+      Manifest.Base link =
+          base == null
+              ? null
+              : new Manifest.Base(
+                  folder.store().pathTo(base.folder().store()), base.manifest().fingerprint());
       String subject =
           export.origin().cluster()
               + " "
@@ -112,7 +128,7 @@ public final class BackupCommand implements Callable<Integer> {
               notes[shard] =
                   folder.write(
                       shard,
-                      base == null ? null : base.folder(),
+                      base,
                       subject,
                       export.origin(),
                       (id, known) -> read(export, new Key(shard, id), known, tally));
@@ -120,7 +136,7 @@ public final class BackupCommand implements Callable<Integer> {
           });
       Origin origin = worstOf(export.origin(), notes);
       if (part == null) {
-        origin = seal(folder, export.renewed(), notes, base);
+        origin = seal(folder, export.renewed(), notes, link);
       } else {
         System.out.println(
             "This part is written. Once all are in the folder, complete the backup with --resume in place of --part.");
@@ -172,14 +188,15 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private Origin seal(
-      BackupFolder folder, Export export, BackupFolder.Note[] written, @Nullable Backup base)
+      BackupFolder folder, Export export, BackupFolder.Note[] written, Manifest.@Nullable Base base)
       throws IOException, InterruptedException {
     Session session = export.session();
     Origin origin = worstOf(export.origin(), written);
     List<BackupFolder.Note> notes = List.of(written);
+    List<Part> parts = notes.stream().map(BackupFolder.Note::part).toList();
     var manifest =
         new Manifest(
-            Manifest.FORMAT,
+            Manifest.formatFor(parts),
             session.collection(),
             origin,
             notes.stream()
@@ -190,19 +207,38 @@ public final class BackupCommand implements Callable<Integer> {
             notes.size(),
             export.mapping() == null ? session.latestMapping() : export.mapping(),
             export.settings() == null ? session.clusterSettings() : export.settings(),
-            notes.stream().map(BackupFolder.Note::part).toList(),
+            parts,
             export.indexUuid(),
-            base == null
-                ? null
-                : new Manifest.Base(
-                    path.toRealPath().relativize(base.folder().path().toRealPath()).toString(),
-                    base.manifest().fingerprint()));
+            base);
     folder.seal(manifest);
     System.out.println(describe(path, manifest));
+    try {
+      folder.tidy(manifest);
+    } catch (IOException e) {
+      System.out.println("It is whole, but what else was written there stays: " + e.getMessage());
+    }
+    if (origin.leftOut().isEmpty()) {
+      announce(export, manifest);
+    }
     return origin;
   }
 
-  static String describe(Path path, Manifest manifest) {
+  /** A backup needs no controller, so this is tried once. */
+  private static void announce(Export export, Manifest manifest) {
+    String target =
+        "%s/_backup/done?%s&began=%d"
+            .formatted(
+                export.session().path(),
+                export.sameIndex(),
+                Instant.parse(manifest.began()).toEpochMilli());
+    if (!export
+        .session()
+        .tryOnce(Request.write("POST", target, new byte[0]).withTimeout(ANNOUNCING))) {
+      System.out.println("The cluster did not record it, so its health shows an earlier backup.");
+    }
+  }
+
+  static String describe(Location path, Manifest manifest) {
     return String.format(
         Locale.ROOT,
         "%s holds %,d documents, %,d deletions and %,d takedowns.",

@@ -11,6 +11,7 @@ import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
+import quillstone.cli.text.TextLines;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 import quillstone.records.backup.Backup;
@@ -55,7 +56,7 @@ final class EarlierTakedowns implements AutoCloseable {
   }
 
   /** See {@link ReceiptList#readFor}. */
-  ReceiptList readList(Path file, ReceiptList.Word word, @Nullable Path keyFile)
+  ReceiptList readList(TextLines file, ReceiptList.Word word, @Nullable Path keyFile)
       throws IOException {
     String key = keyFile == null ? null : PublicKeyFile.read(keyFile);
     return keep(takedowns -> ReceiptList.readFor(manifest, file, word, key, takedowns));

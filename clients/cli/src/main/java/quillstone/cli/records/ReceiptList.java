@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.analysis.InvalidValueException;
 import quillstone.api.document.Receipt;
 import quillstone.cli.text.Terminal;
+import quillstone.cli.text.TextLines;
 import quillstone.model.document.Write;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.records.backup.Manifest;
@@ -38,12 +39,13 @@ record ReceiptList(String name, Instant asOf, boolean verified, @Nullable Origin
    */
   static ReceiptList readFor(
       Manifest backup,
-      Path file,
+      TextLines lines,
       Word word,
       @Nullable String publicKey,
       IOConsumer<Write> takedowns)
       throws IOException {
-    TakedownList.Seal seal = TakedownList.read(file, entry -> takedowns.accept(takedown(entry)));
+    String file = lines.name();
+    TakedownList.Seal seal = TakedownList.read(lines, entry -> takedowns.accept(takedown(entry)));
     if (seal == null) {
       throw new IOException(
           file
@@ -68,10 +70,7 @@ record ReceiptList(String name, Instant asOf, boolean verified, @Nullable Origin
               .formatted(file, seal.asOf(), began));
     }
     return new ReceiptList(
-        file.toString(),
-        seal.asOf(),
-        verify(file, seal, backup.origin(), publicKey),
-        seal.origin());
+        file, seal.asOf(), verify(file, seal, backup.origin(), publicKey), seal.origin());
   }
 
   /** The list that was just read from a standby, which has been found to fit the backup. */
@@ -82,7 +81,7 @@ record ReceiptList(String name, Instant asOf, boolean verified, @Nullable Origin
     if (seal == null || publicKey == null) {
       throw new IOException(name + " gave no signed list");
     }
-    seal.requireSignedBy(file, publicKey);
+    seal.requireSignedBy(name, publicKey);
     return new ReceiptList(name, seal.asOf(), true, seal.origin());
   }
 
@@ -105,7 +104,7 @@ record ReceiptList(String name, Instant asOf, boolean verified, @Nullable Origin
   }
 
   private static boolean verify(
-      Path file, TakedownList.Seal seal, @Nullable Origin ofBackup, @Nullable String givenKey)
+      String file, TakedownList.Seal seal, @Nullable Origin ofBackup, @Nullable String givenKey)
       throws IOException {
     Origin ofList = seal.origin();
     String backupsKey = ofBackup == null ? null : ofBackup.publicKey();
@@ -142,7 +141,8 @@ record ReceiptList(String name, Instant asOf, boolean verified, @Nullable Origin
    * whether the first one was lost, or lived on and took more down, as after a drill.
    */
   private static void requireDescent(
-      Path file, TakedownList.Seal seal, Manifest backup, boolean ofSuccessor) throws IOException {
+      String file, TakedownList.Seal seal, Manifest backup, boolean ofSuccessor)
+      throws IOException {
     Origin ofList = seal.origin();
     Origin ofBackup = backup.origin();
     // The first release recorded no restores, so a cluster that has one gave none of its backups.

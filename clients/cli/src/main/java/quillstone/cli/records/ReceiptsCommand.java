@@ -21,9 +21,13 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import quillstone.cli.bucket.Location;
+import quillstone.cli.bucket.ReplacedObject;
+import quillstone.cli.bucket.Stores;
 import quillstone.cli.client.Connection;
 import quillstone.cli.text.LockFile;
 import quillstone.cli.text.Terminal;
+import quillstone.cli.text.TextLines;
 import quillstone.model.runtime.OperatorFiles;
 import quillstone.records.backup.Origin;
 
@@ -39,10 +43,13 @@ public final class ReceiptsCommand implements Callable<Integer> {
 
   @Option(
       names = "--out",
+      converter = Location.Parser.class,
       paramLabel = "FILE",
       description =
-          "Replaced only by a whole list that has all its takedowns. Without it: standard output.")
-  @Nullable Path out;
+          "A file or s3://BUCKET/KEY. Replaced only by a whole list that has all its takedowns. Without it: standard output.")
+  @Nullable Location out;
+
+  @Mixin final Stores stores = new Stores();
 
   @Option(
       names = "--incomplete",
@@ -52,6 +59,40 @@ public final class ReceiptsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Written written =
+        switch (out) {
+          case Location.InBucket object -> exportTo(object);
+          case Location.Local file -> exportTo(file.path());
+          case null -> exportTo((Path) null);
+        };
+    if (out != null) {
+      System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", written.count, out);
+    }
+    if (!incomplete) {
+      // It is worth having all the same.
+      LeftOutCopies.requireNone(
+          written.origin, "the list is written, but", LeftOutCopies.EXPORT_AGAIN);
+    }
+    return 0;
+  }
+
+  private Written exportTo(Location.InBucket place) throws IOException, InterruptedException {
+    try (ReplacedObject object = stores.replace(place);
+        var session = new Session(connection, /* mayBeDeleted= */ true);
+        var scratch = new ScratchFolder(ScratchFolder.ofTheSystem());
+        var ids = new IdDifference(scratch)) {
+      Written written = write(session, object.stream(), ids);
+      TextLines earlier = object.earlier();
+      if (earlier != null) {
+        requireNothingLost(earlier, ids);
+      }
+      object.commit();
+      return written;
+    }
+  }
+
+  /** With no file, it goes to standard output. */
+  private Written exportTo(@Nullable Path out) throws IOException, InterruptedException {
     if (out != null
         && ((Files.exists(out, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(out))
             || !Files.isDirectory(out.toAbsolutePath().resolveSibling("")))) {
@@ -68,24 +109,16 @@ public final class ReceiptsCommand implements Callable<Integer> {
         var scratch = new ScratchFolder(folder);
         var ids = new IdDifference(scratch)) {
       var lines = new BufferedOutputStream(Channels.newOutputStream(draft));
-      session.requireChosen();
-      Export export = Export.begin(session, "/_takedowns", incomplete);
-      Written written = write(export, lines, ids);
+      Written written = write(session, lines, ids);
       lines.flush();
       InputStream list = Channels.newInputStream(draft.position(0));
       if (out == null) {
         print(list);
       } else {
         save(list, ids, out);
-        System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", written.count, out);
       }
-      if (!incomplete) {
-        // It is worth having all the same.
-        LeftOutCopies.requireNone(
-            written.origin, "the list is written, but", LeftOutCopies.EXPORT_AGAIN);
-      }
+      return written;
     }
-    return 0;
   }
 
   private static Path file(Path name) throws IOException {
@@ -102,13 +135,17 @@ public final class ReceiptsCommand implements Callable<Integer> {
   private void save(InputStream list, IdDifference ids, Path out) throws IOException {
     Path file = file(out);
     try (var _ = new LockFile(file.resolveSibling("." + file.getFileName() + ".lock"))) {
-      requireNothingLost(out, ids);
+      if (Files.isRegularFile(out)) {
+        requireNothingLost(new TextLines(out), ids);
+      }
       OperatorFiles.replaceShared(out, list);
     }
   }
 
-  private Written write(Export export, OutputStream list, IdDifference ids)
+  private Written write(Session session, OutputStream list, IdDifference ids)
       throws IOException, InterruptedException {
+    session.requireChosen();
+    Export export = Export.begin(session, "/_takedowns", incomplete);
     var count = new AtomicLong();
     Origin origin =
         export.writeList(
@@ -121,14 +158,11 @@ public final class ReceiptsCommand implements Callable<Integer> {
   }
 
   /** A takedown is for good, so a list that has lost one is not the earlier list's successor. */
-  private void requireNothingLost(Path earlier, IdDifference ids) throws IOException {
-    if (!Files.isRegularFile(earlier)) {
-      return;
-    }
-
+  private void requireNothingLost(TextLines lines, IdDifference ids) throws IOException {
+    String earlier = lines.name();
     TakedownList.Seal seal;
     try {
-      seal = TakedownList.read(earlier, entry -> ids.addSought(entry.id(), 0));
+      seal = TakedownList.read(lines, entry -> ids.addSought(entry.id(), 0));
     } catch (IOException e) {
       throw new IOException(
           "the file was left as it is, since it may hold takedowns that this cluster lacks: "

@@ -17,6 +17,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quillstone.cli.bucket.Location;
+import quillstone.cli.bucket.Stores;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Tally;
 import quillstone.cli.legacy.UnboundRestoreCheck;
@@ -39,14 +41,20 @@ public final class RestoreCommand implements Callable<Integer> {
   private static final String IF_LEFT_OUT =
       "Use an export from after those copies were merged in. If there can be none, add --even-if-left-out";
 
-  @Parameters(paramLabel = "FOLDER", description = "A folder that the command backup filled.")
-  Path path = Path.of("");
+  @Parameters(
+      paramLabel = "FOLDER",
+      converter = Location.Parser.class,
+      description = "A folder or s3://BUCKET/PATH that the command backup filled.")
+  Location path = new Location.Local(Path.of(""));
+
+  @Mixin final Stores stores = new Stores();
 
   @Option(
       names = "--takedowns",
+      converter = Location.Parser.class,
       paramLabel = "FILE",
       description = "The latest list from the command receipts.")
-  @Nullable Path takedowns;
+  @Nullable Location takedowns;
 
   @Option(
       names = "--takedowns-from",
@@ -143,7 +151,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (parallel != null) {
       var _ = ParallelWork.requireParallel(parallel);
     }
-    Backup backup = Backup.open(path);
+    Backup backup = Backup.open(stores.backupAt(path));
     try (var earlier = new EarlierTakedowns(backup)) {
       restore(backup, earlier);
     }
@@ -158,7 +166,9 @@ public final class RestoreCommand implements Callable<Integer> {
     ReceiptList list =
         standby != null
             ? earlier.readList(StandbyList.find(secondSite.at(standby), manifest, word))
-            : takedowns == null ? null : earlier.readList(takedowns, word, publicKey);
+            : takedowns == null
+                ? null
+                : earlier.readList(stores.linesAt(takedowns), word, publicKey);
     if (!evenIfLeftOut) {
       LeftOutCopies.requireNone(manifest.origin(), path.toString(), IF_LEFT_OUT);
       if (list != null) {
@@ -205,7 +215,7 @@ public final class RestoreCommand implements Callable<Integer> {
     Manifest manifest = backup.manifest();
     Session session = requests.session();
     var tally = new Tally("restored");
-    UnboundRestoreCheck.requireAllFromBackup(requests.unboundWrites(), backup, path);
+    UnboundRestoreCheck.requireAllFromBackup(requests.unboundWrites(), backup, path.toString());
     ShardShare share = part == null ? ShardShare.ALL : part;
     int writers =
         parallel == null

@@ -32,7 +32,7 @@ import quillstone.records.backup.Manifest;
  *
  * @param definition as an index is created with it
  */
-record RestoredMapping(JsonNode definition, Path file, boolean isOther, boolean knowsSettings) {
+record RestoredMapping(JsonNode definition, String file, boolean isOther, boolean knowsSettings) {
   static RestoredMapping ownOf(BackupFolder folder, Manifest backup) {
     return new RestoredMapping(backup.mapping(), folder.mapping(), false, backup.format() > 1);
   }
@@ -45,7 +45,10 @@ record RestoredMapping(JsonNode definition, Path file, boolean isOther, boolean 
       ObjectNode definition =
           json.createObjectNode().set("mappings", json.readTree(MappingJson.format(mapping)));
       return new RestoredMapping(
-          definition.set("settings", MappingJson.formatSettings(mapping)), file, true, true);
+          definition.set("settings", MappingJson.formatSettings(mapping)),
+          file.toString(),
+          true,
+          true);
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }

@@ -138,6 +138,10 @@ final class Session implements AutoCloseable {
     client.close();
   }
 
+  boolean tryOnce(Request request) {
+    return client.send(request).handle((answer, _) -> answer != null && answer.ok()).join();
+  }
+
   /** Sends a request that is safe to repeat until it succeeds. */
   Response insist(Request request) throws IOException, InterruptedException {
     Response response = outlast(request);

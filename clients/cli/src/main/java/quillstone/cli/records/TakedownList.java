@@ -60,7 +60,7 @@ final class TakedownList {
       return fields.has(SignedJson.SIGNATURE);
     }
 
-    void requireSignedBy(Path file, String publicKey) throws IOException {
+    void requireSignedBy(String file, String publicKey) throws IOException {
       if (!isSigned()) {
         throw new IOException(
             file
@@ -117,7 +117,7 @@ final class TakedownList {
   }
 
   /** For the last line of a list, or a receipt by itself. */
-  static void requireSignedBy(Path file, JsonNode signed, String publicKey) throws IOException {
+  static void requireSignedBy(String file, JsonNode signed, String publicKey) throws IOException {
     if (!isUnicode(signed) || !SignedJson.isSignedBy(signed, publicKey)) {
       throw publicKey.equals(signed.at("/origin/public_key").asText())
           ? altered(file)
@@ -148,7 +148,7 @@ final class TakedownList {
     return UTF_8.newEncoder().canEncode(fields.toString());
   }
 
-  private static IOException altered(Path file) {
+  private static IOException altered(String file) {
     return new IOException(
         file + " does not match its signature: it has been changed since it was signed");
   }

@@ -1,15 +1,23 @@
 package quillstone.cli.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quillstone.cli.bucket.Location;
+import quillstone.cli.bucket.Stores;
 import quillstone.cli.client.Tally;
 import quillstone.model.document.Action;
+import quillstone.model.runtime.OperatorFiles;
 import quillstone.model.wire.MalformedException;
 import quillstone.records.backup.Backup;
 import quillstone.records.backup.Manifest;
@@ -20,12 +28,30 @@ import quillstone.records.backup.Manifest;
     description =
         "Checks that a backup and its bases are whole and can be read. It needs no cluster.")
 public final class VerifyBackupCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FOLDER", description = "A folder that the command backup filled.")
-  Path path = Path.of("");
+  @Parameters(
+      paramLabel = "FOLDER",
+      converter = Location.Parser.class,
+      description = "A folder or s3://BUCKET/PATH that the command backup filled.")
+  Location path = new Location.Local(Path.of(""));
+
+  @Mixin final Stores stores = new Stores();
+
+  @Option(
+      names = "--save-mapping",
+      paramLabel = "FILE",
+      description = "Only write its fields there, for a new cluster's --mapping.")
+  @Nullable Path mappingFile;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Backup backup = Backup.open(path);
+    Backup backup = Backup.open(stores.backupAt(path));
+    if (mappingFile != null) {
+      backup.folder().verifyMapping(backup.manifest());
+      OperatorFiles.replace(
+          mappingFile, backup.manifest().mapping().toPrettyString().getBytes(UTF_8));
+      System.out.println("Its fields are in " + mappingFile + ". Nothing else was checked.");
+      return 0;
+    }
     var tally = new Tally("read");
     ParallelWork.forEach(
         backup.manifest().shards(),
@@ -48,7 +74,7 @@ public final class VerifyBackupCommand implements Callable<Integer> {
     System.out.println(BackupCommand.describe(path, backup.manifest()));
     backup.layers().stream()
         .skip(1)
-        .forEach(base -> System.out.println("It needs " + base.folder().path() + "."));
+        .forEach(base -> System.out.println("It needs " + base.folder().store() + "."));
     LeftOutCopies.requireNone(
         backup.manifest().origin(), path + " is undamaged, but", LeftOutCopies.EXPORT_AGAIN);
     System.out.println(

@@ -73,7 +73,7 @@ public final class VerifyReceiptsCommand implements Callable<Integer> {
           file
               + " is unsigned. GET /INDEX/_takedown/ID signs a receipt, unless that was restored from an unsigned list");
     }
-    TakedownList.requireSignedBy(file, receipt, key);
+    TakedownList.requireSignedBy(file.toString(), receipt, key);
     return "The signature is good: %s was taken down from %s at %s by %s, for the reason %s. %s%s"
         .formatted(
             receipt.get("_id"),
@@ -93,7 +93,7 @@ public final class VerifyReceiptsCommand implements Callable<Integer> {
       throw new IOException(
           file + " lacks the last line of an exported list, which has the signature");
     }
-    seal.requireSignedBy(file, key);
+    seal.requireSignedBy(file.toString(), key);
     LeftOutCopies.requireNone(
         seal.origin(), "the signature is good, but " + file, LeftOutCopies.EXPORT_AGAIN);
     return "The signature is good: these are all %,d receipts of %s as of %s."

@@ -33,7 +33,7 @@ public final class LocalPath {
   /** Null unless the text is a URL. */
   public static @Nullable String objectionTo(String text) {
     return REMOTE.matcher(text).find()
-        ? "%s is a URL, and a folder or file must be on this machine. Mount the store, or copy the files to or from it. If a local path is meant, begin it with ./ and give no double slash"
+        ? "%s is a URL, and a folder or file must be on this machine. Only backups and lists of takedowns may be at s3://BUCKET/PATH. For the rest, mount the store or copy the files. If a local path is meant, begin it with ./ and give no double slash"
             .formatted(text)
         : null;
   }

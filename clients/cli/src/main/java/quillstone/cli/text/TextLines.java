@@ -37,7 +37,7 @@ public final class TextLines implements AutoCloseable {
     }
   }
 
-  private final Path file;
+  private final String file;
   private final InputStream in;
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int position;
@@ -51,8 +51,16 @@ public final class TextLines implements AutoCloseable {
 
   /** Reads a file that is already open, and closes it. */
   public TextLines(Path file, InputStream in) {
-    this.file = file;
+    this(file.toString(), in);
+  }
+
+  public TextLines(String name, InputStream in) {
+    this.file = name;
     this.in = in;
+  }
+
+  public String name() {
+    return file;
   }
 
   /** Every line of a small file, or a failure that names the first bad one. */

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.api.document.Receipt;
+import quillstone.cli.text.TextLines;
 import quillstone.control.state.SigningKey;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.records.backup.Manifest;
@@ -179,7 +180,7 @@ class SignedListTest {
             null);
     return ReceiptList.readFor(
         backup,
-        Files.writeString(folder.resolve("list"), text),
+        new TextLines(Files.writeString(folder.resolve("list"), text)),
         new ReceiptList.Word(true, null),
         key,
         _ -> {});

@@ -39,6 +39,7 @@ public final class ClusterMetrics {
     }
     gauge("nodes", Tags.of("state", "up"), ifKnown(Health::nodesUp));
     gauge("nodes", Tags.of("state", "down"), ifKnown(Health::nodesDown));
+    gauge("backup.age.seconds", Tags.empty(), Health::backupAgeSeconds);
     gauge("shards.relocating", Tags.empty(), ifKnown(Health::relocating));
     gauge("shards.without.majority", Tags.empty(), ifKnown(Health::shardsWithoutMajority));
   }

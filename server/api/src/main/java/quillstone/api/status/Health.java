@@ -2,6 +2,8 @@ package quillstone.api.status;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -119,6 +121,14 @@ final class Health {
     return snapshot.nodes().stream().filter(Node::up).count();
   }
 
+  /** Of the collection whose last whole backup began longest ago. NaN if none has had one. */
+  double backupAgeSeconds() {
+    Instant began = snapshot.catalog().offsite().oldestBackupOf(collections);
+    return began == null
+        ? Double.NaN
+        : (double) Math.max(0, Duration.between(began, Instant.now()).toSeconds());
+  }
+
   void writeFields(JsonGenerator json) throws IOException {
     boolean led = snapshot.nodes().stream().anyMatch(Node::leader);
     int started = replicas(ReplicaState.STARTED);
@@ -147,6 +157,9 @@ final class Health {
     json.writeNumberField("number_of_pending_tasks", 0);
     json.writeNumberField("number_of_in_flight_fetch", 0);
     json.writeNumberField("task_max_waiting_in_queue_millis", 0);
+    if (!Double.isNaN(backupAgeSeconds())) {
+      json.writeNumberField("backup_age_seconds", (long) backupAgeSeconds());
+    }
     json.writeArrayFieldStart("warnings");
     for (String warning : warnings()) {
       json.writeString(warning);

@@ -6,8 +6,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import quillstone.api.index.ControlFailures;
 import quillstone.api.index.Indices;
 import quillstone.control.Controllers;
+import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.OffsiteCommand;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
@@ -18,13 +21,14 @@ import quillstone.model.document.Requester;
 import quillstone.model.store.CollectionAdmin;
 import quillstone.records.backup.BackupPage;
 import quillstone.records.backup.Bundle;
+import quillstone.records.lineage.CollectionService;
 import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 
 /** Gives out a backup's bundles. */
 public record BackupApi(
-    Indices indices, Listings listings, Controllers controllers, CollectionAdmin admin) {
+    Indices indices, Listings listings, Controllers controllers, CollectionService admin) {
   private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   public List<Route> routes() {
@@ -54,7 +58,26 @@ public record BackupApi(
             "GET",
             "/{index}/_backup/origin",
             Access.ADMIN,
-            request -> with(request, this::describeOrigin)));
+            request -> with(request, this::describeOrigin)),
+        Route.of(
+                "POST",
+                "/{index}/_backup/done",
+                Access.ADMIN,
+                request -> with(request, paging -> note(request, paging)))
+            .taking("began " + SameIndex.PARAMETERS));
+  }
+
+  /** Only health and metrics rest on this. A clock that is ahead must not hide a later gap. */
+  private CompletableFuture<Response> note(Request request, Paging paging) {
+    var url = request.parameters();
+    SameIndex.require(url, paging.collection(), controllers.state());
+    var _ = url.required("began");
+    long began = Math.min(url.number("began", 0, 0, Long.MAX_VALUE), System.currentTimeMillis());
+    var note = new OffsiteCommand.NoteBackup(paging.collection().id(), began);
+    return admin
+        .give(new CollectionCommand.OnOffsite(note), request.sender())
+        .thenApply(_ -> Response.acknowledged())
+        .exceptionally(ControlFailures::explain);
   }
 
   /**

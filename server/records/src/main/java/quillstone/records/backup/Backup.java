@@ -19,7 +19,11 @@ public record Backup(List<Layer> layers) {
   public static final int MAX_LAYERS = 32;
 
   /** One folder. */
-  public record Layer(BackupFolder folder, Manifest manifest) {}
+  public record Layer(BackupFolder folder, Manifest manifest) {
+    private BundleStream.Reader bundles(int shard) throws IOException {
+      return folder.bundles(shard, manifest.parts().get(shard));
+    }
+  }
 
   /** Takes a shard's bundles, in order, numbered from 0. */
   public interface Sink {
@@ -28,16 +32,20 @@ public record Backup(List<Layer> layers) {
 
   /** Reads only the manifests. */
   public static Backup open(Path path) throws IOException {
-    var folder = new BackupFolder(path);
+    return open(new FolderStore(path));
+  }
+
+  public static Backup open(BackupStore store) throws IOException {
+    var folder = new BackupFolder(store);
     var layers = new ArrayList<>(List.of(new Layer(folder, folder.manifest())));
     for (Manifest.Base base; (base = layers.getLast().manifest.base()) != null; ) {
-      Path above = layers.getLast().folder.path();
-      folder = new BackupFolder(above.toRealPath().resolve(base.path()).normalize());
+      BackupStore above = layers.getLast().folder.store();
+      folder = new BackupFolder(above.resolve(base.path()));
       try {
         layers.add(new Layer(folder, folder.manifest()));
         if (!layers.getLast().manifest.fingerprint().equals(base.fingerprint())
             || layers.size() > MAX_LAYERS) {
-          throw new IOException(folder.path() + " now has another backup");
+          throw new IOException(folder.store() + " now has another backup");
         }
       } catch (IOException e) {
         throw new IOException(above + " is incremental, and needs its base: " + e.getMessage(), e);
@@ -75,7 +83,7 @@ public record Backup(List<Layer> layers) {
   /** Reads a shard that has been verified. It gives the same bundles each time. */
   public void read(int shard, Sink sink) throws IOException, InterruptedException {
     if (layers.size() == 1) {
-      try (BundleStream.Reader bundles = folder().bundles(shard)) {
+      try (BundleStream.Reader bundles = layers.getFirst().bundles(shard)) {
         int number = 0;
         for (Bundle bundle; (bundle = bundles.next()) != null; ) {
           sink.accept(number++, bundle);
@@ -84,14 +92,18 @@ public record Backup(List<Layer> layers) {
       return;
     }
     var cursors = new ArrayList<WriteCursor>();
-    try (VersionList ids = hasSoundIds(shard) ? folder().versions(shard) : null) {
+    try (VersionList ids = hasSoundIds(shard) ? versions(shard) : null) {
       for (Layer layer : layers) {
-        cursors.add(new WriteCursor(layer.folder.bundles(shard), new ArrayDeque<>()));
+        cursors.add(new WriteCursor(layer.bundles(shard), new ArrayDeque<>()));
       }
       merge(shard, ids, cursors, sink);
     } finally {
       IOUtils.close(cursors.stream().map(WriteCursor::bundles).toList());
     }
+  }
+
+  VersionList versions(int shard) throws IOException {
+    return folder().versions(shard, manifest().parts().get(shard));
   }
 
   private boolean hasSoundIds(int shard) {
@@ -115,7 +127,7 @@ public record Backup(List<Layer> layers) {
       if (left-- == 0) {
         verifyIds(shard);
         throw new IOException(
-            folder().path() + " has more ids in shard " + shard + " than it counts");
+            folder().store() + " has more ids in shard " + shard + " than it counts");
       }
       if (writes.size() >= BackupFolder.BUNDLE_WRITES || bytes >= BackupFolder.BUNDLE_BYTES) {
         sink.accept(number++, new Bundle(writes, false));
@@ -146,7 +158,7 @@ public record Backup(List<Layer> layers) {
       latest = latest == null ? write : latest;
     }
     if (latest == null) {
-      throw new IOException(folder().path() + " lists an id that neither it nor its bases have");
+      throw new IOException(folder().store() + " lists an id that neither it nor its bases have");
     }
     return latest;
   }

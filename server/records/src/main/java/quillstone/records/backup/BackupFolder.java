@@ -8,11 +8,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.ZstdOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
@@ -24,18 +23,16 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.apache.lucene.util.IOUtils;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
-import quillstone.model.runtime.DurableFiles;
 import quillstone.records.backup.Manifest.Part;
 import quillstone.records.listing.KnownVersions;
 
 /**
- * The files in one backup's folder. Each shard has a {@link BundleStream} and a {@link
- * VersionList}. Different shards may be read or written at once.
+ * The files of one backup, in a folder or a bucket. Each shard has a {@link BundleStream} and a
+ * {@link VersionList}. Different shards may be read or written at once.
  */
 public final class BackupFolder {
   private static final String MANIFEST = "backup.json";
@@ -43,6 +40,8 @@ public final class BackupFolder {
   private static final String VERSIONS = ".versions";
   private static final String NOTE = ".done";
   private static final String MAPPING = "mapping.json";
+  private static final Pattern OF_A_SHARD =
+      Pattern.compile("shard-[0-9]{5}(\\.done|\\.[0-9a-f]{16}\\.(zst|versions))");
   static final int BUNDLE_WRITES = 1024;
   static final int BUNDLE_BYTES = 1 << 20;
   private static final ObjectMapper JSON =
@@ -62,10 +61,14 @@ public final class BackupFolder {
    */
   public record Note(String subject, String began, Part part, @Nullable Origin origin) {}
 
-  private final Path folder;
+  private final BackupStore store;
+
+  public BackupFolder(BackupStore store) {
+    this.store = store;
+  }
 
   public BackupFolder(Path folder) {
-    this.folder = folder;
+    this(new FolderStore(folder));
   }
 
   /**
@@ -74,19 +77,12 @@ public final class BackupFolder {
    * @param mayBeBegun whether it may instead have an unfinished backup
    */
   public void create(boolean mayBeBegun) throws IOException {
-    if (Files.isRegularFile(folder)) {
-      throw new IOException(folder + " is a file, not a folder");
-    }
-    DurableFiles.createFolders(folder);
-    boolean complete = Files.exists(folder.resolve(MANIFEST));
-    List<String> names;
-    try (Stream<Path> files = Files.list(folder)) {
-      names = files.map(file -> file.getFileName().toString()).toList();
-    }
+    List<String> names = store.prepare();
+    boolean complete = names.contains(MANIFEST);
     boolean begun = !complete && names.stream().anyMatch(name -> name.endsWith(VERSIONS));
     if (!names.isEmpty() && !(begun && mayBeBegun)) {
       throw new IOException(
-          folder
+          store
               + " is not empty: give each backup a new folder"
               + (begun ? ", or go on with this one by --resume" : ""));
     }
@@ -94,70 +90,74 @@ public final class BackupFolder {
 
   /** Durably writes a whole shard, but for the versions that a verified base has, and its note. */
   public Note write(
-      int shard,
-      @Nullable BackupFolder base,
-      String subject,
-      @Nullable Origin origin,
-      Source source)
+      int shard, @Nullable Backup base, String subject, @Nullable Origin origin, Source source)
       throws IOException, InterruptedException {
     Instant began = Instant.now();
-    try (var guard =
-            FileChannel.open(
-                fileOf(shard, VERSIONS), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try (BackupStore.Attempt attempt = store.begin(nameOf(shard, null, VERSIONS));
         VersionList earlier = base == null ? VersionList.empty() : base.versions(shard)) {
-      if (guard.tryLock() == null) {
-        throw new IOException("another command is writing shard " + shard + " of " + folder);
+      if (attempt.tag() == null) {
+        // Its files are about to be written over.
+        store.discard(List.of(nameOf(shard, null, NOTE)));
       }
-      Files.deleteIfExists(fileOf(shard, NOTE));
       var leftOut = new HashSet<String>();
-      Part part = copy(shard, earlier, source, leftOut);
+      Part part = copy(shard, attempt.tag(), earlier, source, leftOut);
       var note =
           new Note(
               subject, began.toString(), part, origin == null ? null : origin.leavingOut(leftOut));
-      IOUtils.fsync(fileOf(shard, BUNDLES), false);
-      IOUtils.fsync(fileOf(shard, VERSIONS), false);
-      DurableFiles.replace(fileOf(shard, NOTE), JSON.writeValueAsBytes(note));
+      store.replace(nameOf(shard, null, NOTE), JSON.writeValueAsBytes(note));
       return note;
     }
   }
 
-  private Part copy(int shard, VersionList earlier, Source source, Set<String> leftOut)
+  private Part copy(
+      int shard, @Nullable String attempt, VersionList earlier, Source source, Set<String> leftOut)
       throws IOException, InterruptedException {
     var counts = new EnumMap<Action, Long>(Action.class);
     MessageDigest ofBundles = sha256();
     MessageDigest ofVersions = sha256();
-    try (var bundles =
-            new BundleStream.Writer(
-                summed(fileOf(shard, BUNDLES), ofBundles), BUNDLE_WRITES, BUNDLE_BYTES);
-        var versions =
-            new DataOutputStream(
-                new ZstdOutputStream(
-                    summed(fileOf(shard, VERSIONS), ofVersions), BundleStream.COMPRESSION_LEVEL))) {
-      for (String after = ""; after != null; ) {
-        BackupPage page = source.after(after, earlier.after(after));
-        leftOut.addAll(page.leftOut());
-        for (Write write : page.changed().writes()) {
-          bundles.add(write);
+    try (BackupStore.Draft bundlesFile = store.write(nameOf(shard, attempt, BUNDLES));
+        BackupStore.Draft versionsFile = store.write(nameOf(shard, attempt, VERSIONS))) {
+      try (var bundles =
+              new BundleStream.Writer(
+                  new DigestOutputStream(bundlesFile.stream(), ofBundles),
+                  BUNDLE_WRITES,
+                  BUNDLE_BYTES);
+          var versions =
+              new DataOutputStream(
+                  new ZstdOutputStream(
+                      new DigestOutputStream(versionsFile.stream(), ofVersions),
+                      BundleStream.COMPRESSION_LEVEL))) {
+        for (String after = ""; after != null; ) {
+          BackupPage page = source.after(after, earlier.after(after));
+          leftOut.addAll(page.leftOut());
+          for (Write write : page.changed().writes()) {
+            bundles.add(write);
+          }
+          VersionList.write(page, versions);
+          page.entries().forEach(entry -> counts.merge(entry.action(), 1L, Long::sum));
+          after = page.changed().last() ? null : page.entries().getLast().id();
         }
-        VersionList.write(page, versions);
-        page.entries().forEach(entry -> counts.merge(entry.action(), 1L, Long::sum));
-        after = page.changed().last() ? null : page.entries().getLast().id();
+        bundles.finish();
       }
-      bundles.finish();
+      // A list of versions is what shows a backup as begun.
+      versionsFile.commit();
+      bundlesFile.commit();
     }
     return new Part(
         HexFormat.of().formatHex(ofBundles.digest()),
         counts.getOrDefault(Action.PUT, 0L),
         counts.getOrDefault(Action.DELETE, 0L),
         counts.getOrDefault(Action.TAKEDOWN, 0L),
-        HexFormat.of().formatHex(ofVersions.digest()));
+        HexFormat.of().formatHex(ofVersions.digest()),
+        attempt);
   }
 
   /** The note of a shard that an earlier command wrote, if that and the shard's files are sound. */
   public @Nullable Note soundNote(int shard) {
     try {
-      ObjectNode json = JSON.readValue(Files.readAllBytes(fileOf(shard, NOTE)), ObjectNode.class);
+      ObjectNode json = JSON.readValue(read(nameOf(shard, null, NOTE)), ObjectNode.class);
       json.putIfAbsent("origin", json.nullNode());
+      json.withObjectProperty("part").putIfAbsent("attempt", json.nullNode());
       Note note = JSON.treeToValue(json, Note.class);
       verifyBundles(shard, note.part);
       verifyVersions(shard, note.part);
@@ -170,16 +170,30 @@ public final class BackupFolder {
   /** Declares the backup complete, once every shard has been written. */
   public void seal(Manifest manifest) throws IOException {
     var pretty = JSON.writerWithDefaultPrettyPrinter();
-    DurableFiles.replace(mapping(), pretty.writeValueAsBytes(manifest.mapping()));
-    DurableFiles.replace(folder.resolve(MANIFEST), pretty.writeValueAsBytes(manifest));
-    for (int shard = 0; shard < manifest.shards(); shard++) {
-      Files.deleteIfExists(fileOf(shard, NOTE));
+    // A command that wakes after another has completed the backup must not touch its mapping.
+    if (store.prepare().contains(MANIFEST)) {
+      throw new IOException(store + " was completed by another command meanwhile");
     }
+    store.replace(MAPPING, pretty.writeValueAsBytes(manifest.mapping()));
+    store.conclude(MANIFEST, pretty.writeValueAsBytes(manifest));
   }
 
-  /** The collection's fields, in the form that a new cluster takes. */
-  public Path mapping() {
-    return folder.resolve(MAPPING);
+  /** Removes the notes of a backup that this command has sealed, and the attempts that lost. */
+  public void tidy(Manifest manifest) throws IOException {
+    var wanted = new HashSet<String>();
+    for (int shard = 0; shard < manifest.shards(); shard++) {
+      String attempt = manifest.parts().get(shard).attempt();
+      wanted.addAll(List.of(nameOf(shard, attempt, BUNDLES), nameOf(shard, attempt, VERSIONS)));
+    }
+    store.discard(
+        store.prepare().stream()
+            .filter(name -> OF_A_SHARD.matcher(name).matches() && !wanted.contains(name))
+            .toList());
+  }
+
+  /** Where the collection's fields are, in the form that a new cluster takes. */
+  public String mapping() {
+    return store.placeOf(MAPPING);
   }
 
   /** Fails unless the file of the mapping says what the manifest does. */
@@ -190,7 +204,7 @@ public final class BackupFolder {
             + MANIFEST
             + " has what it should hold, under [mapping]";
     try {
-      if (JSON.readTree(Files.readAllBytes(mapping())).equals(manifest.mapping())) {
+      if (JSON.readTree(read(MAPPING)).equals(manifest.mapping())) {
         return;
       }
     } catch (IOException e) {
@@ -200,12 +214,9 @@ public final class BackupFolder {
   }
 
   public Manifest manifest() throws IOException {
-    Path file = folder.resolve(MANIFEST);
-    if (!Files.exists(file)) {
-      throw new IOException(folder + " has no " + MANIFEST + ", so it is no complete backup");
-    }
+    String file = store.placeOf(MANIFEST);
     try {
-      JsonNode fields = JSON.readTree(Files.readAllBytes(file));
+      JsonNode fields = JSON.readTree(read(MANIFEST));
       int format = fields.path("format").asInt();
       if (format < 1 || format > Manifest.FORMAT) {
         throw new IOException(
@@ -220,8 +231,11 @@ public final class BackupFolder {
       }
       if (format < 4) {
         ((ObjectNode) fields).putNull("index").putNull("base");
-        for (JsonNode part : fields.path("parts")) {
-          if (part instanceof ObjectNode object) {
+      }
+      for (JsonNode part : fields.path("parts")) {
+        if (part instanceof ObjectNode object) {
+          object.putIfAbsent("attempt", object.nullNode());
+          if (format < 4) {
             object.putNull("versionsSha256");
           }
         }
@@ -231,6 +245,8 @@ public final class BackupFolder {
         throw new IOException(file + " is damaged: it does not list every shard");
       }
       return manifest;
+    } catch (NoSuchFileException e) {
+      throw new IOException(store + " has no " + MANIFEST + ", so it is no complete backup", e);
     } catch (JacksonException e) {
       throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
     }
@@ -238,44 +254,47 @@ public final class BackupFolder {
 
   /** Fails unless the shard's writes are exactly what was written. */
   void verifyBundles(int shard, Part part) throws IOException {
-    verify(fileOf(shard, BUNDLES), part.sha256());
+    verify(nameOf(shard, part.attempt(), BUNDLES), part.sha256());
   }
 
   /** Likewise for its list of ids, if its release wrote one. */
   void verifyVersions(int shard, Part part) throws IOException {
     if (part.versionsSha256() != null) {
-      verify(fileOf(shard, VERSIONS), part.versionsSha256());
+      verify(nameOf(shard, part.attempt(), VERSIONS), part.versionsSha256());
     }
   }
 
-  private static void verify(Path file, String sha256) throws IOException {
+  private void verify(String name, String sha256) throws IOException {
     MessageDigest digest = sha256();
-    try (var in = new DigestInputStream(Files.newInputStream(file), digest)) {
+    try (var in = new DigestInputStream(store.open(name), digest)) {
       in.transferTo(OutputStream.nullOutputStream());
     }
     if (!HexFormat.of().formatHex(digest.digest()).equals(sha256)) {
-      throw new IOException(file + " is damaged: it fails its checksum");
+      throw new IOException(store.placeOf(name) + " is damaged: it fails its checksum");
     }
   }
 
-  BundleStream.Reader bundles(int shard) throws IOException {
-    return new BundleStream.Reader(Files.newInputStream(fileOf(shard, BUNDLES)));
+  BundleStream.Reader bundles(int shard, Part part) throws IOException {
+    return new BundleStream.Reader(store.open(nameOf(shard, part.attempt(), BUNDLES)));
   }
 
-  VersionList versions(int shard) throws IOException {
-    return VersionList.open(fileOf(shard, VERSIONS));
+  VersionList versions(int shard, Part part) throws IOException {
+    return VersionList.open(store.open(nameOf(shard, part.attempt(), VERSIONS)));
   }
 
-  public Path path() {
-    return folder;
+  public BackupStore store() {
+    return store;
   }
 
-  private Path fileOf(int shard, String ending) {
-    return folder.resolve(String.format(Locale.ROOT, "shard-%05d%s", shard, ending));
+  private byte[] read(String name) throws IOException {
+    try (InputStream in = store.open(name)) {
+      return in.readAllBytes();
+    }
   }
 
-  private static OutputStream summed(Path file, MessageDigest digest) throws IOException {
-    return new DigestOutputStream(Files.newOutputStream(file), digest);
+  private static String nameOf(int shard, @Nullable String attempt, String ending) {
+    return String.format(
+        Locale.ROOT, "shard-%05d%s%s", shard, attempt == null ? "" : "." + attempt, ending);
   }
 
   private static MessageDigest sha256() {

@@ -2,6 +2,7 @@ package quillstone.records.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,10 @@ public record Manifest(
     List<Part> parts,
     @Nullable String index,
     @Nullable Base base) {
-  public static final int FORMAT = 4;
+  /** The latest, in which a shard's files are named by their attempt. */
+  public static final int FORMAT = 5;
+
+  private static final int FORMAT_WITHOUT_ATTEMPTS = 4;
 
   /** Until then a cluster had only the index that it was created with. */
   private static final int LAST_FORMAT_OF_SOLE_INDICES = 2;
@@ -42,13 +46,26 @@ public record Manifest(
    * One shard's files. The counts include what an incremental backup leaves to its base.
    *
    * @param versionsSha256 of its {@link VersionList}. Null before format 4
+   * @param attempt see {@link BackupStore.Attempt#tag}
    */
   public record Part(
       String sha256,
       long documents,
       long deletions,
       long takedowns,
-      @Nullable String versionsSha256) {}
+      @Nullable String versionsSha256,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String attempt) {
+    public Part {
+      if (attempt != null && !attempt.matches("[0-9a-f]{16}")) {
+        throw new IllegalArgumentException("[attempt] is not what a backup gives");
+      }
+    }
+  }
+
+  /** The earliest that can say all of these, so that an earlier release reads what it can. */
+  public static int formatFor(List<Part> parts) {
+    return parts.stream().anyMatch(part -> part.attempt != null) ? FORMAT : FORMAT_WITHOUT_ATTEMPTS;
+  }
 
   /**
    * The backup that has the writes which this one leaves out.

@@ -6,8 +6,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -52,8 +50,8 @@ public final class VersionList implements Closeable {
   }
 
   /** The file must have been verified. */
-  static VersionList open(Path file) throws IOException {
-    return new VersionList(new ZstdInputStream(Files.newInputStream(file)), /* ended= */ false);
+  static VersionList open(InputStream file) throws IOException {
+    return new VersionList(new ZstdInputStream(file), /* ended= */ false);
   }
 
   static void write(BackupPage page, DataOutputStream out) throws IOException {

@@ -158,8 +158,7 @@ class BackupTest {
     var folder = new BackupFolder(root.resolve(name));
     Backup base = baseName == null ? null : Backup.open(root.resolve(baseName));
     folder.create(/* mayBeBegun= */ false);
-    BackupFolder.Note note =
-        folder.write(0, base == null ? null : base.folder(), "", null, this::page);
+    BackupFolder.Note note = folder.write(0, base, "", null, this::page);
     assertThat(folder.soundNote(0)).isEqualTo(note);
     var link =
         base == null ? null : new Manifest.Base("../" + baseName, base.manifest().fingerprint());

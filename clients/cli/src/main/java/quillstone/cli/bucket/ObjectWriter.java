@@ -1,0 +1,234 @@
+package quillstone.cli.bucket;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import quillstone.records.backup.BackupStore;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * Writes an object of unknown length from memory: one part is sent while the next is filled. No
+ * reader sees any of it before the commit. Owned by one thread.
+ */
+final class ObjectWriter implements BackupStore.Draft {
+  /** A part but the last must have 5 MiB. */
+  static final int FIRST_PART_BYTES = 8 << 20;
+
+  /** An upload may have 10,000 parts, so they double after each so many. That allows 500 GB. */
+  private static final int PARTS_PER_SIZE = 1700;
+
+  private static final String WRITER = "quillstone-writer";
+
+  /** What must be there for the commit to take effect. */
+  record Condition(@Nullable String ifMatch, @Nullable String ifNoneMatch) {
+    static final Condition ANY = new Condition(null, null);
+    static final Condition ABSENT = new Condition(null, "*");
+  }
+
+  private static final class Part extends ByteArrayOutputStream {
+    RequestBody body() {
+      return RequestBody.fromContentProvider(
+          () -> new ByteArrayInputStream(buf, 0, count), count, "application/octet-stream");
+    }
+
+    /** Every store checks this one, and refuses a part that was damaged on its way. */
+    String md5() {
+      try {
+        MessageDigest digest = MessageDigest.getInstance("MD5");
+        digest.update(buf, 0, count);
+        return Base64.getEncoder().encodeToString(digest.digest());
+      } catch (NoSuchAlgorithmException e) {
+        throw new IllegalStateException("every JDK has MD5", e);
+      }
+    }
+  }
+
+  private final ObjectStore store;
+  private final Location.InBucket object;
+  private final Map<String, String> mark = Map.of(WRITER, UUID.randomUUID().toString());
+  private final List<CompletableFuture<CompletedPart>> parts = new ArrayList<>();
+  private Part filling = new Part();
+  private @Nullable String upload;
+
+  private final OutputStream stream =
+      new OutputStream() {
+        @Override
+        public void write(int oneByte) throws IOException {
+          write(new byte[] {(byte) oneByte}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          for (int done = 0, count; done < length; done += count) {
+            int partBytes = FIRST_PART_BYTES << (parts.size() / PARTS_PER_SIZE);
+            if (filling.size() == partBytes) {
+              sendPart();
+            }
+            count = Math.min(length - done, partBytes - filling.size());
+            filling.write(bytes, offset + done, count);
+          }
+        }
+      };
+
+  ObjectWriter(ObjectStore store, Location.InBucket object) {
+    this.store = store;
+    this.object = object;
+  }
+
+  @Override
+  public OutputStream stream() {
+    return stream;
+  }
+
+  @Override
+  public void commit() throws IOException {
+    commit(Condition.ANY);
+  }
+
+  void commit(Condition condition) throws IOException {
+    try {
+      if (upload == null) {
+        put(condition);
+      } else {
+        sendPart();
+        awaitLastPart();
+        complete(condition);
+      }
+    } catch (IOException e) {
+      // A try whose answer was lost makes the next one fail.
+      if (!isWritten()) {
+        throw e.getCause() instanceof S3Exception refusal && refusal.statusCode() == 412
+            ? new IOException(object + " was written by another command meanwhile", e)
+            : e;
+      }
+    }
+    upload = null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    String unfinished = upload;
+    upload = null;
+    if (unfinished != null) {
+      abort(store, object, unfinished);
+    }
+  }
+
+  static void abort(ObjectStore store, Location.InBucket object, String upload) throws IOException {
+    store.call(
+        object,
+        s3 ->
+            s3.abortMultipartUpload(
+                it -> it.bucket(object.bucket()).key(object.key()).uploadId(upload)));
+  }
+
+  private void put(Condition condition) throws IOException {
+    store.call(
+        object,
+        s3 ->
+            s3.putObject(
+                it ->
+                    it.bucket(object.bucket())
+                        .key(object.key())
+                        .metadata(mark)
+                        .contentMD5(filling.md5())
+                        .ifMatch(condition.ifMatch)
+                        .ifNoneMatch(condition.ifNoneMatch),
+                filling.body()));
+  }
+
+  private void sendPart() throws IOException {
+    if (upload == null) {
+      upload =
+          store
+              .call(
+                  object,
+                  s3 ->
+                      s3.createMultipartUpload(
+                          it -> it.bucket(object.bucket()).key(object.key()).metadata(mark)))
+              .uploadId();
+    }
+    awaitLastPart();
+    String id = upload;
+    Part full = filling;
+    int number = parts.size() + 1;
+    parts.add(
+        CompletableFuture.supplyAsync(() -> send(id, number, full), Thread::startVirtualThread));
+    filling = new Part();
+  }
+
+  private CompletedPart send(String id, int number, Part part) {
+    try {
+      String tag =
+          store
+              .call(
+                  object,
+                  s3 ->
+                      s3.uploadPart(
+                          it ->
+                              it.bucket(object.bucket())
+                                  .key(object.key())
+                                  .uploadId(id)
+                                  .partNumber(number)
+                                  .contentMD5(part.md5()),
+                          part.body()))
+              .eTag();
+      return CompletedPart.builder().partNumber(number).eTag(tag).build();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void awaitLastPart() throws IOException {
+    try {
+      if (!parts.isEmpty()) {
+        var _ = parts.getLast().join();
+      }
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException failure) {
+        throw failure.getCause();
+      }
+      throw e;
+    }
+  }
+
+  private void complete(Condition condition) throws IOException {
+    List<CompletedPart> all = parts.stream().map(CompletableFuture::join).toList();
+    store.call(
+        object,
+        s3 ->
+            s3.completeMultipartUpload(
+                it ->
+                    it.bucket(object.bucket())
+                        .key(object.key())
+                        .uploadId(upload)
+                        .multipartUpload(whole -> whole.parts(all))
+                        .ifMatch(condition.ifMatch)
+                        .ifNoneMatch(condition.ifNoneMatch)));
+  }
+
+  private boolean isWritten() {
+    try {
+      return store
+          .call(object, s3 -> s3.headObject(it -> it.bucket(object.bucket()).key(object.key())))
+          .metadata()
+          .containsValue(mark.get(WRITER));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

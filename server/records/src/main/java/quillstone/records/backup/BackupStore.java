@@ -1,0 +1,59 @@
+package quillstone.records.backup;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one backup's files are: a folder, or a prefix in a bucket. Its {@code toString} says where.
+ * A file that is missing gives a {@link java.nio.file.NoSuchFileException}. Thread-safe.
+ */
+public interface BackupStore {
+  /** One command's turn at writing a shard. */
+  interface Attempt extends Closeable {
+    /**
+     * What the names of its files must have, where nothing keeps other commands out. Null if it has
+     * the shard to itself until it is closed.
+     */
+    @Nullable String tag();
+  }
+
+  /** A file that is being written. Closing it gives up whatever is not committed. */
+  interface Draft extends Closeable {
+    OutputStream stream();
+
+    /** Makes it durable, once its stream is closed. */
+    void commit() throws IOException;
+  }
+
+  /** Makes the place if there is none, and gives the names of all that it has. */
+  List<String> prepare() throws IOException;
+
+  InputStream open(String name) throws IOException;
+
+  /** Fails if it can tell that another command is writing this file. */
+  Attempt begin(String name) throws IOException;
+
+  Draft write(String name) throws IOException;
+
+  /** Durably sets a small file. A reader finds the old content or the new. */
+  void replace(String name, byte[] content) throws IOException;
+
+  /** The same for the file that makes the backup whole, and so names one attempt at each shard. */
+  void conclude(String name, byte[] content) throws IOException;
+
+  /** Removes these, and whatever interrupted commands have left that has no name. */
+  void discard(List<String> names) throws IOException;
+
+  /** The place that a relative path leads to. */
+  BackupStore resolve(String path) throws IOException;
+
+  /** The path that {@link #resolve} follows to the other. It fails if there is none. */
+  String pathTo(BackupStore other) throws IOException;
+
+  /** For messages. */
+  String placeOf(String name);
+}
