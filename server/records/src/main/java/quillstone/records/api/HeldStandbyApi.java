@@ -23,7 +23,7 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionEntry;
-import quillstone.model.schema.InvalidValueException;
+import quillstone.analysis.InvalidValueException;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.store.CollectionAdmin;
 import quillstone.model.wire.MalformedException;
