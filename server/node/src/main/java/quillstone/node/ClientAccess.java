@@ -2,7 +2,6 @@ package quillstone.node;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import quillstone.api.index.Indices;
 import quillstone.control.Controllers;
 import quillstone.model.document.Documents;
 import quillstone.model.document.WriteTerms;
@@ -12,20 +11,13 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 import quillstone.model.store.CollectionAccess;
-import quillstone.records.backup.RestoringReads;
 import quillstone.records.backup.RestoringSearches;
 import quillstone.records.lineage.CollectionService;
-import quillstone.records.reindex.FollowedDocuments;
-import quillstone.records.reindex.HandoverGate;
 import quillstone.replication.coordinator.Coordinator;
 
 /** The collections as clients' requests reach them. */
 record ClientAccess(
-    CollectionService access,
-    Indices copies,
-    SearchContact contact,
-    Coordinator writes,
-    Controllers controllers)
+    CollectionService access, SearchContact contact, Coordinator writes, Controllers controllers)
     implements CollectionAccess {
   @Override
   public boolean isUpgraded() {
@@ -44,11 +36,7 @@ record ClientAccess(
 
   @Override
   public Documents documentsOf(CollectionEntry collection) {
-    return new RestoringReads(
-        HandoverGate.around(new FollowedDocuments(collection, access, copies), collection, access),
-        controllers,
-        collection.id(),
-        System::nanoTime);
+    return access.documentsOf(collection, CollectionService.Entrance.CLIENT);
   }
 
   @Override

@@ -39,6 +39,7 @@ import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.records.WritePath;
 import quillstone.records.api.BackupApi;
 import quillstone.records.api.HeldStandbyApi;
 import quillstone.records.api.ReceiptApi;
@@ -140,6 +141,7 @@ final class CoordinatorRole {
         new CollectionService.Means(
             controllers,
             coordinator::documentsOf,
+            WritePath::of,
             searches::searchesOf,
             searches.gate(),
             listings,
@@ -155,8 +157,7 @@ final class CoordinatorRole {
     var readiness = new ReadinessProbe(probed::get, contact, System::nanoTime);
     var indices =
         new Indices(
-            new ClientAccess(
-                collections, new Indices(collections), contact, coordinator, controllers),
+            new ClientAccess(collections, contact, coordinator, controllers),
             new AutoCreation(collections, () -> new Parameters(controllers.state().settings())));
     var swaps = new Swaps(collections, indices, listings);
     var jobs = new LocalJobs(network.self(), keys);

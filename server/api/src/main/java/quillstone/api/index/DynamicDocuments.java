@@ -18,7 +18,8 @@ import quillstone.model.store.CollectionAccess;
  * A collection's writes and reads, where the mapping first gains the fields that a put awaits. Such
  * a put is not written: its caller finds that the index has changed, and checks it again.
  */
-record DynamicDocuments(Documents documents, CollectionAccess access, CollectionEntry collection)
+public record DynamicDocuments(
+    Documents documents, CollectionAccess access, CollectionEntry collection)
     implements ForwardingDocuments {
   private static final Outcome CHANGED =
       new Outcome.Refused(

@@ -39,7 +39,7 @@ public record Index(
     return new Index(
         entry,
         "",
-        new DynamicDocuments(access.documentsOf(entry), access, entry),
+        access.documentsOf(entry),
         access.searchesOf(entry),
         () ->
             validator.updateAndGet(

@@ -50,7 +50,10 @@ public final class ReceiptApi {
     this.listings = listings;
     this.controllers = controllers;
     this.unreached = new UnreachedHolders(controllers);
-    this.lineages = new LineageReceipts(controllers::state, collections::onSiteDocumentsOf);
+    this.lineages =
+        new LineageReceipts(
+            controllers::state,
+            member -> collections.documentsOf(member, CollectionService.Entrance.ON_SITE));
   }
 
   public List<Route> routes() {

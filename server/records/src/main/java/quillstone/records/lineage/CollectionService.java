@@ -23,6 +23,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import quillstone.api.index.Indices;
 import quillstone.control.CollectionOrders;
 import quillstone.control.ControlClient;
 import quillstone.control.state.AliasChange;
@@ -52,12 +53,25 @@ import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 import quillstone.model.store.CollectionAccess;
 import quillstone.model.store.CollectionAdmin;
-import quillstone.records.backup.RestoreGate;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Selection;
 
 /** A coordinator's collections: the way to each, and the changes to them. Thread-safe. */
 public final class CollectionService implements CollectionAccess, CollectionAdmin {
+  /** Whose a call on a collection's documents is. */
+  public enum Entrance {
+    CLIENT,
+    /** The node's own, as when it fills a copy. */
+    NODE,
+    /** The same, where a takedown is to wait for no standby. */
+    ON_SITE
+  }
+
+  /** Puts a collection's gates together. Some are of packages that use this one. */
+  public interface Path {
+    Documents of(CollectionService service, CollectionEntry collection, Entrance entrance);
+  }
+
   /**
    * What it uses of its coordinator.
    *
@@ -68,6 +82,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   public record Means(
       ControlClient controllers,
       Function<CollectionEntry, Documents> documents,
+      Path path,
       Function<ShardSet, Searches> searches,
       Gate gate,
       Listings listings,
@@ -83,6 +98,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
   private final LineageSteward steward;
   private final MappingEdits mappingEdits;
   private final ImpliedJoins joins;
+  private final Indices indices;
 
   /** Once the node has joined. */
   public CollectionService(Loop loop, NodeId self, Means means) {
@@ -96,6 +112,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
             loop,
             self,
             new LineageSteward.Means(orders, means.documents, means.listings, means.standbys));
+    indices = new Indices(this);
   }
 
   @Override
@@ -110,19 +127,28 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
 
   @Override
   public Documents documentsOf(CollectionEntry collection) {
-    return new StandbyDocuments(
-        onSiteDocumentsOf(collection), collection.id(), means.standbys, this::catalog, loop::nanos);
+    return documentsOf(collection, Entrance.NODE);
   }
 
-  /** The same, but that its takedowns wait for no standby. */
-  public Documents onSiteDocumentsOf(CollectionEntry collection) {
-    var spreading =
-        new LineageDocuments(
-            collection, means.documents, this::catalog, steward.finisher().finished(), loop::nanos);
-    return new RestoreGate(
-        new JoinGate(spreading, collection.id(), means.documents, this::catalog, loop::nanos),
-        means.controllers,
-        collection.id());
+  public Documents documentsOf(CollectionEntry collection, Entrance entrance) {
+    return means.path.of(this, collection, entrance);
+  }
+
+  /** The names, as they lead to the node's own entrance. */
+  public Indices indices() {
+    return indices;
+  }
+
+  public Means means() {
+    return means;
+  }
+
+  public FinishedTakedowns finished() {
+    return steward.finisher().finished();
+  }
+
+  public long nanos() {
+    return loop.nanos();
   }
 
   @Override
@@ -266,7 +292,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
 
   /** Whether this node already knows that the whole lineage has a member's takedown. */
   public boolean isKnownFinished(Change takedown) {
-    return steward.finisher().finished().has(takedown, catalog());
+    return finished().has(takedown, catalog());
   }
 
   /**

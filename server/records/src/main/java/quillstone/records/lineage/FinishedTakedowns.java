@@ -28,7 +28,7 @@ import quillstone.model.schema.CollectionEntry;
  * may bring one back to one member alone, so nor is anything known from before that has been
  * merged.
  */
-final class FinishedTakedowns {
+public final class FinishedTakedowns {
   /** 8 MB. */
   private static final int MAX_HASHES = 1 << 20;
 

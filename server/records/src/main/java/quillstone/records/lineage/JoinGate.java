@@ -41,7 +41,7 @@ import quillstone.records.legacy.HeldIds;
  *
  * @param members gives each collection's own reads
  */
-record JoinGate(
+public record JoinGate(
     Documents documents,
     int collection,
     Function<CollectionEntry, Documents> members,

@@ -41,7 +41,7 @@ import quillstone.model.schema.CollectionEntry;
  *
  * @param members gives each collection's own writes and reads
  */
-record LineageDocuments(
+public record LineageDocuments(
     CollectionEntry collection,
     Function<CollectionEntry, Documents> members,
     Supplier<CollectionCatalog> catalogs,

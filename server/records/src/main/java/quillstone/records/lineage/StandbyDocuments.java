@@ -27,7 +27,7 @@ import quillstone.model.schema.Standby;
  * known after it has settled. A later one begins a later view, and its {@link LineageSettlement}
  * finds the takedown. The {@link TakedownFinisher} sends again what fails here.
  */
-record StandbyDocuments(
+public record StandbyDocuments(
     Documents documents,
     int collection,
     StandbyLinks links,

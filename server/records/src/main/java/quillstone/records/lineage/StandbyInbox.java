@@ -40,7 +40,11 @@ public record StandbyInbox(CollectionService collections) {
             .toList();
     return requireOpen(index)
         // Any standby of this one is left to the sweep, so two sites never wait for each other.
-        .thenCompose(_ -> collections.onSiteDocumentsOf(index).write(writes, terms))
+        .thenCompose(
+            _ ->
+                collections
+                    .documentsOf(index, CollectionService.Entrance.ON_SITE)
+                    .write(writes, terms))
         .thenAccept(
             outcomes -> {
               var _ = requireOpenIn(collections.catalog(), index);

@@ -39,9 +39,12 @@ public final class FollowedDocuments implements ForwardingDocuments {
 
   /** The targets carry nothing on. */
   public FollowedDocuments(
-      CollectionEntry collection, CollectionService collections, Indices targets) {
+      Documents documents,
+      CollectionEntry collection,
+      CollectionService collections,
+      Indices targets) {
     this.collection = collection;
-    this.documents = collections.documentsOf(collection);
+    this.documents = documents;
     this.collections = collections;
     this.targets = targets;
   }

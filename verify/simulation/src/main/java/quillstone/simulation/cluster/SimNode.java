@@ -25,6 +25,7 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Searches;
 import quillstone.model.store.OpenOnlySearcher;
+import quillstone.records.WritePath;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.listing.Lister;
 import quillstone.records.listing.Listings;
@@ -194,6 +195,7 @@ public final class SimNode {
           new CollectionService.Means(
               control,
               coordinator::documentsOf,
+              WritePath::of,
               searches::searchesOf,
               searches.gate(),
               listings,
