@@ -1,7 +1,6 @@
 package quillstone.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -37,10 +36,12 @@ import quillstone.records.lineage.StandbyLinks;
  * connection until there is a standby. Thread-safe.
  */
 final class HttpStandbyLinks implements StandbyLinks {
-  /** To each coordinator. At 100 ms a round trip, one then takes 1,280 calls a second. */
+  /** To each coordinator, for all of its cluster's standbys. */
   private static final int CONNECTIONS = 128;
 
-  private static final Duration LONGEST_CALL = Duration.ofSeconds(30);
+  /** A request outlasts its callers' patience, since giving it up would cost its connection. */
+  private static final Duration LONGEST_CALL = Duration.ofSeconds(10);
+
   private static final int MAX_REASON_CHARS = 300;
 
   /** The standbys of one cluster share a client. */
@@ -70,21 +71,21 @@ final class HttpStandbyLinks implements StandbyLinks {
   }
 
   private final Map<Site, CompletableFuture<Client>> clients = new ConcurrentHashMap<>();
+  private final Map<Standby.Link, StandbyOutbox> outboxes = new ConcurrentHashMap<>();
 
   @Override
   public CompletableFuture<Optional<String>> give(
       Standby.Link link, List<Write> takedowns, long timeoutNanos) {
-    String target = target(link, "") + "&timeout=" + NANOSECONDS.toMillis(timeoutNanos) + "ms";
-    CompletableFuture<Optional<String>> all = completedFuture(Optional.empty());
-    for (int from = 0, to = 0; from < takedowns.size(); from = to) {
-      for (long bytes = 0; to < takedowns.size() && bytes < HeldStandbyApi.ENOUGH_BYTES; to++) {
-        bytes += takedowns.get(to).body().length + 3L * takedowns.get(to).id().length();
-      }
-      // It is safe to repeat, so like a read it goes round a coordinator that is slow or gone.
-      var request = Request.read(target, new Bundle(takedowns.subList(from, to), true).encode());
-      all = all.thenCombine(call(link, request, timeoutNanos), (one, other) -> one.or(() -> other));
-    }
-    return all;
+    return outboxes
+        .computeIfAbsent(link, _ -> new StandbyOutbox(some -> send(link, some)))
+        .give(takedowns, timeoutNanos);
+  }
+
+  /** It is safe to repeat, so like a read it goes round a coordinator that is slow or gone. */
+  private CompletableFuture<Optional<String>> send(Standby.Link link, List<Write> takedowns) {
+    String target = target(link, "") + "&timeout=" + (LONGEST_CALL.toSeconds() - 1) + "s";
+    var request = Request.read(target, new Bundle(takedowns, true).encode());
+    return call(link, request, LONGEST_CALL.toNanos());
   }
 
   @Override
@@ -105,6 +106,7 @@ final class HttpStandbyLinks implements StandbyLinks {
 
   @Override
   public void keepOnly(List<Standby.Link> links) {
+    outboxes.keySet().retainAll(Set.copyOf(links));
     Set<Site> wanted = links.stream().map(Site::new).collect(Collectors.toSet());
     for (Site site : List.copyOf(clients.keySet())) {
       CompletableFuture<Client> unused = wanted.contains(site) ? null : clients.remove(site);
@@ -127,9 +129,6 @@ final class HttpStandbyLinks implements StandbyLinks {
   private CompletableFuture<Optional<String>> call(
       Standby.Link link, Request request, long timeoutNanos) {
     long nanos = Math.min(timeoutNanos, LONGEST_CALL.toNanos());
-    if (NANOSECONDS.toMillis(nanos) <= 0) {
-      return completedFuture(Optional.of("no time was left"));
-    }
     // Setting up TLS takes too long for a loop.
     return clients
         .computeIfAbsent(
@@ -146,7 +145,7 @@ final class HttpStandbyLinks implements StandbyLinks {
       Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
       return Optional.of(
           cause == null || cause instanceof TimeoutException
-              ? "no answer in time"
+              ? StandbyOutbox.LATE
               : shortened(String.valueOf(cause.getMessage())));
     }
     try {
