@@ -36,3 +36,7 @@ A restore verifies every object, and reads it again to write it. From a disk tha
 - A restore downloads the backup two to five times: to verify it, for its takedowns, for a dynamic mapping's fields, and to write it. An increment reads its whole chain once.
 - The ids of takedowns are still sorted in `java.io.tmpdir`, and a restore keeps its checked copy of the list there.
 - Only SeaweedFS has been tried. A store that ignores the conditions loses the guard against two commands at once, and nothing else.
+
+## Figures
+
+255 MB of real text, with the cluster, SeaweedFS and the command on four shared cores, by turns. Four backups took 18.2, 9.6, 6.6 and 22.4 s to a folder, and 19.9, 8.5, 11.8 and 37.8 s to the bucket. Two restores took 50.9 and 43.3 s from the folder, and 56.0 and 47.0 s from the bucket. The machine was busy, so the backups' ratio, 56 to 113%, shows little. The bucket costs the command 1 to 5 s more of CPU.

@@ -36,3 +36,23 @@ The second site keeps them in an ordinary index, which has the first lineage's i
 | How a stale standby is known | `remove` tells the second site first | A stored time of the last contact costs an entry in its log every few seconds, and would refuse a good list when the site is lost just after a backup. |
 | A first site that was only cut off | `standby fence`, a step of the recovery | Fencing inside `restore` would make every drill break the real takedowns. |
 | The client | `clients/java`, which hedges between coordinators | The JDK's has no failover. |
+
+## Figures
+
+All on one machine, with both sites and the client on four shared cores.
+
+| what | result |
+| --- | --- |
+| 20 kills of the whole first site, with 300 takedowns offered a second | None of the acknowledged was served after the restore. 9 runs acknowledged over 280 a second, and 11 ran cold or beside a build, at 23 to 214. |
+| A takedown's median at 300 a second, over a round trip of 50 ms | 92 to 119 ms, against 3 to 5 with no standby. The p99 was 149 to 191. That was with 8 requests out at once, which that rate fills, so there are now 16. |
+| Simulated drills, with cuts, pauses and old disks | None of 534 lost a promised takedown. |
+| `StandbyDrillsTest` without one rule | It fails without the sweep, the copy at a join, the wait before `erased`, the wait before `whole`, or the look at the fence after a write. |
+
+## Wrong guesses
+
+- The first random test passed without the sweep, and without the wait before `erased`, since each sends what the other leaves. It now also breaks the link while a replica is away, and for longer than erasure takes.
+- Each takedown first had a request of its own. The slow runs above are of that design. The likely cause was a flood of TLS connections, so `StandbyOutbox` bounds the requests. Its gain has not been measured.
+
+## Limits
+
+Each coordinator's sweep sends every open takedown once more, as in any lineage of several members.
