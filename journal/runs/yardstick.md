@@ -23,3 +23,7 @@ On one machine, six nodes share their cores and ask themselves, so neither can s
 - **The load went at the pace of one starved replica,** whose host took half of its time: 120,000 documents a second, with the others 35% busy.
 
 Three rows of nodes, each of which holds every shard once, would let a query reach 9 nodes with three copysets. By a count on random layouts it reaches 13.2, or 11.0 if the router prefers the node with most groups still unassigned. A job takes about 75 µs and 43 more for each group, so rows would save a further 7% at most, and only on equal machines. They were not built.
+
+## With the new query path
+
+**The question.** On one machine the beat, the table of all words, short lists, one window and the new merges each gained. Do they carry the yardstick to 25,000 under faults, and if not, what fills now? And is a pilot better than short lists where a leaf has 2 million documents?
