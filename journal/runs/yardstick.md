@@ -27,3 +27,24 @@ Three rows of nodes, each of which holds every shard once, would let a query rea
 ## With the new query path
 
 **The question.** On one machine the beat, the table of all words, short lists, one window and the new merges each gained. Do they carry the yardstick to 25,000 under faults, and if not, what fills now? And is a pilot better than short lists where a leaf has 2 million documents?
+
+`aefeff6e`, on other machines, with three copysets, slow shards and pauses. The steps of 25 s ran in this order, and the first began 60 s after the load. The hosts again took over half of several data machines' time. Answers were checked, and not audited.
+
+| queries a second | good | median, ms | refused; partial; late | write p99, ms | data machines busy; stolen |
+| --- | --- | --- | --- | --- | --- |
+| 16,000 | 96.3% | 82 | 13,261; 1,540; 31 | 207 | 60%; 12% |
+| 20,000 | 89.1% | 105 | 50,637; 3,079; 581 | 291 | |
+| 25,000 | 78.9% | 113 | 127,471; 4,240; 63 | 180 | 66%; 14% |
+| 20,000 | 81.8% | 110 | 86,583; 4,237; 10 | 212 | 56%; 22% |
+| 16,000 | 96.7% | 91 | 10,348; 2,690; 153 | 215 | 56%; 18% |
+| 12,800, with a pilot | 99.4% | 71 | 435; 1,119; 215 | 233 | |
+| 16,000, with a pilot | 88.5% | 99 | 41,392; 4,577; 38 | 193 | 51%; 19% |
+
+The last two were meant to be 16,000 and 20,000. One driver of the five did not start, and we kept no log of why.
+
+- **No rate was met, and nothing was gained in search time:** 5.8 to 6.1 ms a query, as before. That is over twice what the same jobs take on our own machine. A miss of the cache took 180 to 280 ns, with huge pages.
+- **The refusals are real.** At 20,000, searches, upkeep and the network's tunnels need about nine tenths of the time that the hosts leave. On such hosts 25,000 needs about 3.5 ms a query.
+- Partial answers at 25,000 fell from 6.5% to 0.7%, and no query surveyed.
+- The pilot cost as much search time as short lists, within the noise, and its steps were no better.
+- Seven minutes after the load a node had three large segments, one for each copyset, and 5 to 16 small ones. A starved node had 54 after three minutes.
+- The load took 208 s, again at the pace of the most starved replica.
