@@ -51,6 +51,7 @@ A look-up takes 0.4 to 0.7 µs, and a query has 5.7.
 | real clusters, under slow shards and pauses | *unique* queries that surveyed |
 | --- | --- |
 | 27 data machines, 10 coordinators, 20 million documents, in overload. Three windows of about 30 s. | **None of 1,286,000.** It was 4%. Each table had 3.19 million words. |
+| 6 nodes, 1,000,000 documents, in overload | 0.005%, and 8.5% in the first 40 s after the load |
 | 3 nodes on four cores, 150,000 documents, 600 queries a second, from the 20th second | 0.2% of 43,000 |
 
 So small a collection's totals live for 0.3 s, and a coordinator that gets no query for that long surveys once. Those three nodes were cold and overloaded, and needed 15 to 20 s for their first census.

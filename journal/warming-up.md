@@ -85,3 +85,17 @@ Those queries take one hedge longer. Pauses are not drilled, and what the drill 
 | --- | --- |
 | Rehearse searches during a load | The compiler needs 40 s of CPU on each node, and the load would pay for it. |
 | A longer warm-up at the start | It [reaches other methods](compiling.md#ready) than real searches do. |
+
+## After a load, and through a rolling restart
+
+The aim is 70% of the warm goodput 20 s after a load, and through a rolling restart. **Both are missed.**
+This is one run of `perf/scripts/warming 13000 --warm 16000,19000,22000 --restart 70` on `863f660a`: 6 nodes, 1,000,000 documents and 32 cores, which waited for their host 12% of the time.
+
+| in this order | good in each 5 s, % |
+| --- | --- |
+| 13,000 a second from the end of the load, with slow shards and pauses | 0, 2, 8, 13, 12, 26, 23, 36 |
+| Then 16,000; 19,000; 22,000 | 20, 46; 33, 39; 41, 53 |
+| Then 13,000 with slow shards, while the nodes restart in turn, which took 91 s | 100, 95, 87, 62, 49, 30, 29, 33, 36, 29, 47, 58, 51, 46 |
+
+The cluster was still speeding up after 75 s, so its warm goodput is not known, only that it then served 13,000. The driver was cold in the first row too.
+No earlier build was run beside it, and no profile was taken. The suspects are the compilers' share of an overloaded machine, the merges that follow a load, and health that turns green while a node is still cold.
