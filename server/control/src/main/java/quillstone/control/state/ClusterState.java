@@ -36,6 +36,7 @@ public final class ClusterState {
   private final Map<Integer, Restoration> laterRestores;
   private final FormerHolders formerHolders;
   private final List<Member> members;
+  private final int featureVersion;
   private final List<NodeId> draining;
   private final Map<NodeId, Long> folders;
   private final @Nullable ControllerSet controllers;
@@ -62,6 +63,7 @@ public final class ClusterState {
     this.laterRestores = Map.of();
     this.formerHolders = FormerHolders.UNKNOWN;
     this.members = List.copyOf(members);
+    this.featureVersion = FeatureVersion.of(members.stream());
     this.draining = List.of();
     this.folders = Map.of();
     this.controllers = null;
@@ -83,6 +85,7 @@ public final class ClusterState {
     this.laterRestores = requireNonNullElse(delta.laterRestores(), before.laterRestores);
     this.formerHolders = requireNonNullElse(delta.formerHolders(), before.formerHolders);
     this.members = sameMembers ? before.members : before.membersAfter(delta);
+    this.featureVersion = sameMembers ? before.featureVersion : FeatureVersion.of(members.stream());
     this.groups =
         sameRevision && delta.groups().isEmpty()
             ? before.groups
@@ -174,7 +177,7 @@ public final class ClusterState {
 
   /** What every node understands. An old copy can be wrong only by being too low. */
   public int featureVersion() {
-    return FeatureVersion.of(members.stream());
+    return featureVersion;
   }
 
   /** The same instance until something in it changes. */

@@ -68,16 +68,6 @@ public final class Coordinator {
     loop.execute(() -> quorums.complete(onLoop.apply(pacer)));
   }
 
-  /** With no beat. */
-  public static Coordinator start(
-      Loop loop,
-      Network network,
-      Controllers controllers,
-      ReplicationSettings settings,
-      MeterRegistry meters) {
-    return start(loop, Beat.NONE, network, controllers, settings, meters);
-  }
-
   /**
    * Any thread may call it, once the node has joined the cluster. The small calls of one beat start
    * together, and so share their messages and fsyncs.

@@ -186,7 +186,8 @@ public final class SimNode {
       var evidence = new MarkReader(control, machine::nanos, shape.replication(), meters);
       Loop writes = boot.newLoop();
       var coordinator =
-          Coordinator.start(writes, boot.network(), control, shape.replication(), meters);
+          Coordinator.start(
+              writes, shape.scatter().beat(), boot.network(), control, shape.replication(), meters);
       var searches =
           SearchCoordinator.start(
               boot.newLoop(), boot.network(), maps, evidence, shape.scatter(), meters);
