@@ -78,6 +78,10 @@ The simulated cluster of `PeakStudy`: 27 nodes of 8 cores with three copysets ea
 
 So the timers of hedges and replies are worth 3 ms, at a seventh more messages, and they stay. `Express` is still needed where ticks are 10 to 20 ms. With saturated leaves a beat changed no share of misses.
 
+## What the simulation shows
+
+It runs with no beat. One run of `SeedsTest` with a `FixedBeat` of 4 ms reported only late answers, though a seed ends at its first broken promise. The likely cause, which was not traced, is timeouts shorter than the beat: nothing looks at a request's deadline while it waits. The checker's real nodes have the beat whenever they are busy enough.
+
 ## Not built
 
 - **Merged loops.** On a beat, waiting and waking are 15 to 23% of each loop, and about 9% of all outside the search threads. Merging could save half of that, and a bulk or a large catalog would then delay queries.
