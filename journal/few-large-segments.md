@@ -22,6 +22,8 @@ One segment takes 0.62 of the time of nine, and real nodes kept 8 to 15. Just af
 | A segment could take a fifth of the free disk, and a sixth of all beyond 6 GB. | By arithmetic, 1.8 million documents on a disk of 30 GB, and 1.4 million beside 6 million others. |
 | Erasure rewrote a large segment alone, and began its count of searches afresh. | Taking others along would have doubled its cost. |
 
+The heap was no cause: rewriting 1.9 million documents takes 193 bytes each, so 4 GB allow 3 million.
+
 **A wrong guess: that the policy was the cause.** In a model of the steady state, these are the ms a second for merges and for what searches pay above one segment:
 
 | documents; puts and searches a second | 2.2 million; 536; 8,333 | 2 million; 50; 2,800 | 500,000; 1,000; 4,333 |

@@ -1,5 +1,7 @@
 # Large segments on a roomy disk, split as it fills
 
+[A later design](few-large-segments.md) allows a third of what is free, and splits at two fifths.
+
 ## The problem
 
 An erasure needs room for a copy of its segment, and puts stop at twice that. So that a node would not stop long before its peers, a segment was at most a 32nd of the disk.
