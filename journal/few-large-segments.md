@@ -65,6 +65,21 @@ A carried segment gets no new common words. So its pairs are found afresh once a
 
 A larger segment has a price. A disk that another program fills at once can more easily leave it unerasable. And a node with no spare memory reads the result from its disk for some seconds, so each node draws its own margin, and replicas seldom do that together.
 
+## With 500,000 documents it gains nothing
+
+Both builds ran side by side for 300 s on four busy cores, once, with 1,000 writes a second, one erasure, no floor and one copyset. A tenth of 4,333 searches a second were run, so each found cold caches. The newer build has that day's changes to ranking too.
+
+| | `622e13dd` | now | of real passages, `622e13dd` | now |
+| --- | --- | --- | --- | --- |
+| µs a search | 456 | 455 | 426 | 417 |
+| Seconds of CPU in merges | 49 | 59 | 35 | 36 |
+| The load, s | 54.9 | 55.8 | 35.3 | 38.5 |
+| Opening the store and one search, s | 0.23 | 0.27 | 0.35 | 0.34 |
+
+**The aims of 0.7 and 0.8 are missed.** No limit binds at this size, so both builds keep a large segment, a middle one and a few small ones. Hits were equal under equal statistics. The builds' analyzers count 4 of the passages' 55 million words differently.
+
+Six million documents were not run. Nor was an erasure of 2.2 million timed: other programs starved that run, whose collections then grew to seconds, and we did not prove that its queued searches were the only cause.
+
 ## Not built
 
 | option | against it |
