@@ -1,6 +1,8 @@
 package quillstone.analysis;
 
 import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.Replaceable;
+import com.ibm.icu.text.ReplaceableString;
 import com.ibm.icu.text.Transliterator;
 import java.io.IOException;
 import java.io.Reader;
@@ -49,12 +51,57 @@ final class IcuParts {
         Part.Kind.CHARS,
         (in, budget) ->
             new ICUTransformFilter(
-                new Charged(in, budget), Transliterator.getInstance(id, direction)));
+                new Charged(in, budget),
+                bounded(Transliterator.getInstance(id, direction), budget)));
   }
 
-  /**
-   * Nothing can stop a transform once it has a term, and each replacement moves the rest of that.
-   */
+  /** Lucene speeds up a single transform only if it gets that itself. */
+  private static Transliterator bounded(Transliterator transform, WorkBudget budget) {
+    return transform.getElements().length == 1 ? transform : new Chain(transform, budget);
+  }
+
+  /** Several transforms. Each may multiply a term's length, so that is checked as it grows. */
+  private static final class Chain extends Transliterator {
+    private static final int CHARS_MOVED_PER_STEP = 64;
+
+    private final Transliterator transforms;
+    private final WorkBudget budget;
+
+    Chain(Transliterator transforms, WorkBudget budget) {
+      super(transforms.getID(), null);
+      this.transforms = transforms;
+      this.budget = budget;
+    }
+
+    @Override
+    protected void handleTransliterate(Replaceable term, Position place, boolean incremental) {
+      char[] chars = new char[term.length()];
+      term.getChars(0, chars.length, chars, 0);
+      var copy =
+          new ReplaceableString(new String(chars)) {
+            @Override
+            public void replace(int start, int limit, String text) {
+              charge(length());
+              super.replace(start, limit, text);
+            }
+
+            @Override
+            public void replace(int start, int limit, char[] text, int from, int count) {
+              charge(length());
+              super.replace(start, limit, text, from, count);
+            }
+          };
+      transforms.filteredTransliterate(copy, place, incremental);
+      term.replace(0, chars.length, copy.toString());
+    }
+
+    private void charge(int length) {
+      budget.checkLength(length);
+      budget.spend(1 + length / CHARS_MOVED_PER_STEP);
+    }
+  }
+
+  /** Pays for a term before it is transformed. Each replacement moves the rest of it. */
   private static final class Charged extends TokenFilter {
     private static final int STEPS_PER_CHAR = 200;
 

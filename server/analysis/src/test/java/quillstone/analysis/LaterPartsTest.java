@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.ibm.icu.text.Transliterator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +86,42 @@ class LaterPartsTest {
   void noneTakesQuadraticTime(String parts, String piece) {
     assertThatThrownBy(() -> termsOf(spec(parts).analyzer(), piece.repeat(50_000)))
         .isInstanceOf(InvalidValueException.class);
+  }
+
+  @Test
+  void transformsThatMultiplyATermAreStopped() {
+    // The last leaves nothing, so the term is too long only between them.
+    String id = "Any-Name;".repeat(4) + "Any-Remove";
+    String parts =
+        "'tokenizer':{'type':'letter'},'filter':{'type':'icu_transform','id':'%s'}".formatted(id);
+
+    assertThatThrownBy(() -> termsOf(spec(parts).analyzer(), "lease"))
+        .isInstanceOf(InvalidValueException.class);
+  }
+
+  @Test
+  void aChainOfTransformsGivesWhatIcuDoes() throws IOException {
+    var random = new Random(1);
+    String letters = "aÉßщЧάΩ北한カ\u0301ﬁ";
+    for (String id :
+        List.of(
+            "Any-Latin; NFD; [:Mn:] Remove; NFC",
+            "[:Cyrillic:]; Any-Latin; Upper",
+            "Greek-Latin")) {
+      AnalyzerSpec ours =
+          spec(
+              "'tokenizer':{'type':'keyword'},'filter':{'type':'icu_transform','id':'%s'}"
+                  .formatted(id));
+      for (int round = 0; round < 100; round++) {
+        String text =
+            random
+                .ints(12, 0, letters.length())
+                .mapToObj(it -> letters.substring(it, it + 1))
+                .collect(joining());
+        assertThat(termsOf(ours.analyzer(), text))
+            .containsExactly("0:" + Transliterator.getInstance(id).transliterate(text));
+      }
+    }
   }
 
   private static AnalyzerSpec spec(String parts) {

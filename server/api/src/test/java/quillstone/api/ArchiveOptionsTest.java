@@ -1,17 +1,25 @@
 package quillstone.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import quillstone.api.mapping.MappingJson;
+import quillstone.api.query.AliasFilters;
+import quillstone.model.schema.Alias;
+import quillstone.model.schema.Mapping;
 
 /** Each of these options must answer as a longer request without it does. */
 class ArchiveOptionsTest {
@@ -29,7 +37,8 @@ class ArchiveOptionsTest {
             {'settings': {'query.default_field': ['title^2', 'later']}, 'mappings': {'properties': {
               'title': {'type': 'text', 'fields': {'asked': {'type': 'text', 'search_analyzer': 'english'}}},
               'code': {'type': 'keyword', 'fields': {'lower': {'type': 'keyword', 'normalizer': 'lowercase'}}},
-              'name': {'type': 'alias', 'path': 'title'}, 'tag': {'type': 'alias', 'path': 'code'}}}}""");
+              'name': {'type': 'alias', 'path': 'title'}, 'tag': {'type': 'alias', 'path': 'code'},
+              'old': {'dynamic': false, 'properties': {'code': {'type': 'alias', 'path': 'code'}}}}}}""");
     var test = new ArchiveOptionsTest();
     for (int id = 0; id < 60; id++) {
       index.call(
@@ -99,6 +108,54 @@ class ArchiveOptionsTest {
   }
 
   @Test
+  void anObjectExistsByTheAliasesInIt() throws IOException {
+    assertSame("{'exists': {'field': 'old'}}", "{'exists': {'field': 'code'}}");
+  }
+
+  @Test
+  void aValueAtAnAliasIsRefusedEvenWhereUnknownFieldsAreStored() throws IOException {
+    try (var stored =
+        MappedIndex.of(
+            """
+            {'mappings': {'dynamic': false, 'properties': {'flag': {'type': 'boolean'},
+              'sealed': {'type': 'alias', 'path': 'flag'}, 'a.b': {'type': 'alias', 'path': 'flag'},
+              'c': {'properties': {'d': {'type': 'alias', 'path': 'flag'}}}}}}""")) {
+      for (String source :
+          List.of(
+              "{'sealed': true}", "{'a': [{'b': true}]}", "{'a.b': true}", "{'c': {'d': true}}")) {
+        assertThat(stored.call("PUT /archive/_doc/1", source).body()).contains("is an alias");
+      }
+      assertThat(
+              stored
+                  .call("PUT /archive/_doc/1", "{'sealed': null, 'c': {'e': 1}, 'f': 1}")
+                  .status())
+          .isEqualTo(201);
+    }
+  }
+
+  @Test
+  void defaultFieldsCannotChangeWhatAnAliasShows() {
+    Mapping before = searchingByDefault("*");
+    Mapping after = searchingByDefault("title");
+    Function<String, Map<String, Alias>> hiding =
+        text ->
+            Map.of(
+                "open",
+                new Alias(
+                    "{'bool': {'must_not': {'query_string': {'query': '%s'}}}}"
+                        .formatted(text)
+                        .replace('\'', '"'),
+                    null,
+                    0,
+                    false));
+
+    assertThatThrownBy(() -> AliasFilters.requireUnspoilt(before, after, hiding.apply("sealed")))
+        .hasMessageContaining("what alias [open] shows");
+    assertThat(AliasFilters.requireUnspoilt(before, after, hiding.apply("state:sealed")))
+        .isEqualTo(after);
+  }
+
+  @Test
   void aSeedFixesARandomOrder() throws IOException {
     UnaryOperator<String> seeded =
         seed -> "{'function_score': {'random_score': {'seed': " + seed + "}}}";
@@ -113,6 +170,15 @@ class ArchiveOptionsTest {
     assertThat(index.call("GET /archive/_source/1?_source=code", "").body())
         .isEqualTo("{\"code\": " + index.call("GET /archive/_doc/1", "").at("/_source/code") + "}");
     assertThat(index.call("GET /archive/_source/7", "").status()).isEqualTo(404);
+  }
+
+  private static Mapping searchingByDefault(String field) {
+    return MappingJson.parse(
+        """
+        {"settings": {"query.default_field": "%s"},
+         "mappings": {"properties": {"title": {"type": "text"}, "state": {"type": "keyword"}}}}"""
+            .formatted(field)
+            .getBytes(UTF_8));
   }
 
   private String words(int count) {

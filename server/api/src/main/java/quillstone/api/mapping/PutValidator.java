@@ -61,7 +61,10 @@ public final class PutValidator {
     this.mapping = mapping;
     countBeforeLate = LateFields.of(mapping).countBefore(mapping);
     parser = new SourceParser(mapping);
-    unknown = mapping.rules().heedsUnknown() ? new UnknownFields(mapping) : null;
+    unknown =
+        mapping.rules().heedsUnknown() || !mapping.rules().aliases().isEmpty()
+            ? new UnknownFields(mapping)
+            : null;
     earlierParsers = cacheOf(count -> new SourceParser(mapping.asOf(count)));
   }
 

@@ -26,6 +26,7 @@ final class UnknownFields {
   private final Map<String, Dynamic> rules;
   private final FieldGuesser guesser;
   private final Set<String> disabled;
+  private final Map<String, String> aliases;
   private final Set<String> leaves = new HashSet<>();
   private final PathSet known;
 
@@ -33,12 +34,13 @@ final class UnknownFields {
     rules = mapping.rules().objects();
     guesser = new FieldGuesser(FieldJson.objectOf(mapping.rules().options()));
     disabled = new HashSet<>(mapping.disabled());
+    aliases = mapping.rules().aliases();
     mapping.declared().forEach(field -> leaves.add(field.path()));
     leaves.addAll(disabled);
     known =
         new PathSet(
             Stream.concat(
-                    leaves.stream(),
+                    Stream.concat(leaves.stream(), aliases.keySet().stream()),
                     rules.keySet().stream().filter(path -> !path.isEmpty()).map(path -> path + "."))
                 .toList());
   }
@@ -96,6 +98,14 @@ final class UnknownFields {
         int dot = rest.indexOf('.');
         String name = dot < 0 ? rest : rest.substring(0, dot);
         String path = parent.pathOf(name);
+        if (aliases.containsKey(path) && !json.hasToken(JsonToken.VALUE_NULL)) {
+          // No query could find the value, so one that excludes by this name would match it.
+          throw new ApiException(
+              400,
+              "mapper_parsing_exception",
+              "field [%s] is an alias, and takes no value: write to [%s]"
+                  .formatted(path, aliases.get(path)));
+        }
         if (disabled.contains(path) || (!isKnown(path) && !isToBeAdded(parent, name, rest))) {
           return;
         }

@@ -77,6 +77,13 @@ public final class AliasFilters {
                 "the filter of alias [%s] would not fit the new mapping, so map its fields first: %s"
                     .formatted(name, fault.getMessage()));
           }
+          if (fault == null
+              && !before.rules().defaultFields().equals(after.rules().defaultFields())
+              && !readsAlike(before, after, alias.filter())) {
+            throw ApiException.badRequest(
+                "this [default_field] would change what alias [%s] shows: name the fields in its filter first"
+                    .formatted(name));
+          }
         });
     return after;
   }

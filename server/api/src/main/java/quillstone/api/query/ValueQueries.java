@@ -110,6 +110,9 @@ final class ValueQueries {
     Mapping mapping = context.mapping();
     var fitting = new HashSet<>(context.expansion().fitting(pattern));
     String object = pattern + ".";
+    mapping.rules().aliases().keySet().stream()
+        .filter(alias -> alias.startsWith(object))
+        .forEach(alias -> fitting.addAll(context.expansion().fitting(alias)));
     var clauses = new ArrayList<Query>();
     for (Field field : mapping.fields()) {
       if (fitting.contains(field) || field.path().startsWith(object)) {
