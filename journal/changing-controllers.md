@@ -34,6 +34,8 @@ A hole that only a second reading found: a read of the marks passes over entries
 
 A wrong guess: that the leader could refer nodes by its own node's state. After a cold start with old settings, that node has not joined either. It goes by the ledger.
 
+A hang that a drill found: a controller that starts keeps each other's lowest answer, and only a founder may go by empty logs. So a spare that started beside the founders, and heard them before their first entry, never got a floor, and no change that named it ended. It now takes a later answer in place of an empty one, which is safe since any answer will do.
+
 ## What it does not cover
 
 - As before, a majority of one set with old or empty disks is beyond the promises. That now includes a former set: if its retired members are wiped and started with the role, while another of it has a disk from before the change, a coordinator that has heard nothing since may read from them.

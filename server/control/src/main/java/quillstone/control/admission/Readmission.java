@@ -439,6 +439,10 @@ public final class Readmission {
   private void note(NodeId from, ReadmissionMessage.Answer answer) {
     // Any answer since the restart will do, and the lowest is the soonest reached.
     Heard earlier = heard.get(from);
+    if (earlier != null && earlier.end.equals(Position.START) && !areFounders()) {
+      // But only a founder can go by empty logs. A spare waits for an answer with more.
+      earlier = null;
+    }
     heard.put(
         from,
         earlier != null && answer.end().reaches(earlier.end)

@@ -74,6 +74,22 @@ class ReadmissionTest {
   }
 
   @Test
+  void aSpareThatHeardTheFoundersEmptyDisksCanBeSeatedOnceTheyHaveACluster() {
+    List.of(1, 2, 3).forEach(number -> start(number, EMPTY));
+    Readmission spare = start(4, EMPTY);
+    settle();
+
+    List.of(1, 2, 3).forEach(number -> logs.put(number, CURRENT));
+    settle();
+    assertThat(spare.floor()).isNotNull();
+    assertThat(spare.admitted()).isFalse();
+
+    logs.put(4, CURRENT);
+    settle();
+    assertThat(spare.admitted()).isTrue();
+  }
+
+  @Test
   void aSoleControllerDoesNotOutgrowWhatItLostByElectingItself() {
     controllers = List.of(node(1));
     Readmission sole = start(1, new Log(CLUSTER, 5, new Position(5, 12)));
