@@ -1,5 +1,7 @@
 # Admit by a queue that stands, with one aim under any strain
 
+[one-rule-for-overload.md](one-rule-for-overload.md) has since replaced these rules.
+
 On a host that stole 15 to 30% of the time, a third of searches or fewer were served, with a median under 30 ms and idle cores. And [the window](admission-window.md) was slow to recover from a burst.
 Both came from rules that grew stricter with the strain, so that refusals caused refusals.
 

@@ -1,5 +1,7 @@
 # Admit by a window, with a place to wait
 
+[one-rule-for-overload.md](one-rule-for-overload.md) has since replaced these rules.
+
 At `85e9080` three times goodput left 3 to 5% of queries partial and answers at 565 ms, and ten times served almost nothing. Short stalls gave 429s.
 Two places decided: a predicted wait at the coordinator ([shedding.md](shedding.md)) and six rules at the HTTP door ([late-refusals.md](late-refusals.md)).
 
