@@ -7,6 +7,7 @@ import static quillstone.scatter.dispatch.WaitEstimate.WORST_NANOS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
@@ -25,18 +26,25 @@ final class ShardQueue {
    */
   private static final long FULL_NANOS = MILLISECONDS.toNanos(4);
 
-  /**
-   * It takes more where ticks are longer than that, since such clusters have no messages to spare.
-   */
+  /** It takes more where ticks or beats are longer than that, as messages are then dear. */
   private static final int FULL_TICKS = 4;
 
-  /** Sharing a message, and so a task's fixed cost, is worth joining this much more backlog. */
-  private static final long MESSAGE_NANOS = MILLISECONDS.toNanos(2);
+  /** A message to a slow peer may take this much longer than it would at the quickest. */
+  private static final long SLOWER_NANOS = MILLISECONDS.toNanos(2);
+
+  /**
+   * Sharing a message, and so each task's fixed cost, is worth joining this much more backlog. That
+   * is more than a tick's work for a node's other copysets, which would otherwise keep them apart.
+   */
+  private static final long MESSAGE_NANOS = MILLISECONDS.toNanos(12);
+
+  /** A coordinator's own replica needs no encoding and no socket. */
+  private static final long LOCAL_SAVING_NANOS = MILLISECONDS.toNanos(1);
 
   private final ShardSet shards;
   private final List<Peer> peers;
   private final HedgeBudget budget;
-  private final long fullNanos;
+  private final LongSupplier batchNanos;
 
   /** New gathers that want all its shards. Their attempts are made together, and lie together. */
   private final List<Gather> whole = new ArrayList<>();
@@ -48,8 +56,11 @@ final class ShardQueue {
   private boolean holdsPilot;
   private int testedRepeats;
 
-  ShardQueue(ShardSet shards, List<Peer> peers, int firstTurn, long tickNanos) {
-    fullNanos = Math.max(FULL_NANOS, FULL_TICKS * (tickNanos - FULL_NANOS)) / peers.size();
+  /**
+   * @param batchNanos the time between two batches of new tasks: a tick, or a longer beat
+   */
+  ShardQueue(ShardSet shards, List<Peer> peers, int firstTurn, LongSupplier batchNanos) {
+    this.batchNanos = batchNanos;
     this.shards = shards;
     this.peers = peers;
     this.budget = new HedgeBudget(shards.size(), peers.size());
@@ -300,7 +311,9 @@ final class ShardQueue {
     for (Peer fellow : peers) {
       leastNanos = Math.min(leastNanos, fellow.shardDurationNanos());
     }
-    return (int) Math.ceil(Math.min(fullNanos / ownNanos, MESSAGE_NANOS / (ownNanos - leastNanos)));
+    long fullNanos =
+        Math.max(FULL_NANOS, FULL_TICKS * (batchNanos.getAsLong() - FULL_NANOS)) / peers.size();
+    return (int) Math.ceil(Math.min(fullNanos / ownNanos, SLOWER_NANOS / (ownNanos - leastNanos)));
   }
 
   private @Nullable Peer choose(Attempt attempt, long nowNanos) {
@@ -340,7 +353,7 @@ final class ShardQueue {
   private long backlogNanos(Peer peer) {
     int unsent = peer.outbox.shardCount();
     boolean shares = unsent > 0 && unsent < messageShards(peer);
-    long messageNanos = shares ? 0 : peer.local ? MESSAGE_NANOS / 2 : MESSAGE_NANOS;
+    long messageNanos = shares ? 0 : MESSAGE_NANOS - (peer.local ? LOCAL_SAVING_NANOS : 0);
     int queued = peer.calls.queuedShards() + unsent;
     return peer.costNanos(queued) + queued + messageNanos;
   }

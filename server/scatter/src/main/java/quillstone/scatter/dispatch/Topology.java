@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -108,12 +109,13 @@ final class Topology {
                 RELAYS_PER_COORDINATOR * coordinators.size());
     // At worst it is skipped at two ticks of three, as it is while its fellows take their turns.
     long spacingNanos = Math.min(SPACING_NANOS_PER_ASKER * askers, 5 * tickNanos / 2);
+    LongSupplier batchNanos = () -> Math.max(tickNanos, settings.beat().periodNanos());
     var ofCopysets = new ArrayList<ShardQueue>();
     for (Copyset copyset : sorted) {
       List<Peer> replicas = copyset.nodes().stream().map(n -> peers.apply(n, Level.LEAF)).toList();
       replicas.forEach(peer -> peer.setSpacing(spacingNanos));
       ofCopysets.add(
-          new ShardQueue(copyset.shards(), replicas, random.nextInt(replicas.size()), tickNanos));
+          new ShardQueue(copyset.shards(), replicas, random.nextInt(replicas.size()), batchNanos));
     }
     copysets = new Tier(ofCopysets);
     samplers.put(allShards, new ShardSampler(copysets.queues, allShards, random));
@@ -127,7 +129,7 @@ final class Topology {
               .map(relay -> peers.apply(relay, Level.RELAY))
               .toList();
       ShardSet shards = ShardSet.unionOf(share(sorted, cell, count), Copyset::shards);
-      ofCells.add(new ShardQueue(shards, own, random.nextInt(own.size()), tickNanos));
+      ofCells.add(new ShardQueue(shards, own, random.nextInt(own.size()), batchNanos));
     }
     cells = new Tier(ofCells);
     queues.addAll(cells.queues);
