@@ -226,6 +226,19 @@ class RoutingTest {
     assertThat(costly.count("shard.searches")).isEqualTo(120);
   }
 
+  @ParameterizedTest(name = "{0} nodes, relays: {1}")
+  @CsvSource({"3, false", "3, true", "6, false", "6, true"})
+  void aLoneCostlyQueryIsNoOverload(int nodes, boolean relayed) {
+    var costly = new SearchCluster(1, nodes, 120, relayed);
+    costly.write(costly.corpus.add(30));
+    costly.searchers.values().forEach(s -> s.setRanking(SECONDS, 0.9));
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(costly.search(ALL).coverage().partial()).isTrue();
+      assertThat(costly.gate().isOverloaded()).isFalse();
+    }
+  }
+
   @Test
   void aNodeWhoseRankingsWaitForItsDiskIsHedgedThoughItWouldPassATrial() {
     var three = new SearchCluster(1, 3, 48);

@@ -26,6 +26,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Search;
+import quillstone.model.search.Gate;
 import quillstone.model.search.Searches;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
@@ -134,6 +135,10 @@ final class SearchCluster {
     for (Change change : changes) {
       replicasOf(change.key().shard()).forEach(node -> boot(node).store().preload(change));
     }
+  }
+
+  Gate gate() {
+    return coordinator.gate();
   }
 
   CompletableFuture<Answer> start(Search search) {

@@ -63,7 +63,7 @@ final class CallLog {
   }
 
   private boolean isQueued(Attempt attempt) {
-    return !attempt.partlyAnswered && !isOvertaken(attempt);
+    return !attempt.partlyAnswered && !attempt.computing && !isOvertaken(attempt);
   }
 
   /** Those that it had not begun at the last {@link #review}. */
