@@ -15,7 +15,7 @@ Every figure here is simulated, with the real askers.
 | The old rules | 0.73, 0.32 | 5.8, 3.6 |
 | The new ones, before their last tuning | 0.93, 0.70 | 5.8, 4.7 |
 
-Seeds differ by more than those rows. A rule that let work wait 85 ms at the leaves refused 2.7% of 25,000 in place of 9.5%, and missed 18% in place of 12%, since the hedges of slow shards no longer fitted. So the new rule gains simplicity and the puts. Capacity has to come from [spreading a node's shards](placement.md).
+Seeds differ by more than those rows. A rule that let work wait 85 ms at the leaves refused 2.7% of 25,000 in place of 9.5%, and missed 18% in place of 12%, since the hedges of slow shards no longer fitted. So the new rule gains simplicity and the puts. Capacity has to come from [spreading a node's shards](placement.md), and from [fewer jobs](fewer-jobs.md).
 
 **Second wrong guess: the leaf's one loop was full.** The model's was. The real ones were at most 44% busy.
 
@@ -52,3 +52,7 @@ Five cases of `AdmissionTest` stated the old window's numbers. An idle coordinat
 No rule of admission reaches [a flood's late refusals](bugs/a-flood-makes-a-coordinators-refusals-late.md), since a search must be read to be refused. Nor does any reach [the 429s after a long pause](bugs/fresh-writes-get-429-after-a-long-pause.md), which guard against a proxy's queue.
 
 A cutoff at 225 ms in place of 200 took the misses of one mild overload from 17.6% to 16.1%. It would make an answer late whenever a collection of over 25 ms meets it, so it stays.
+
+## A lone costly search
+
+It got "the cluster is overloaded" on an idle cluster, since its own time at the leaves passed for their queue. Work that a leaf says it is computing no longer counts as waiting. `RoutingTest.aLoneCostlyQueryIsNoOverload` shows it.

@@ -46,6 +46,9 @@ final class Peer {
   final WaitEstimate wait = new WaitEstimate();
   final Trials trials = new Trials();
 
+  /** Of the queues that it serves, those with work that this tick has yet to route. */
+  int laterQueues;
+
   private final Stopwatch sinceQueueTold = new Stopwatch();
   private final Stopwatch sinceSent = new Stopwatch();
   private long threadSpacingNanos;

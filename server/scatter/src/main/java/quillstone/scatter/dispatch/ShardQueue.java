@@ -29,17 +29,17 @@ final class ShardQueue {
   /** It takes more where ticks or beats are longer than that, as messages are then dear. */
   private static final int FULL_TICKS = 4;
 
-  /** A message to a slow peer may take this much longer than it would at the quickest. */
-  private static final long SLOWER_NANOS = MILLISECONDS.toNanos(2);
+  /** Sharing a message is worth joining this much more backlog. */
+  private static final long MESSAGE_NANOS = MILLISECONDS.toNanos(2);
 
-  /**
-   * Sharing a message, and so each task's fixed cost, is worth joining this much more backlog. That
-   * is more than a tick's work for a node's other copysets, which would otherwise keep them apart.
-   */
-  private static final long MESSAGE_NANOS = MILLISECONDS.toNanos(12);
+  /** A job on one copyset that needs less is largely a fixed cost, which others can share. */
+  private static final long SMALL_JOB_NANOS = LONG_JOB_NANOS / 5;
 
-  /** A coordinator's own replica needs no encoding and no socket. */
-  private static final long LOCAL_SAVING_NANOS = MILLISECONDS.toNanos(1);
+  /** Sharing such jobs is worth this much, which is more than a tick's work for one node. */
+  private static final long SMALL_JOBS_NANOS = MILLISECONDS.toNanos(23);
+
+  /** A new message costs this much less for each of up to two later copysets that may share it. */
+  private static final long SHARER_NANOS = MILLISECONDS.toNanos(8);
 
   private final ShardSet shards;
   private final List<Peer> peers;
@@ -54,6 +54,7 @@ final class ShardQueue {
   private final Turns turns;
   private final StandingQueue standing = new StandingQueue();
   private boolean holdsPilot;
+  private boolean hasSmallJobs;
   private int testedRepeats;
 
   /**
@@ -118,6 +119,9 @@ final class ShardQueue {
     for (Peer peer : peers) {
       shardNanos = Math.min(shardNanos, peer.costNanos(1));
     }
+    hasSmallJobs =
+        any(peer -> peer.costNanos(1) > 0)
+            && !any(peer -> peer.costNanos(shards.size()) > SMALL_JOB_NANOS);
     holdsPilot = false;
     testedRepeats = 0;
     moveWanted(firsts, all, shardNanos);
@@ -313,7 +317,8 @@ final class ShardQueue {
     }
     long fullNanos =
         Math.max(FULL_NANOS, FULL_TICKS * (batchNanos.getAsLong() - FULL_NANOS)) / peers.size();
-    return (int) Math.ceil(Math.min(fullNanos / ownNanos, SLOWER_NANOS / (ownNanos - leastNanos)));
+    long slowerNanos = hasSmallJobs ? 2 * MESSAGE_NANOS : MESSAGE_NANOS;
+    return (int) Math.ceil(Math.min(fullNanos / ownNanos, slowerNanos / (ownNanos - leastNanos)));
   }
 
   private @Nullable Peer choose(Attempt attempt, long nowNanos) {
@@ -353,7 +358,9 @@ final class ShardQueue {
   private long backlogNanos(Peer peer) {
     int unsent = peer.outbox.shardCount();
     boolean shares = unsent > 0 && unsent < messageShards(peer);
-    long messageNanos = shares ? 0 : MESSAGE_NANOS - (peer.local ? LOCAL_SAVING_NANOS : 0);
+    long jobNanos =
+        hasSmallJobs ? SMALL_JOBS_NANOS - SHARER_NANOS * Math.min(2, peer.laterQueues) : 0;
+    long messageNanos = shares ? 0 : jobNanos + (peer.local ? MESSAGE_NANOS / 2 : MESSAGE_NANOS);
     int queued = peer.calls.queuedShards() + unsent;
     return peer.costNanos(queued) + queued + messageNanos;
   }
