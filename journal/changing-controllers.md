@@ -41,7 +41,8 @@ A hang that a drill found: a controller that starts keeps each other's lowest an
 - As before, a majority of one set with old or empty disks is beyond the promises. That now includes a former set: if its retired members are wiped and started with the role, while another of it has a disk from before the change, a coordinator that has heard nothing since may read from them.
 - A spare needs a leader. With one of three away and no spare yet seated, a restart of another still waits.
 - A voter that was cut off through several steps, and was not restarted, gives no vote to controllers that it has not heard of until a leader has reached it.
-- `accept-loss` from a copy that is older than a change has not been tried.
+- A sole controller cannot be changed, since [one old disk would be a former majority](bugs/a-former-sole-controller-trusts-its-old-disk.md).
+- `accept-loss` from a copy that is older than a change needs a majority of that copy's voters, if only on empty folders, and goes back to that set. It was tried once, by hand.
 
 ## Tests
 

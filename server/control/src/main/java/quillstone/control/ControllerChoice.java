@@ -49,6 +49,11 @@ public record ControllerChoice(ControlClient client, Requester requester) {
         .leadersStatus(PATIENCE_NANOS)
         .thenCompose(
             status -> {
+              if (client.controllers().size() == 1) {
+                // On a disk from before the change, it would be a majority by itself.
+                throw new IllegalArgumentException(
+                    "a cluster with one controller cannot change it: restore a backup into a new cluster that has three");
+              }
               check(wanted, status);
               return client.orderOnce(
                   new Command.SetControllers(client.controllerSet().wanted(), wanted),

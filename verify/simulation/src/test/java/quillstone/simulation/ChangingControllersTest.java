@@ -84,6 +84,17 @@ class ChangingControllersTest {
     assertThat(script.cluster.register().ledger().controllers()).isNull();
   }
 
+  @Test
+  void aSoleControllerIsNotChanged() {
+    var sole = new Script();
+    var choice = new ControllerChoice(sole.cluster.node(X).control(), Requester.INSIDE);
+
+    assertThatThrownBy(() -> sole.world.await(choice.choose(FIRST)))
+        .hasCauseInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("one controller");
+    assertThat(sole.cluster.register().ledger().controllers()).isNull();
+  }
+
   /** Y is paused, or hears only some controllers. The wish changes half way. */
   @Test
   void noReadMissesACommandThatHadEnded() {
