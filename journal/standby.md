@@ -18,7 +18,7 @@ A *standby* is one more member of a lineage, in another cluster. Each step is on
 
 So there is no queue and no cursor. The open takedowns are the queue, and they are as durable as the takedowns themselves.
 
-The second site keeps them in an ordinary index, which has the first lineage's identity. Its ledger has a `HeldStandby`, which says whose they are, whether the earlier ones have all come, and whether the link has been ended.
+The second site keeps them in an ordinary index, with a lineage of its own. Its ledger has a `HeldStandby`, which says whose they are and of which lineage, whether the earlier ones have all come, and whether the link has been ended.
 
 ## Where a standby differs from a member
 
@@ -51,6 +51,7 @@ All on one machine, with both sites and the client on four shared cores.
 ## Wrong guesses
 
 - The first random test passed without the sweep, and without the wait before `erased`, since each sends what the other leaves. It now also breaks the link while a replica is away, and for longer than erasure takes.
+- The second site's index first had the first lineage's identity. A restore there joins every lineage that has the backup's, so it joined a drill cluster's standby too, whose takedowns then removed real documents for good. Now the marks are only in `HeldStandby`, and a restore joins the one standby whose list it reads, by that index's own mark. Leaving other clusters' standbys out of the join would not have done: a removed or deleted one keeps its lineage.
 - Each takedown first had a request of its own. The slow runs above are of that design. The likely cause was a flood of TLS connections, so `StandbyOutbox` bounds the requests. Its gain has not been measured.
 
 ## Limits

@@ -131,6 +131,51 @@ class StandbyTest {
     standby("remove", "briefs", "site-b").expectSuccess();
   }
 
+  @Test
+  void aRestoreIntoTheSecondSiteTakesNothingFromADrillsStandby() throws IOException {
+    fill("orders");
+    Path backup = folder.resolve("orders");
+    here("backup", "orders", backup).expectSuccess();
+    add("orders").expectSuccess();
+    calls.ok("POST /orders/_takedown/1", "");
+    String real = statusOf(second).replaceFirst("(?s).*(standby-orders-\\w+).*", "$1");
+
+    try (var drill = new RunningCluster(folder.resolve("drill"), 3, 1)) {
+      var drilled = new JsonCalls(drill.http("n1"));
+      restore(drill, backup, "orders").expectSuccess();
+      add(drill, "orders", key("takedown")).expectSuccess();
+      drilled.ok("POST /orders/_takedown/2", "");
+      restore(second, backup, "orders", "--list-of=" + real).expectSuccess();
+      drilled.ok("POST /orders/_takedown/3", "");
+    }
+
+    assertThat(there("search", "orders", "*").expectSuccess())
+        .contains("second", "third")
+        .doesNotContain("first");
+    calls.ok("POST /orders/_takedown/2", "");
+    assertThat(there("search", "orders", "*").expectSuccess())
+        .contains("third")
+        .doesNotContain("second");
+  }
+
+  @Test
+  void aNameStandsForEachStandbyThatAJoinHasBroughtUnderIt() {
+    for (String index : List.of("motions", "replies")) {
+      fill(index);
+      add(index).expectSuccess();
+    }
+    calls.ok("POST /motions,replies/_lineage", "");
+
+    standby("add", "motions", "site-b", "--takedowns=async").expectSuccess();
+    assertThat(statusOf(first).lines().filter(line -> line.contains("motions")))
+        .hasSize(2)
+        .allMatch(line -> line.contains("are async"));
+    add("motions").expectSuccess();
+    assertThat(calls.ok("POST /motions/_takedown/1", "").get("offsite").asBoolean()).isTrue();
+    standby("remove", "motions", "site-b").expectSuccess();
+    assertThat(statusOf(first)).doesNotContain("motions");
+  }
+
   private void fill(String index) {
     calls.ok("PUT /" + index, "");
     List<String> titles = List.of("first", "second", "third");
@@ -153,8 +198,13 @@ class StandbyTest {
   }
 
   private static Program.Result add(String index, Path linkKey) {
-    return standby(
-        "add",
+    return add(first, index, linkKey);
+  }
+
+  private static Program.Result add(RunningCluster site, String index, Path linkKey) {
+    return run(
+        List.of("standby", "add"),
+        site,
         index,
         "site-b",
         "--to=" + urls(),
@@ -164,13 +214,18 @@ class StandbyTest {
   }
 
   private static Program.Result restore(Path backup, String index) {
-    return there(
-        "restore",
-        index,
-        backup,
-        "--takedowns-from=" + urls(),
-        "--standby-ca=" + authority(),
-        "--standby-api-key-file=" + key("takedown"));
+    return restore(second, backup, index);
+  }
+
+  private static Program.Result restore(
+      RunningCluster site, Path backup, String index, String... more) {
+    Stream<Object> from =
+        Stream.of(
+            backup,
+            "--takedowns-from=" + urls(),
+            "--standby-ca=" + authority(),
+            "--standby-api-key-file=" + key("takedown"));
+    return run(List.of("restore"), site, index, Stream.concat(from, Stream.of(more)).toArray());
   }
 
   private static String urls() {

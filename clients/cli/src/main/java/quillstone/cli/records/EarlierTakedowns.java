@@ -66,7 +66,7 @@ final class EarlierTakedowns implements AutoCloseable {
     Path file = scratch.path().resolve("standby");
     String key = standby.exportTo(file);
     ofStandby = true;
-    return keep(takedowns -> ReceiptList.ofStandby(standby.name(), file, key, takedowns));
+    return keep(takedowns -> ReceiptList.ofStandby(standby, file, key, takedowns));
   }
 
   private ReceiptList keep(IOFunction<IOConsumer<Write>, ReceiptList> reader) throws IOException {

@@ -23,7 +23,13 @@ import quillstone.records.backup.Origin;
  * @param verified whether it is signed with a key that the backup or the operator names
  * @param origin null in a list of the first release
  */
-record ReceiptList(String name, Instant asOf, boolean verified, @Nullable Origin origin) {
+record ReceiptList(
+    String name, Instant asOf, boolean verified, @Nullable Origin origin, LineageIdentity lineage) {
+  /** Its lineage is empty if it is the list of an earlier release. */
+  ReceiptList(String name, Instant asOf, boolean verified, @Nullable Origin origin) {
+    this(name, asOf, verified, origin, lineageOf(origin));
+  }
+
   /**
    * What the operator vouches for.
    *
@@ -75,19 +81,16 @@ record ReceiptList(String name, Instant asOf, boolean verified, @Nullable Origin
 
   /** The list that was just read from a standby, which has been found to fit the backup. */
   static ReceiptList ofStandby(
-      String name, Path file, @Nullable String publicKey, IOConsumer<Write> takedowns)
+      StandbyList standby, Path file, @Nullable String publicKey, IOConsumer<Write> takedowns)
       throws IOException {
+    String name = standby.name();
     TakedownList.Seal seal = TakedownList.read(file, entry -> takedowns.accept(takedown(entry)));
     if (seal == null || publicKey == null) {
       throw new IOException(name + " gave no signed list");
     }
     seal.requireSignedBy(name, publicKey);
-    return new ReceiptList(name, seal.asOf(), true, seal.origin());
-  }
-
-  /** Empty in the list of an earlier release. */
-  LineageIdentity lineage() {
-    return lineageOf(origin);
+    return new ReceiptList(
+        name, seal.asOf(), true, seal.origin(), lineageOf(seal.origin()).plus(standby.lineage()));
   }
 
   private static LineageIdentity lineageOf(@Nullable Origin origin) {

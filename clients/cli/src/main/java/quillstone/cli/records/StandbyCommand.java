@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -91,7 +92,11 @@ public final class StandbyCommand {
           }
           session.insist(write("PUT", pathOf(session, name), body));
         } else {
-          link(session, site.at(to), site.link(to, linkKeyFile), body);
+          JsonNode status = session.insist(Request.read(STATUS)).json();
+          List<JsonNode> present = find(status, session.collection(), name);
+          for (JsonNode each : present.isEmpty() ? List.<JsonNode>of(object()) : present) {
+            link(session, status, each.path("link"), site.at(to), site.link(to, linkKeyFile), body);
+          }
         }
         if (to != null || mode == Mode.REQUIRED) {
           awaitReady(session);
@@ -106,10 +111,14 @@ public final class StandbyCommand {
       return 0;
     }
 
-    private void link(Session session, Connection there, ObjectNode link, ObjectNode body)
+    private void link(
+        Session session,
+        JsonNode status,
+        JsonNode present,
+        Connection there,
+        ObjectNode link,
+        ObjectNode body)
         throws IOException, InterruptedException {
-      JsonNode status = session.insist(Request.read(STATUS)).json();
-      JsonNode present = find(status, session.collection(), name).path("link");
       String cluster = status.required("cluster_uuid").asText();
       try (Client second = there.open()) {
         String theirs =
@@ -139,7 +148,7 @@ public final class StandbyCommand {
     /** An earlier try of a request that was then refused may have taken effect. */
     private boolean isUnknown(Session session) throws IOException, InterruptedException {
       return find(session.insist(Request.read(STATUS)).json(), session.collection(), name)
-          .isMissingNode();
+          .isEmpty();
     }
 
     /** Each link gets a new index, so that no other cluster's takedowns ever mix with its own. */
@@ -170,7 +179,9 @@ public final class StandbyCommand {
     private void awaitReady(Session session) throws IOException, InterruptedException {
       for (var patience = new Patience(); ; ) {
         JsonNode standby =
-            find(session.insist(Request.read(STATUS)).json(), session.collection(), name);
+            find(session.insist(Request.read(STATUS)).json(), session.collection(), name).stream()
+                .min(Comparator.comparing(each -> each.path("state").asText().equals("ready")))
+                .orElse(object());
         switch (standby.path("state").asText()) {
           case "ready" -> {
             return;
@@ -258,10 +269,11 @@ public final class StandbyCommand {
         JsonNode status = session.insist(Request.read(STATUS)).json();
         String target = pathOf(session, name) + "?unreachable=" + unreachable;
         session.insist(Request.write("DELETE", target, new byte[0]));
-        say(
-            "%s is no standby any more. Delete its index, %s, at the second site."
-                .formatted(
-                    name, find(status, session.collection(), name).at("/link/index").asText()));
+        for (JsonNode each : find(status, session.collection(), name)) {
+          say(
+              "%s is no standby any more. Delete its index, %s, at the second site."
+                  .formatted(name, each.at("/link/index").asText()));
+        }
       }
       return 0;
     }
@@ -313,7 +325,8 @@ public final class StandbyCommand {
     }
   }
 
-  private static JsonNode find(JsonNode status, String collection, String name) {
+  /** A join may have brought several of one name together. */
+  private static List<JsonNode> find(JsonNode status, String collection, String name) {
     return status
         .required("standbys")
         .valueStream()
@@ -321,8 +334,7 @@ public final class StandbyCommand {
         .filter(
             each ->
                 each.path("names").valueStream().map(JsonNode::asText).anyMatch(collection::equals))
-        .findFirst()
-        .orElse(JsonNodeFactory.instance.missingNode());
+        .toList();
   }
 
   private static String pathOf(Session session, String name) {

@@ -74,6 +74,11 @@ record StandbyList(Connection site, JsonNode held) {
     return nameOf(held);
   }
 
+  /** Of the first site's lineage. Its list has only the marks of the index that holds it. */
+  LineageIdentity lineage() {
+    return lineageOf(held);
+  }
+
   /** Nothing tells whether a restored cluster took the first one's place, or was a drill. */
   private void requireDescent(@Nullable Origin ofBackup, boolean ofSuccessor) throws IOException {
     String cluster = held.path("of_cluster").asText();

@@ -238,10 +238,6 @@ public record Ledger(
     after = after.with(LineageIdentities.in(this).carryInto(after.catalog()));
     after = after.with(after.catalog().withRemains(UnpurgedShards.carry(this, after)));
     after = after.with(LineageIdentities.in(after).reviving(catalog(), change));
-    if (change instanceof CollectionCommand.OnOffsite(OffsiteCommand.Cover cover)) {
-      int lineage = requireNonNull(after.catalog().ownerOf(cover.index())).lineage();
-      after = after.with(LineageIdentities.in(after).adding(lineage, cover.lineage()));
-    }
     if (!after.catalog().identities().equals(catalog().identities())
         || !after.catalog().formerNames().equals(catalog().formerNames())) {
       after = after.with(LineageIdentities.in(after).inheritingNames());

@@ -22,6 +22,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.HeldStandby;
+import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Offsite;
 import quillstone.model.schema.Standby;
 
@@ -111,16 +112,21 @@ final class OffsiteDraft {
       }
       case Hold(int index, String cluster, String collection) -> {
         if (before.offsite().heldIn(index) == null) {
-          held.add(new HeldStandby(index, cluster, collection, false, false));
+          held.add(new HeldStandby(index, cluster, collection, LineageIdentity.NONE, false));
         }
         yield entry(index).shards();
       }
-      case Cover(int index, _) -> {
-        edit(index, it -> new HeldStandby(index, it.cluster(), it.collection(), true, false));
+      case Cover(int index, LineageIdentity marks) -> {
+        edit(
+            index,
+            it ->
+                new HeldStandby(
+                    index, it.cluster(), it.collection(), it.lineage().plus(marks), false));
         yield entry(index).shards();
       }
       case Fence(int index) -> {
-        edit(index, it -> new HeldStandby(index, it.cluster(), it.collection(), it.whole(), true));
+        edit(
+            index, it -> new HeldStandby(index, it.cluster(), it.collection(), it.lineage(), true));
         yield views.beginView(entry(index).lineage(), true);
       }
       case Release(int index) ->

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import quillstone.api.index.ControlFailures;
 import quillstone.api.index.IndexJson;
 import quillstone.api.index.IndexNames;
@@ -21,7 +22,6 @@ import quillstone.api.input.Options;
 import quillstone.control.Controllers;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.CollectionCommand;
-import quillstone.control.state.LineageIdentities;
 import quillstone.control.state.OffsiteCommand;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
@@ -74,16 +74,30 @@ public record StandbyApi(
     String name = Names.requireIndexName(request.parameters().required("name"));
     Options body = Options.parse("standby", request.body());
     boolean required = body.choice("takedowns", "required", "async").equals("required");
-    boolean linked = body.node("link") != null;
-    Standby.Link link =
-        linked ? StandbyLinkJson.parse(body.object("link")) : named(request, member).link();
+    Standby.Link given =
+        body.node("link") == null ? null : StandbyLinkJson.parse(body.object("link"));
     body.finish();
+    return given != null
+        ? set(request, new OffsiteCommand.SetStandby(member.id(), name, given, required), true)
+        : forEachNamed(
+            request,
+            member,
+            each ->
+                set(
+                    request,
+                    new OffsiteCommand.SetStandby(member.id(), name, each.link(), required),
+                    required));
+  }
+
+  /** To stop waiting for a broken link must not take that link, so not every change tries it. */
+  private CompletableFuture<?> set(
+      Request request, OffsiteCommand.SetStandby change, boolean tryLink) {
+    Standby.Link link = change.link();
     if (link.cluster().equals(ClusterIds.textOf(controllers.state().cluster()))) {
       throw ApiException.badRequest("a standby must be in another cluster");
     }
-    // To stop waiting for a broken link must not take that link.
     CompletableFuture<Optional<String>> tried =
-        linked || required
+        tryLink
             ? links.greet(link, LineageIdentity.NONE, LINK_NANOS)
             : completedFuture(Optional.empty());
     return tried.thenCompose(
@@ -92,14 +106,17 @@ public record StandbyApi(
             throw ApiException.badRequest(
                 "nothing was changed, since this cluster cannot use the link: " + obstacle.get());
           }
-          return give(request, new OffsiteCommand.SetStandby(member.id(), name, link, required));
+          return give(request, change);
         });
   }
 
-  /** The second site hears first, so that it never passes for whole while it is not. */
   private CompletableFuture<?> remove(Request request, CollectionEntry member) {
     boolean unreachable = request.parameters().flag("unreachable", false);
-    Standby standby = named(request, member);
+    return forEachNamed(request, member, each -> remove(request, each, unreachable));
+  }
+
+  /** The second site hears first, so that it never passes for whole while it is not. */
+  private CompletableFuture<?> remove(Request request, Standby standby, boolean unreachable) {
     return links
         .release(standby.link(), LINK_NANOS)
         .thenCompose(
@@ -118,17 +135,24 @@ public record StandbyApi(
   }
 
   /** A join may have brought two of one name together. */
-  private Standby named(Request request, CollectionEntry member) {
+  private CompletableFuture<?> forEachNamed(
+      Request request, CollectionEntry member, Function<Standby, CompletableFuture<?>> change) {
     String name = request.parameters().required("name");
-    return collections.catalog().standbysOf(member.id()).stream()
-        .filter(each -> each.name().equals(name))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new ApiException(
-                    404,
-                    "resource_not_found_exception",
-                    "the index has no standby called [%s]".formatted(name)));
+    List<Standby> named =
+        collections.catalog().standbysOf(member.id()).stream()
+            .filter(each -> each.name().equals(name))
+            .toList();
+    if (named.isEmpty()) {
+      throw new ApiException(
+          404,
+          "resource_not_found_exception",
+          "the index has no standby called [%s]".formatted(name));
+    }
+    CompletableFuture<?> steps = completedFuture(null);
+    for (Standby each : named) {
+      steps = steps.thenCompose(_ -> change.apply(each));
+    }
+    return steps;
   }
 
   private CompletableFuture<Response> describe(Request request, ClusterState state) {
@@ -165,10 +189,7 @@ public record StandbyApi(
             .put("of_index", each.collection())
             .put("whole", each.whole())
             .put("fenced", each.fenced());
-        LineageIdentities.in(state)
-            .of(index.lineage())
-            .marks()
-            .forEach(json.putArray("lineage")::add);
+        each.lineage().marks().forEach(json.putArray("lineage")::add);
       }
     }
     return CompletableFuture.allOf(greetings.toArray(CompletableFuture<?>[]::new))

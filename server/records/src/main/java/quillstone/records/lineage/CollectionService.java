@@ -46,7 +46,6 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
 import quillstone.model.schema.CollectionSpec;
-import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Standby;
 import quillstone.model.search.Gate;
@@ -313,10 +312,6 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
 
   public StandbyWatch standbys() {
     return steward.standbys();
-  }
-
-  LineageIdentity identityOf(CollectionEntry member) {
-    return LineageIdentities.in(means.controllers.state()).of(member.lineage());
   }
 
   /** As this node last heard. */

@@ -60,12 +60,10 @@ public record StandbyInbox(CollectionService collections) {
   public CompletableFuture<?> greet(CollectionEntry index, LineageIdentity covered) {
     return requireOpen(index)
         .thenCompose(
-            held -> {
-              LineageIdentity known = collections.identityOf(index);
-              return covered.isEmpty() || (held.whole() && known.plus(covered).equals(known))
-                  ? completedFuture(null)
-                  : give(new OffsiteCommand.Cover(index.id(), covered));
-            });
+            held ->
+                held.lineage().plus(covered).equals(held.lineage())
+                    ? completedFuture(null)
+                    : give(new OffsiteCommand.Cover(index.id(), covered)));
   }
 
   public CompletableFuture<?> release(CollectionEntry index) {
