@@ -48,3 +48,7 @@ The last two were meant to be 16,000 and 20,000. One driver of the five did not 
 - The pilot cost as much search time as short lists, within the noise, and its steps were no better.
 - Seven minutes after the load a node had three large segments, one for each copyset, and 5 to 16 small ones. A starved node had 54 after three minutes.
 - The load took 208 s, again at the pace of the most starved replica.
+
+## Fewer jobs, and one large segment or three
+
+**The question.** The router now asks about 13.5 nodes in place of 19, so most jobs have two or three copysets. That saves a job's fixed cost only if they share a segment, and each now has its own. What does a query cost either way, with the real mix of jobs, hedges and merges, and does the better one meet a rate?
