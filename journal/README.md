@@ -35,6 +35,9 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Controllers and membership
 
+- [A set of controllers that can change](changing-controllers.md)
+- [Holds, absent racks, and leave to stop](holds-and-rollouts.md)
+- [Elect when somebody waits](election-on-demand.md)
 - [The catalog outlives the controllers](kept-catalog.md)
 - [Ratis over our own network, and what its source showed](ratis.md)
 - [Health as metrics, sizes on request, and changes without a restart](seeing-trouble.md)
@@ -57,6 +60,9 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## The query path
 
+- [One beat for a node](beat.md)
+- [A table of all words](all-words.md)
+- [Ask fewer nodes for each search](fewer-jobs.md)
 - [The query path on ticks](ticks.md)
 - [Pace batches by the cost of messages](batches-and-relays.md)
 - [Hedge a shard against its own query, and keep rerouting apart](hedging.md)
@@ -80,6 +86,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Overload
 
+- [One window and one queue](one-rule-for-overload.md)
 - [Admit by a window, with a place to wait](admission-window.md)
 - [Admit by a queue that stands, with one aim under any strain](admission-aim.md)
 - [Shed by Little's law, once a queue stands](shedding.md)
@@ -92,6 +99,9 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Ranking and result pages
 
+- [Dates and ties on a node of a hundred shards](dates-and-ties-in-many-shards.md)
+- [Facets that sites send](facets-that-sites-send.md)
+- [Snippets under any analyzer](snippets-under-any-analyzer.md)
 - [One index across a node's shards, where postings nominate and rows score](one-index-across-shards.md)
 - [One matcher tree for general queries, rather than Lucene over the same documents](general-queries.md)
 - [One matcher tree over windows of bits](matching-in-windows.md)
@@ -119,6 +129,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Storage and memory
 
+- [Few large segments, and one rewrite for merging and erasure](few-large-segments.md)
 - [What a segment stores for search](segment-format.md)
 - [Lists and positions in the code of Elias and Fano](compact-postings.md)
 - [One kind of segment file, one mask and one commit](segments-and-commits.md)
@@ -142,6 +153,8 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Takedowns, backups and security
 
+- [Takedowns at a second site](standby.md)
+- [Backups in a bucket](buckets.md)
 - [A restore stages its new takedowns, and joins them once](staged-takedowns.md)
 - [A reindex is on record before its checks](announced-reindexes.md)
 - [Receipts wait for a folder that a node has replaced](replaced-folders.md)
@@ -221,6 +234,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 The records behind [the manual's figures](../docs/performance.md), and the older runs.
 
+- [The yardstick](runs/yardstick.md)
 - [The promises, checked after the latest fixes](runs/last-check-of-the-promises.md)
 - [The main job, before and after the fixes since `5c2822c0`](runs/cost-of-the-fixes.md)
 - [The main job, before and after feature version 8](runs/cost-of-feature-version-8.md)
