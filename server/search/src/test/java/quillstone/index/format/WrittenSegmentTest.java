@@ -127,13 +127,13 @@ class WrittenSegmentTest {
     assertThat(TestSegments.write(Mapping.DEFAULT, List.of(buffer, empty)).mismatch(flushed))
         .as("from the buffer's lists")
         .isEqualTo(-1);
-    assertThat(TestSegments.write(Mapping.DEFAULT, List.of(written, empty)).mismatch(flushed))
+    assertThat(TestSegments.write(Mapping.DEFAULT, inThirds(written)).mismatch(flushed))
         .as("from a written segment's lists and positions")
         .isEqualTo(-1);
 
     // Alone it is only renumbered, and keeps its scale of impacts and its choice of pairs.
     MemorySegment renumbered = TestSegments.write(Mapping.DEFAULT, List.of(written));
-    List<SegmentView> again = List.of(open(COLLECTION, renumbered), empty);
+    List<SegmentView> again = inThirds(open(COLLECTION, renumbered));
     assertThat(TestSegments.write(Mapping.DEFAULT, again).mismatch(flushed))
         .as("from renumbered lists and positions")
         .isEqualTo(-1);
@@ -172,10 +172,8 @@ class WrittenSegmentTest {
 
     MemorySegment renumbered = TestSegments.write(Mapping.DEFAULT, List.of(all));
 
-    // The directory keeps the old estimate of a rewrite's heap, which shows that it was renumbered.
     MemorySegment flushed = TestSegments.write(Mapping.DEFAULT, innocent.views());
-    assertThat(renumbered.mismatch(flushed)).isGreaterThan(Section.of(flushed).root());
-    assertThat(renumbered.byteSize()).isEqualTo(flushed.byteSize());
+    assertThat(renumbered.mismatch(flushed)).isEqualTo(-1);
   }
 
   @Test
@@ -183,6 +181,19 @@ class WrittenSegmentTest {
     MemorySegment memory = TestSegments.write(Mapping.DEFAULT, segments.views());
 
     assertThat(rank(COLLECTION, new Query.MatchAll(), memory)).isEmpty();
+  }
+
+  /** None has most of the documents, so a rewrite merges them all and carries none. */
+  private static List<SegmentView> inThirds(SegmentView whole) {
+    var thirds = new ArrayList<SegmentView>();
+    for (int third = 0; third < 3; third++) {
+      SegmentView part = whole;
+      for (int doc = 0; doc < whole.segment().size(); doc++) {
+        part = doc % 3 == third || whole.deletions().contains(doc) ? part : part.without(doc);
+      }
+      thirds.add(part);
+    }
+    return thirds;
   }
 
   private static String sourceOf(List<String> words, String kind, int year) {
