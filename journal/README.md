@@ -235,6 +235,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 The records behind [the manual's figures](../docs/performance.md), and the older runs.
 
 - [The yardstick](runs/yardstick.md)
+- [One machine, with the beat and the table of all words](runs/one-machine-with-the-beat.md)
 - [The promises, checked after the latest fixes](runs/last-check-of-the-promises.md)
 - [The main job, before and after the fixes since `5c2822c0`](runs/cost-of-the-fixes.md)
 - [The main job, before and after feature version 8](runs/cost-of-feature-version-8.md)

@@ -52,3 +52,33 @@ The last two were meant to be 16,000 and 20,000. One driver of the five did not 
 ## Fewer jobs, and one large segment or three
 
 **The question.** The router now asks about 13.5 nodes in place of 19, so most jobs have two or three copysets. That saves a job's fixed cost only if they share a segment, and each now has its own. What does a query cost either way, with the real mix of jobs, hedges and merges, and does the better one meet a rate?
+
+`bd8be020`, and the same with the store told that all its shards are one copyset. Both ran on one set of machines, each after a load of its own, with slow shards and pauses. Some of those machines lacked AVX-512. The hosts took 2 to 5% of the data machines' time, and up to 45% of one's.
+Cells are steps of 25 s in this order, from 60 s after the load: the share that was good, and the median in ms.
+
+| queries a second | one large segment | one for each copyset |
+| --- | --- | --- |
+| 16,000 | 95.0%, 90 | 94.3%, 82 |
+| 20,000 | 79.7%, 114 | 99.53%, 62 |
+| 25,000 | 66.5%, 97 | 97.85%, 98 |
+| 25,000 | 71.0%, 109 | 99.88%, 83 |
+| Search time a query in the last, ms | 7.4 | 5.8 |
+
+**Wrong guess: that three segments had cancelled the other gains.** They win. The single one was still being merged on two of four nodes that we looked at, three minutes after the load, and that first load met somewhat busier hosts. So this does not show which is better once both have settled.
+
+With a segment for each copyset, 22,000 a second for 60 s were then 99.71% good, and the five rows of `bench faults` followed at 25,000. Of 9.7 million answers none was wrong, and 56 were audited against exhaustive search.
+
+| row | seconds | good | median, ms | refused; partial; late | writes | data machines busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| Slow shards and pauses | 180 | **98.79%** | 87 | 48,135; 6,039; 314 | p99 123 ms; 739 refused | 90% |
+| A rack stopped | 30 | 99.998% | 38 | 0; 9; 0 | **2,547 refused,** and 9 unknown | |
+| A rack behind | 42 | 99.998% | 37 | 1; 15; 0 | p99 123 ms | |
+| Stalls and cuts | 60 | 99.999% | 32 | 0; 2; 0 | p99 144 ms | |
+| Two replicas killed | 60 | **84.1%** | 86 | 231,641; 7,176; 0 | 53,360 refused | 65%, and 94% at the busiest |
+
+- In the first row 1,713 answers of any kind came after the deadline, which is 0.04%: 1,569 by a coordinator, and 144 by a driver's own stalls. Its misses came in bursts of a second or two, so the machines lack the slack for a pause.
+- **Two killed replicas leave one machine at 94% and the rest at about 65%.** We take it for the survivor, which must serve all of one copyset. By reading, the router does not take its other two copysets from it, and the window then refuses for the whole cluster.
+- With the rack stopped, the busiest second had a tenth more shard searches. Why writes were refused is not known.
+- A query costs 5.8 ms of search at every stage of this work, on three sets of machines that cannot be compared. No run had an earlier build beside it, so **the gain over `622e13dd` is not measured.** That release had 90.9% at 25,000, on other machines.
+
+**What is next.** A search has about nine hedges, each of which pays a job's fixed cost. And routing must move work off a node that is the only one left for a copyset.

@@ -1,0 +1,23 @@
+# One machine, with the beat and the table of all words
+
+Six nodes and the driver on one machine of 32 cores, with 1 million documents and the *unique* mix. `622e13dd` ran by turns with `d6713778`, which lacks only the routing to fewer nodes. Every answer was checked, and five audited in each run.
+
+```sh
+perf/scripts/steps --docs 1000000 --audit 5 unique:10:10:12000 unique:15:10:20000,26000 unique+faults:3:20:14000,19000
+```
+
+Cells are the share that was good, and ms of CPU a query. The first step begins 10 s after the load. **Only the last three runs had their cores to themselves.**
+
+| build | s that the cores waited for their host | load, a second | 12,000, cold | 20,000 | 26,000 | 14,000 with faults | 19,000 with faults |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 2,508 | 23,000 | 0.9% | 12.6% | 7.2% | 33.8% | 30.1% |
+| After | 1,317 | 26,400 | 20.7% | 34.6% | 27.1% | 41.8% | 38.8% |
+| Before | 549 | 32,800 | 5.4% | 70.4% | 67.8% | 94.5% | 73.7% |
+| After | 1 | 47,900 | 80.9% | 92.4%, 1.35 | 80.0% | 100%, 1.50 | 78.0% |
+| Before | 1 | 54,700 | 68.4% | 92.9%, 1.42 | 82.2% | 95.7%, 1.79 | 79.6% |
+| After | 1 | 46,200 | 86.9% | 96.8%, 1.42 | 84.4% | 99.15%, 1.55 | 85.3% |
+
+With faults a query costs 0.85 of what it did, and **goodput is far from 1.5 times as high.** A cold cluster is no worse. The load may be a seventh slower, though [three other pairs](../beat.md#what-it-gains) showed no difference.
+
+`2dc3a0c4`, with that routing, then ran three times with no other build beside it, after 45 s of warm-up. In the quietest run 18,000 a second were 99.97% good. With faults, 13,000 were 95.0% good, with 8,126 late answers whose cause is not known, and 16,000 were 99.64%.
+A query took 630 µs in the search threads and 447 outside them, or 800 and 497 with faults. So at this size searching is now the larger part.
