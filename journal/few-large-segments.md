@@ -76,7 +76,7 @@ Both builds ran side by side for 300 s on four busy cores, once, with 1,000 writ
 | The load, s | 54.9 | 55.8 | 35.3 | 38.5 |
 | Opening the store and one search, s | 0.23 | 0.27 | 0.35 | 0.34 |
 
-**The aims of 0.7 and 0.8 are missed.** No limit binds at this size, so both builds keep a large segment, a middle one and a few small ones. Hits were equal under equal statistics. The builds' analyzers count 4 of the passages' 55 million words differently.
+**The aims of 0.7 and 0.8 are missed.** No limit binds at this size, so both builds keep a large segment, a middle one and a few small ones. Hits were equal under equal statistics. The builds count 4 of the passages' 55 million words differently, by design. All are one word, "Kaʻahumanu", in four copies of one passage: a new index has [the third reading](the-third-reading.md#the-okina), which stacks two terms for it. This build counts 4 fewer with the former reading, and no other document differs.
 
 Six million documents were not run. Nor was an erasure of 2.2 million timed: other programs starved that run, whose collections then grew to seconds, and we did not prove that its queued searches were the only cause.
 

@@ -39,6 +39,18 @@ These came from reading, except for the last.
 - The young generation's fixed quarter was a suspect. But nodes ran with over three quarters of the heap live, so G1 gives that room up when it must, at the price of full collections.
 - The list of common words is bounded, and its walk of a dictionary holds one group of terms.
 
+## A timeout that was no stall
+
+On a starved machine `SmallHeapTest` waited two minutes in vain for its last merges. We suspected readers that pin memory, or collections without end. But the load was over, and the heap had room: at most two full collections, and 45 to 89 MB of 128 in use after marking.
+The test had turned the optimizing compiler off to save time. Vector code is then emulated, and `EliasFano.addLows` alone took 83 to 90% of the merges.
+
+| seconds of CPU, with slow readers | numbers | long and alike | one word |
+| --- | --- | --- | --- |
+| The quick compiler alone | 58 | 42 | 56 |
+| A node's own options | 18 | 14 | 14 |
+
+The programs now run as a node does. One is stuck if its files have not changed for two minutes, or once it has used two minutes of CPU.
+
 ## One budget
 
 Each part had chosen its own fraction of the heap, and they added up to over twice the heap. `HeapShare` now holds them all, and a test keeps their sum at fifteen sixteenths.

@@ -2,7 +2,6 @@ package quillstone.engine;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static quillstone.engine.TestIndex.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -80,7 +79,7 @@ final class LargestDocumentsLoad {
           IntStream.range(0, DOCUMENTS).mapToObj(i -> changes.putJson("d" + i, source)).toList();
       index.apply(puts);
       index.checkpoint();
-      await(index.node.tidy());
+      index.node.tidy().join();
       assertThat(index.ids(new Query.Exists("f1"))).hasSize(DOCUMENTS);
     }
   }
