@@ -29,6 +29,9 @@ class BenchCommandTest {
   private static final String SHORT_RUN =
       "run --rate 150 --writes 100 --warm-up 0s --duration 1s --audit 20";
 
+  /** A driver takes under one. A start by the clock has no state to wait for. */
+  private static final int SECONDS_TO_GET_READY = 20;
+
   private record Result(int exitCode, String output) {
     String headline() {
       return output.lines().toList().getLast();
@@ -155,7 +158,7 @@ class BenchCommandTest {
 
   @Test
   void twoDriversShareARunAndTheirLedgersMakeOneAudit() throws IOException {
-    long start = Instant.now().getEpochSecond() + 3;
+    long start = Instant.now().getEpochSecond() + SECONDS_TO_GET_READY;
     String run = SHORT_RUN + " --docs 300 --url " + server.url() + " --start-at " + start;
     var first = CompletableFuture.supplyAsync(() -> bench(run + files(1) + " --driver 1/2"));
     Result second = bench(run + files(2) + " --driver 2/2");
@@ -172,7 +175,7 @@ class BenchCommandTest {
 
   @Test
   void withOneWriterTheFirstDriverAuditsAndTheOthersOnlyAsk() throws IOException {
-    long start = Instant.now().getEpochSecond() + 3;
+    long start = Instant.now().getEpochSecond() + SECONDS_TO_GET_READY;
     String run = SHORT_RUN + " --one-writer --docs 300 --url " + server.url();
     String timed = run + " --start-at " + start;
     var first = CompletableFuture.supplyAsync(() -> bench(timed + files(1) + " --driver 1/2"));
@@ -213,7 +216,8 @@ class BenchCommandTest {
     long start = Instant.now().getEpochSecond() - 20;
 
     assertThat(drive(late + start + " --warm-up 10s").output()).contains("the warm-up is over");
-    assertThat(drive(late + start + " --warm-up 23s").exitCode()).isZero();
+    long over = Instant.now().getEpochSecond() + SECONDS_TO_GET_READY;
+    assertThat(drive(late + start + " --warm-up " + (over - start) + "s").exitCode()).isZero();
   }
 
   @Test

@@ -141,7 +141,6 @@ class SearchApiTest {
     served.collection.forcedAnswer = held;
 
     await()
-        .atMost(Duration.ofMinutes(1))
         .until(
             () ->
                 client.call("POST /_msearch?timeout=500ms", many).body().contains("large queries"));

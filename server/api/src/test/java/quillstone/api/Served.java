@@ -126,11 +126,7 @@ final class Served implements AutoCloseable {
 
   /** Waits for what other threads do, and lets no time pass on the {@link #clock}. */
   static void awaitUntil(Callable<Boolean> condition) {
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .pollDelay(Duration.ZERO)
-        .pollInterval(Duration.ofMillis(1))
-        .until(condition);
+    await().pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(1)).until(condition);
   }
 
   /** Sends a request, and lets the time pass once its handler has been called for. */

@@ -318,7 +318,7 @@ class ServerTest {
 
   private static void awaitHeld(Served served, String of, long bytes) {
     var gauge = served.meters.get("quillstone.http.bytes.in.flight").tag("of", of).gauge();
-    await().atMost(Duration.ofSeconds(30)).until(() -> (long) gauge.value() == bytes);
+    await().until(() -> (long) gauge.value() == bytes);
   }
 
   private static byte[] document(int pages, int padding) {

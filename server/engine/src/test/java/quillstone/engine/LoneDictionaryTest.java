@@ -7,7 +7,6 @@ import static quillstone.engine.TestIndex.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -91,9 +90,7 @@ class LoneDictionaryTest {
   @Test
   void theSegmentIsSoonRewrittenAndThenOutlastsTheLossOfThatDictionary() throws IOException {
     try (var _ = LoneNode.open(folder, COLLECTION)) {
-      Awaitility.await()
-          .atMost(Duration.ofMinutes(1))
-          .until(() -> Files.notExists(folder.resolve(SEGMENT)));
+      Awaitility.await().until(() -> Files.notExists(folder.resolve(SEGMENT)));
     }
 
     Path rewritten = folder.resolve("4.segment");

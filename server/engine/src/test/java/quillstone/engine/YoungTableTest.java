@@ -5,7 +5,6 @@ import static quillstone.engine.TestIndex.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -123,7 +122,6 @@ class YoungTableTest {
     try {
       Awaitility.await()
           .pollInSameThread()
-          .atMost(Duration.ofMinutes(1))
           .until(
               () -> {
                 holds.add(pool.hold(roomUpToHalfOfTheLoans(pool)));

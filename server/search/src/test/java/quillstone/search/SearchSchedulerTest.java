@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quillstone.model.search.Task;
+import quillstone.testkit.Hang;
 
 class SearchSchedulerTest {
   private final AtomicInteger givenUp = new AtomicInteger();
@@ -48,7 +49,7 @@ class SearchSchedulerTest {
                 }));
       }
       for (CountDownLatch latch : List.of(cheap, laterTurns)) {
-        assertThat(latch.await(2, TimeUnit.MINUTES)).isTrue();
+        assertThat(latch.await(Hang.LIMIT.toSeconds(), TimeUnit.SECONDS)).isTrue();
       }
     }
 
@@ -77,7 +78,7 @@ class SearchSchedulerTest {
         };
     try (var scheduler = new SearchScheduler(8, 2, new SimpleMeterRegistry())) {
       scheduler.submit(List.of(work(dear).getFirst(), work(behind).getFirst()));
-      boolean wasServed = cheap.await(1, TimeUnit.MINUTES);
+      boolean wasServed = cheap.await(Hang.LIMIT.toSeconds(), TimeUnit.SECONDS);
       stop.set(true);
 
       assertThat(wasServed).isTrue();
@@ -97,7 +98,7 @@ class SearchSchedulerTest {
     var whole = (FakeWork) work(() -> false).getFirst();
     try (var scheduler = new SearchScheduler(8, 2, new SimpleMeterRegistry())) {
       scheduler.submit(List.of(whole.splittingInto(work(part).getFirst())));
-      boolean inTime = done.await(2, TimeUnit.MINUTES);
+      boolean inTime = done.await(Hang.LIMIT.toSeconds(), TimeUnit.SECONDS);
       together.forceTermination();
 
       assertThat(inTime).isTrue();
@@ -119,7 +120,7 @@ class SearchSchedulerTest {
               }));
       scheduler.submit(work(() -> uncaught.complete(Optional.empty())));
 
-      assertThat(uncaught.orTimeout(2, TimeUnit.MINUTES).join()).isEmpty();
+      assertThat(uncaught.orTimeout(Hang.LIMIT.toSeconds(), TimeUnit.SECONDS).join()).isEmpty();
     }
   }
 

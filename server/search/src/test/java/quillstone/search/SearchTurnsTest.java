@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.testkit.Hang;
 
 /** When a scheduler of one thread gives turns, by a clock that only its turns and rests move. */
 class SearchTurnsTest {
@@ -185,6 +186,6 @@ class SearchTurnsTest {
 
   private void run(Search... searches) {
     submit(searches);
-    ended.orTimeout(2, MINUTES).join();
+    ended.orTimeout(Hang.LIMIT.toMinutes(), MINUTES).join();
   }
 }

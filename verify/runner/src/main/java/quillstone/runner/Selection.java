@@ -1,6 +1,7 @@
 package quillstone.runner;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 
@@ -10,14 +11,23 @@ import java.util.List;
  * @param jvmOptions those such as {@code -Dseeds=3}, which go to each test's JVM
  */
 record Selection(List<Tests> tests, List<Check> checks, List<String> jvmOptions) {
-  /** The methods of a class whose names match a pattern, in which {@code *} is any text. */
+  /**
+   * Some methods of a class.
+   *
+   * @param methods patterns for their names, with commas between, in which {@code *} is any text
+   */
   record Tests(TestClass source, String methods) {
     static final String ALL = "*";
+
+    private Tests plus(Tests more) {
+      boolean all = methods.equals(ALL) || more.methods.equals(ALL);
+      return new Tests(source, all ? ALL : methods + "," + more.methods);
+    }
   }
 
   /** No names mean everything. A name that matches nothing is refused. */
   static Selection parse(List<String> arguments, List<TestClass> classes) {
-    var tests = new LinkedHashSet<Tests>();
+    var tests = new LinkedHashMap<TestClass, Tests>();
     var checks = new LinkedHashSet<Check>();
     var jvmOptions = new ArrayList<String>();
     for (String argument : arguments) {
@@ -25,7 +35,7 @@ record Selection(List<Tests> tests, List<Check> checks, List<String> jvmOptions)
       if (argument.matches("-\\w.*")) {
         jvmOptions.add(argument);
       } else if (named.isEmpty()) {
-        tests.addAll(testsNamed(argument, classes));
+        testsNamed(argument, classes).forEach(some -> tests.merge(some.source, some, Tests::plus));
       } else {
         checks.addAll(named);
       }
@@ -33,10 +43,10 @@ record Selection(List<Tests> tests, List<Check> checks, List<String> jvmOptions)
     if (tests.isEmpty() && checks.isEmpty()) {
       classes.stream()
           .filter(TestClass::runsByDefault)
-          .forEach(source -> tests.add(new Tests(source, Tests.ALL)));
+          .forEach(source -> tests.put(source, new Tests(source, Tests.ALL)));
       checks.addAll(Check.ALL);
     }
-    return new Selection(List.copyOf(tests), List.copyOf(checks), jvmOptions);
+    return new Selection(List.copyOf(tests.values()), List.copyOf(checks), jvmOptions);
   }
 
   private static List<Tests> testsNamed(String argument, List<TestClass> classes) {

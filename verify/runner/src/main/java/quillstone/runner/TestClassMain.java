@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.platform.engine.FilterResult;
 import org.junit.platform.engine.TestDescriptor;
 import org.junit.platform.engine.support.descriptor.MethodSource;
@@ -24,7 +26,7 @@ final class TestClassMain {
 
   private TestClassMain() {}
 
-  /** Takes the class, a pattern for its methods, the part from 0, and the number of parts. */
+  /** Takes the class, patterns for its methods, the part from 0, and the number of parts. */
   static void main(String[] arguments) throws IOException {
     var listener = new SummaryGeneratingListener();
     var part =
@@ -41,9 +43,9 @@ final class TestClassMain {
     summary.printFailuresTo(
         new PrintWriter(System.out, true, System.out.charset()), LINES_OF_A_TRACE);
     Tally tally = tallyOf(summary);
-    if (part.turns.isEmpty()) {
-      System.out.println("No test of " + arguments[0] + " matches " + arguments[1] + ".");
-      tally = Tally.ONE_FAILED;
+    for (String pattern : part.unmatched) {
+      System.out.println("No test of " + arguments[0] + " matches " + pattern + ".");
+      tally = tally.plus(Tally.ONE_FAILED);
     }
     Files.writeString(Path.of(System.getProperty("java.io.tmpdir"), Job.TALLY), tally.toString());
     System.exit(0); // A test may have left threads running.
@@ -60,14 +62,16 @@ final class TestClassMain {
 
   /** Deals out the matching methods in JUnit's order, which is the same in every JVM. */
   private static final class Part implements PostDiscoveryFilter {
-    private final String pattern;
+    private final List<String> patterns;
+    private final Set<String> unmatched;
     private final List<String> leftOut = List.of(System.getProperty(Job.LEFT_OUT, "").split(","));
     private final int number;
     private final int count;
     private final Map<MethodSource, Integer> turns = new HashMap<>();
 
     Part(String methods, int number, int count) {
-      pattern = "\\Q" + methods.replace("*", "\\E.*\\Q") + "\\E";
+      patterns = List.of(methods.split(","));
+      unmatched = new TreeSet<>(patterns);
       this.number = number;
       this.count = count;
     }
@@ -77,9 +81,15 @@ final class TestClassMain {
       if (!(test.getSource().orElse(null) instanceof MethodSource method)) {
         return FilterResult.included("it is no method");
       }
-      if (!method.getMethodName().matches(pattern) || leftOut.contains(method.getMethodName())) {
+      String name = method.getMethodName();
+      List<String> matching =
+          patterns.stream()
+              .filter(pattern -> name.matches("\\Q" + pattern.replace("*", "\\E.*\\Q") + "\\E"))
+              .toList();
+      if (matching.isEmpty() || leftOut.contains(name)) {
         return FilterResult.excluded("it was not asked for");
       }
+      matching.forEach(unmatched::remove);
       turns.putIfAbsent(method, turns.size());
       return FilterResult.includedIf(turns.getOrDefault(method, 0) % count == number);
     }

@@ -137,6 +137,12 @@ class JobSchedulerTest {
   }
 
   @Test
+  void aMisspeltMethodIsNotHiddenByAnotherPattern() throws Exception {
+    assertThat(run(PATIENCE, tests(Mixed.class, "misspelt,*", 0, 1)).getFirst().tally())
+        .isEqualTo(new Tally(2, 2, 2).plus(Tally.ONE_FAILED));
+  }
+
+  @Test
   void aJobThatHangsFails() throws Exception {
     Outcome outcome = run(Duration.ofMillis(1), script("hangs", 1, "exec sleep 600")).getFirst();
 

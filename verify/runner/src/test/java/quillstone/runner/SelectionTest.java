@@ -36,6 +36,14 @@ class SelectionTest {
     assertThat(parse("LoadStudy#fau*").tests()).containsExactly(new Tests(STUDY, "fau*"));
   }
 
+  /** Two jobs of one class would share a name, and so a log. */
+  @Test
+  void theMethodsOfAClassAreOneJob() {
+    assertThat(parse("a.LogTest#x", "LoadStudy#z", "a.LogTest#y*").tests())
+        .containsExactly(new Tests(LOG, "x,y*"), new Tests(STUDY, "z"));
+    assertThat(parse("a.LogTest#x", "store").tests()).containsExactly(new Tests(LOG, Tests.ALL));
+  }
+
   @Test
   void aNameOfNothingIsRefused() {
     assertThatThrownBy(() -> parse("store", "LgoTest")).hasMessageStartingWith("LgoTest is not");

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static quillstone.system.harness.Program.quillstone;
-import static quillstone.system.harness.RunningCluster.PATIENCE;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -124,7 +123,6 @@ class HeavyRequestsTest {
     }
     await()
         .pollInterval(Duration.ofMillis(10))
-        .atMost(PATIENCE)
         .until(() -> http.metric("quillstone_coordinator_held_bytes") > 20 << 20);
 
     assertThat(http.takedown("sealed").status()).isEqualTo(200);

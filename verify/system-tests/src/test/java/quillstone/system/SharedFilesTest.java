@@ -114,9 +114,7 @@ class SharedFilesTest {
       held.lock();
       Object[] line = line(NOBODY, "receipts", "--url", cluster.http("n1").url(), "--out", list);
       export = CompletableFuture.supplyAsync(() -> shell("\"$@\" >said 2>&1", line));
-      await()
-          .atMost(RunningCluster.PATIENCE)
-          .until(() -> export.isDone() || Files.readString(said).contains("Waiting"));
+      await().until(() -> export.isDone() || Files.readString(said).contains("Waiting"));
       assertThat(export).as(Files.readString(said)).isNotDone();
     }
     export.join();

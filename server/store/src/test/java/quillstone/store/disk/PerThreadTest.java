@@ -3,7 +3,6 @@ package quillstone.store.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.Closeable;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.awaitility.Awaitility;
@@ -24,7 +23,6 @@ class PerThreadTest {
     Thread.ofPlatform().name("ended").start(resources::get).join();
 
     Awaitility.await()
-        .atMost(Duration.ofMinutes(2))
         .until(
             () -> {
               System.gc();

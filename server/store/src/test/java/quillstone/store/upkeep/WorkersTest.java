@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import quillstone.testkit.Hang;
 
 /** Replication stops the node for an {@link Error}, and makes any other failed call again. */
 class WorkersTest {
@@ -24,11 +25,11 @@ class WorkersTest {
       var runs = new CountDownLatch(2);
       Runnable begin = workers.repeatOnceNeeded(Duration.ofMillis(1), runs::countDown);
 
-      assertThat(workers.call(Thread::currentThread).join().join(Duration.ofMinutes(1))).isTrue();
+      assertThat(workers.call(Thread::currentThread).join().join(Hang.LIMIT)).isTrue();
       assertThat(runs.getCount()).isEqualTo(2);
 
       begin.run();
-      assertThat(runs.await(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(runs.await(Hang.LIMIT.toSeconds(), TimeUnit.SECONDS)).isTrue();
     }
   }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.runtime.DiskGate;
+import quillstone.testkit.Hang;
 import quillstone.transport.fault.Fault;
 import quillstone.transport.fault.Faults;
 
@@ -29,7 +30,7 @@ class FileDiskTest {
     assertThat(reader.join(Duration.ofMillis(100))).isFalse();
 
     faults.clear();
-    assertThat(reader.join(Duration.ofSeconds(30))).isTrue();
+    assertThat(reader.join(Hang.LIMIT)).isTrue();
   }
 
   @Test

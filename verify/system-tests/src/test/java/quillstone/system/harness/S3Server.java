@@ -71,10 +71,7 @@ public final class S3Server implements AutoCloseable {
             .forcePathStyle(true)
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .build();
-    await()
-        .atMost(RunningCluster.PATIENCE)
-        .ignoreExceptions()
-        .until(() -> client.createBucket(it -> it.bucket(BUCKET)) != null);
+    await().ignoreExceptions().until(() -> client.createBucket(it -> it.bucket(BUCKET)) != null);
   }
 
   public String url() {
