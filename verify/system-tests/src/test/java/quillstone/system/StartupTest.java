@@ -53,7 +53,8 @@ class StartupTest {
 
   @Test
   void aHeapBeyondTheMemoryStopsTheNode() {
-    assertThat(failureOf("", "2000g", "127.0.0.1")).contains("QUILLSTONE_HEAP");
+    // Java first maps in half of what it takes for the memory, which would starve other tests.
+    assertThat(failureOf("-XX:MaxRAM=1g", "2000g", "127.0.0.1")).contains("QUILLSTONE_HEAP");
   }
 
   private String failureOf(String javaOptions, String heap, String listenHost) {
