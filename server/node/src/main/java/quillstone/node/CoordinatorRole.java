@@ -57,6 +57,7 @@ import quillstone.records.lineage.StandbyInbox;
 import quillstone.records.listing.Lister;
 import quillstone.records.reindex.ReindexApi;
 import quillstone.records.reindex.Swaps;
+import quillstone.records.reindex.UnheardReindexes;
 import quillstone.records.reindex.WatchedCopies;
 import quillstone.records.scrolls.SharedScrollLists;
 import quillstone.replication.ReplicationSettings;
@@ -90,6 +91,10 @@ final class CoordinatorRole {
         .filter(member -> member.has(Role.COORDINATOR))
         .map(Member::id)
         .toList();
+  }
+
+  private static List<NodeId> undrainedCoordinatorsIn(ClusterState state) {
+    return coordinatorsIn(state).stream().filter(node -> !state.draining().contains(node)).toList();
   }
 
   static List<Route> start(
@@ -159,8 +164,11 @@ final class CoordinatorRole {
         new Indices(
             new ClientAccess(collections, contact, coordinator, controllers),
             new AutoCreation(collections, () -> new Parameters(controllers.state().settings())));
-    var swaps = new Swaps(collections, indices, listings);
     var jobs = new LocalJobs(network.self(), keys);
+    var inquiries = JobInquiries.start(writes, network, jobs);
+    var unheard =
+        new UnheardReindexes(inquiries, () -> undrainedCoordinatorsIn(controllers.state()));
+    var swaps = new Swaps(collections, indices, listings, unheard);
     var status = new StatusView(controllers, collection);
     var stats = new IndexStatsReader(status, usages);
     // On one core the searches take turns with the compiler and the warm-up.
@@ -199,10 +207,7 @@ final class CoordinatorRole {
                     new WatchedCopies(collections, indices, listings),
                     () -> controllers.state().groups().list())
                 .routes(),
-            new TasksApi(
-                    JobInquiries.start(writes, network, jobs),
-                    () -> coordinatorsIn(controllers.state()))
-                .routes(),
+            new TasksApi(inquiries, () -> coordinatorsIn(controllers.state())).routes(),
             new SettingsApi(new Operator(controllers)).routes(),
             new IndexCatApi(indices, stats).routes(),
             new IndexStatsApi(indices, stats).routes(),

@@ -84,6 +84,41 @@ class JobsTest {
   }
 
   @Test
+  void noSwapDeletesAnIndexWhileACoordinatorMayHoldAReindexOfIt() {
+    for (String source : List.of("unheard-own", "unheard-part")) {
+      one.ok("PUT /" + source, "{'mappings':{'properties':{'n':{'type':'long'}}}}");
+      one.ok("PUT /" + source + "/_doc/1", "{'n':1}");
+      one.ok("PUT /" + source + "/_doc/2", "{'n':2}");
+      one.ok("PUT /" + source + "-2", "");
+    }
+    one.ok("PUT /unheard-own-2/_doc/3", "{}");
+    String reindex = "{'source':{'index':'%1$s'%2$s},'dest':{'index':'%1$s-2'}}";
+    one.ok("POST /_reindex", reindex.formatted("unheard-part", ",'query':{'term':{'n':1}}"));
+    String swap =
+        "{'actions':[{'remove_index':{'index':'%1$s'}},{'add':{'index':'%1$s-2','alias':'%1$s'}}]}";
+
+    cluster.awaitGreen("n2");
+    cluster.pause("n1");
+    var unheard =
+        CompletableFuture.runAsync(
+            () -> one.send("POST /_reindex", reindex.formatted("unheard-own", "")));
+    try {
+      for (String source : List.of("unheard-own", "unheard-part")) {
+        var refusal = two.send("POST /_aliases", swap.formatted(source));
+        assertThat(two.ids(source, "")).containsExactlyInAnyOrder("1", "2");
+        assertThat(refusal.status()).isEqualTo(503);
+        assertThat(refusal.text()).contains("[n1]", "catch_up=false");
+      }
+    } finally {
+      cluster.resume("n1");
+      unheard.join();
+    }
+
+    two.ok("POST /_aliases", swap.formatted("unheard-part"));
+    assertThat(two.ids("unheard-part", "")).containsExactly("1");
+  }
+
+  @Test
   void aReindexIsOnRecordAsSoonAsTheTargetThatItCreatesExists() {
     String allowed = JsonCalls.json("{'persistent':{'action.auto_create_index':'made-*'}}");
     assertThat(one.http().send("PUT", "/_cluster/settings", allowed).status()).isEqualTo(200);

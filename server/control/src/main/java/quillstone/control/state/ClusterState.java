@@ -154,7 +154,7 @@ public final class ClusterState {
     return members;
   }
 
-  List<NodeId> draining() {
+  public List<NodeId> draining() {
     return draining;
   }
 

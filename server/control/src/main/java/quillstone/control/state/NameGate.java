@@ -124,6 +124,15 @@ public final class NameGate {
     return List.copyOf(replacements);
   }
 
+  /** Whether a collection is to be deleted in favour of one that is no whole copy of it. */
+  public boolean dropsUncopied() {
+    return !replacements.isEmpty()
+        || passes.stream()
+            .filter(pass -> pass.deliberate && change.deleted().contains(pass.from))
+            .map(this::edgeFor)
+            .anyMatch(edge -> edge != null && !edge.whole());
+  }
+
   /** Whether another name passes the other way. */
   public boolean isTraded(Pass pass) {
     return ways.contains(List.of(pass.to, pass.from));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import quillstone.http.ApiException;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
@@ -20,6 +21,7 @@ import quillstone.model.wire.Tag;
  */
 public final class JobInquiries {
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long NO_JOB = Long.MAX_VALUE;
 
   private static final Protocol<Message> PROTOCOL =
       new Protocol<>(66, Protocol.Traffic.CONTROL, Codec.of(Message.class));
@@ -48,6 +50,18 @@ public final class JobInquiries {
     var inquiries = new JobInquiries(loop, network, own);
     network.listen(PROTOCOL, loop, inquiries::receive);
     return inquiries;
+  }
+
+  /** Blocks, so the loop must not call it. */
+  public List<NodeId> silentAmong(List<NodeId> nodes) {
+    List<CompletableFuture<Boolean>> heard =
+        nodes.stream()
+            .map(node -> ask(node, NO_JOB, false).handle((_, failure) -> failure == null))
+            .toList();
+    return IntStream.range(0, nodes.size())
+        .filter(i -> !heard.get(i).join())
+        .mapToObj(nodes::get)
+        .toList();
   }
 
   /** Any thread may call it. It fails with an {@link ApiException} if the node is silent. */

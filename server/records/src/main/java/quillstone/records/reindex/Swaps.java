@@ -32,7 +32,8 @@ import quillstone.records.listing.Listings;
  * Changes aliases and deletes collections, after the catch-ups that the controllers' {@link
  * NameGate} will ask for. Thread-safe.
  */
-public record Swaps(CollectionService collections, Indices indices, Listings listings)
+public record Swaps(
+    CollectionService collections, Indices indices, Listings listings, UnheardReindexes unheard)
     implements AliasApi.Switch {
   /** An index can be deleted though it, or a copy, cannot be read. */
   private static final long ORPHAN_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -112,6 +113,9 @@ public record Swaps(CollectionService collections, Indices indices, Listings lis
             new CatchUp(collections, indices, listings, Retries.PATIENCE_NANOS, () -> true);
         gate.unrecorded().forEach(catchUp::requireUnrelated);
         gate.replacements().forEach(this::requireFilled);
+        if (gate.dropsUncopied()) {
+          unheard.ruleOut();
+        }
         for (Map<Copy, Step> round : needed) {
           int done = watched.size();
           round.forEach(this::watch);
