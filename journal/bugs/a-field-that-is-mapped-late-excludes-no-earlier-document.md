@@ -17,7 +17,8 @@ A removal goes on with the other matches, and a reindex stops, so that its copy 
 - An `_update_by_query` of all documents ends the fields that were late when it began. After a conflict it reads the versions again, since the winner may have stored the old one.
 - A mapping call that finds the index empty ends them too, because many clients create an index and then map it.
 - A backup keeps the record in its settings. A restored document is indexed with every field before the first late one, since the backup may have read it before an update that its mapping already knew of.
-- A mapping stores the record only if it differs from what its fields imply. An earlier release's mapping has none, so each of its added fields counts as late unless it is as a document would have added it. Such an alias is refused from the upgrade on, and only an update after the last node's upgrade ends that. One case cannot be told: an index of an earlier release whose `dynamic` was changed from false to true.
+- A mapping stores the record only if it differs from what its fields imply. An earlier release's mapping has none, so each of its added fields counts as late unless it is as a document would have added it. Such an alias is refused from the upgrade on, and only an update after the last node's upgrade ends that.
+- Such a mapping cannot tell whether its `dynamic` was once false, which was first taken to be the end of it. Its documents can. The index counts as `inherited`, and `InheritedFields` reads, once for each field by which an alias excludes, that path of the documents that the index has no value for. The check begins when a coordinator starts or the alias is made, and the alias's searches wait for it, or get 503. Only a field that some document stores is then late. Counting all as late would have stopped the aliases of every older dynamic index. A new index stores a record from the start, and is never read so.
 
 | option for aliases | against it |
 | --- | --- |
@@ -28,4 +29,4 @@ A removal goes on with the other matches, and a reindex stops, so that its copy 
 | Check each hit's source, as a job does | Counts, aggregations and the choice of the top hits would still see the documents. |
 | Have the nodes index earlier documents again by themselves | The whole cure, but replicas must agree on when, and the alias must wait until then. |
 
-**Tests.** `AliasFiltersTest.aFieldThatIsMappedLateExcludesEarlierDocumentsToo` and the two after it. `anAliasHidesEarlierDocumentsByAFieldThatIsMappedLate`, and seeded sequences in `noOrderOfPutsAndMappingsMakesAnAliasShowWhatItExcludes`.
+**Tests.** `AliasFiltersTest.aFieldThatIsMappedLateExcludesEarlierDocumentsToo` and the two after it. `anAliasHidesEarlierDocumentsByAFieldThatIsMappedLate`, `ReleasedLateFieldsTest`, and seeded sequences in `noOrderOfPutsAndMappingsMakesAnAliasShowWhatItExcludes`.

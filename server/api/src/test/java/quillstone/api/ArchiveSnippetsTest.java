@@ -39,6 +39,27 @@ class ArchiveSnippetsTest {
   }
 
   @Test
+  void norIsItTheShownKeyOfAGroup() throws IOException {
+    try (var index =
+        MappedIndex.of(
+            """
+            {'mappings': {'_source': {'excludes': ['party']}, 'properties': {
+              'court': {'type': 'keyword'}, 'any': {'type': 'keyword'}, 'party': {'properties': {
+                'name': {'type': 'keyword', 'copy_to': 'any', 'fields': {'raw': {'type': 'keyword'}}}}}}}}""")) {
+      index.call("PUT /archive/_doc/1", "{'court': 'tax', 'party': {'name': 'Roe'}}");
+
+      for (String field : List.of("party.name", "party.name.raw", "any")) {
+        String search = "{'collapse': {'field': '%s', 'inner_hits': {'name': 'all'}}}";
+        assertThat(index.call("POST /archive/_search", search.formatted(field)).body())
+            .contains("tax")
+            .doesNotContain("Roe");
+      }
+      assertThat(index.call("POST /archive/_search", "{'collapse': {'field': 'court'}}").body())
+          .contains("{\"court\":[\"tax\"]}");
+    }
+  }
+
+  @Test
   void theShardsAreAskedForItsSnippets() throws IOException {
     try (var index = MappedIndex.of(MAPPING)) {
       index.call(

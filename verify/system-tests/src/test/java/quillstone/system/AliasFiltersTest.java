@@ -292,6 +292,28 @@ class AliasFiltersTest {
     assertThat(calls.ids("stored-free", "{}")).containsExactlyInAnyOrder("plain", "recent");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFieldAliasTakesNoNameThatADocumentStores(boolean nowDynamic) {
+    String index = "/renamed-" + nowDynamic;
+    String alias = "{'properties': {'%s': {'type': 'alias', 'path': 'flag'}}}";
+    calls.ok(
+        "PUT " + index,
+        "{'mappings': {'dynamic': false, 'properties': {'flag': {'type': 'boolean'}}}}");
+    calls.ok("PUT " + index + "/_doc/held", "{'case': [{'sealed': true}], 'unused': [null]}");
+    calls.ok("PUT " + index + "/_mapping", "{'dynamic': " + nowDynamic + "}");
+
+    var reply = calls.send("PUT " + index + "/_mapping", alias.formatted("case.sealed"));
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.text()).contains("[held]");
+    assertThat(cluster.http("n1").send("GET", index + "/_mapping", "").text())
+        .doesNotContain("sealed");
+    calls.ok("PUT " + index + "/_mapping", alias.formatted("unused"));
+    calls.ok("DELETE " + index + "/_doc/held", "");
+    calls.ok("PUT " + index + "/_mapping", alias.formatted("case.sealed"));
+  }
+
   /**
    * Each alias is older than its field. It may refuse only while some document could have stored
    * that field unindexed, and otherwise shows exactly those whose sources its filter passes.

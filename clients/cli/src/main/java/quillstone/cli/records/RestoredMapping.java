@@ -153,7 +153,7 @@ record RestoredMapping(JsonNode definition, String file, boolean isOther, boolea
    */
   private static JsonNode settingsOf(JsonNode definition) {
     return MappingJson.flatSettings(Options.of("mapping", definition).object("settings"))
-        .without(ReadingSetting.KEY);
+        .without(List.of(ReadingSetting.KEY, "mapping.late_fields", "mapping.checked_fields"));
   }
 
   private boolean hasGrownInto(JsonNode actual) {

@@ -1,5 +1,7 @@
 package quillstone.api.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -76,6 +78,14 @@ public record IndexEditApi(Indices indices, CollectionAdmin admin) {
     if (request.body().length == 0) {
       throw ApiException.badRequest("the body must say what is to change");
     }
+    // Most bodies cannot hold a field alias, and an edit of a large mapping is slow.
+    String body = new String(request.body(), UTF_8);
+    var aliases =
+        new NewFieldAliases(
+            indices,
+            body.contains("alias") || body.contains("\\u") ? chosen : List.of(),
+            edit,
+            IndexChanges.termsOf(request).timeoutNanos());
     return IndexChanges.acknowledge(
         admin
             .remapAll(
@@ -87,6 +97,7 @@ public record IndexEditApi(Indices indices, CollectionAdmin admin) {
                 IndexChanges.termsOf(request))
             .thenApplyAsync(
                 done -> {
+                  aliases.confirm();
                   LateFieldSettlement.settleEmpty(indices, chosen);
                   return done;
                 },

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.IndexResolver.Purpose;
 import quillstone.api.mapping.UnmappedFields;
@@ -28,6 +29,10 @@ public final class IndexNames {
 
   private final CollectionCatalog catalog;
   private final CollectionAccess access;
+
+  /** Every index that has a filter passes it. */
+  private final UnaryOperator<Index> guard;
+
   private final Map<String, List<CollectionEntry>> entriesByName;
 
   /** The indices of each name and alias. */
@@ -39,12 +44,14 @@ public final class IndexNames {
   private IndexNames(IndexNames unconfirmed) {
     catalog = unconfirmed.catalog;
     access = unconfirmed.access;
+    guard = unconfirmed.guard;
     entriesByName = unconfirmed.entriesByName;
     byName = unconfirmed.byName;
     confirmed = false;
   }
 
-  IndexNames(CollectionCatalog catalog, CollectionAccess access) {
+  IndexNames(CollectionCatalog catalog, CollectionAccess access, UnaryOperator<Index> guard) {
+    this.guard = guard;
     this.catalog = catalog;
     this.access = access;
     this.entriesByName = catalog.byName();
@@ -60,7 +67,7 @@ public final class IndexNames {
                 (name, alias) ->
                     byName
                         .computeIfAbsent(name, _ -> new ArrayList<>())
-                        .add(index.limitedTo(alias.filter())));
+                        .add(guard.apply(index.limitedTo(alias.filter()))));
       }
     }
   }
@@ -226,7 +233,7 @@ public final class IndexNames {
     for (var each : new IndexResolver(entriesByName, selection, purpose, caller).resolve()) {
       Index index = latestOf(each.entry());
       if (!each.whole()) {
-        index = index.limitedToAny(each.parts().values(), each.excluded().values());
+        index = guard.apply(index.limitedToAny(each.parts().values(), each.excluded().values()));
         // An older data node would count none of the query's words.
         index = permits(caller, index.name()) || !access.isUpgraded() ? index : index.keptSecret();
       }

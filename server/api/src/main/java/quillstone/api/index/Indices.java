@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -42,6 +43,8 @@ public final class Indices {
 
   private final CollectionAccess access;
   private final @Nullable AutoCreation creation;
+  private final InheritedFields inherited = new InheritedFields(this);
+  private final AtomicReference<@Nullable CollectionCatalog> reviewed = new AtomicReference<>();
   private volatile IndexNames names;
 
   /** Writes through it create no index. */
@@ -52,7 +55,7 @@ public final class Indices {
   public Indices(CollectionAccess access, @Nullable AutoCreation creation) {
     this.creation = creation;
     this.access = access;
-    names = new IndexNames(access.catalog(), access);
+    names = new IndexNames(access.catalog(), access, inherited::guarded);
   }
 
   /** What a try throws if it has done nothing, and its index has changed. */
@@ -84,10 +87,19 @@ public final class Indices {
     CollectionCatalog catalog = access.catalog();
     IndexNames built = names;
     if (built.catalog() != catalog) {
-      built = new IndexNames(catalog, access);
+      built = new IndexNames(catalog, access, inherited::guarded);
       names = built;
     }
     return built;
+  }
+
+  /** Call it when the catalog may have changed. See {@link InheritedFields#review}. */
+  @SuppressWarnings("ReferenceEquality")
+  public void review() {
+    CollectionCatalog catalog = access.catalog();
+    if (reviewed.getAndSet(catalog) != catalog) {
+      OFF_LOOP.execute(() -> inherited.review(catalog));
+    }
   }
 
   /** Gives whether the controllers have brought {@link #known} up to date in so long. */

@@ -15,6 +15,7 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.FieldRules.Dynamic;
+import quillstone.model.schema.LateFields;
 import quillstone.model.store.CollectionAccess;
 import quillstone.model.store.CollectionAdmin;
 
@@ -55,8 +56,10 @@ record NewIndex(CollectionSpec spec, List<AliasJson> aliases) {
       CollectionAdmin.Purpose purpose,
       CollectionAdmin.Terms terms) {
     var _ = MappingJson.requireOneSimilarity(spec.mapping(), _ -> !purpose.restoring());
+    CollectionSpec made =
+        purpose.restoring() ? spec : spec.with(LateFields.ofEmpty(spec.mapping()));
     return admin
-        .create(spec, purpose.with(aliases.stream().map(alias -> alias.addTo(0)).toList()), terms)
+        .create(made, purpose.with(aliases.stream().map(alias -> alias.addTo(0)).toList()), terms)
         .thenCompose(
             opened -> {
               CollectionEntry created = access.catalog().named(spec.name());

@@ -280,7 +280,11 @@ public final class MappingJson {
     if (late != null) {
       ObjectNode settings = root.withObject("/index/mapping");
       late.names().forEach(settings.putArray(MappingReader.LATE)::add);
-      late.onceUnmapped().forEach(settings.putArray(MappingReader.ONCE_UNMAPPED)::add);
+      late.onceUnmapped()
+          .forEach(path -> settings.withArrayProperty(MappingReader.ONCE_UNMAPPED).add(path));
+      if (late.inherited()) {
+        late.checked().forEach(settings.putArray(MappingReader.CHECKED)::add);
+      }
     }
     for (String name : mapping.rules().defaultFields()) {
       root.withObject("/index/query").withArrayProperty("default_field").add(name);

@@ -40,6 +40,9 @@ final class MappingReader {
 
   static final String ONCE_UNMAPPED = "once_unmapped";
 
+  /** Only an {@linkplain LateFields#inherited inherited} index has it. */
+  static final String CHECKED = "checked_fields";
+
   /** Of {@code _meta} and the other options of the root, which every node holds. */
   private static final int MAX_OPTION_CHARS = 100_000;
 
@@ -196,6 +199,11 @@ final class MappingReader {
                 settings.texts("mapping." + ONCE_UNMAPPED).stream()
                     .filter(path -> path.isEmpty() || objects.containsKey(path))
                     .distinct()
+                    .toList(),
+                settings.node("mapping." + CHECKED) != null,
+                settings.texts("mapping." + CHECKED).stream()
+                    .distinct()
+                    .filter(added::contains)
                     .toList()));
   }
 

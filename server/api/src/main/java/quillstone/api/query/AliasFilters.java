@@ -95,13 +95,27 @@ public final class AliasFilters {
     for (String name : excluding) {
       String source = late.feeding(name, mapping);
       if (source != null) {
-        throw new ApiException(
-            400,
-            UnmappedFields.IN_SEARCH,
-            "an alias's filter excludes by [%s], and might show what it is to hide, since documents could store [%s] before it was mapped: run _update_by_query on the index itself, with no query"
-                .formatted(name, source));
+        throw excludesByLate(name, source);
       }
     }
+  }
+
+  /** The fields by which a filter excludes. None if the mapping cannot run it. */
+  public static Set<String> exclusionsOf(Mapping mapping, String filter) {
+    try {
+      return Exclusions.of(new QueryParser(mapping, System.currentTimeMillis()).filterOf(filter));
+    } catch (ApiException _) {
+      return Set.of();
+    }
+  }
+
+  /** For a filter that excludes by the named field, which lacks values of the source. */
+  public static ApiException excludesByLate(String name, String source) {
+    return new ApiException(
+        400,
+        UnmappedFields.IN_SEARCH,
+        "an alias's filter excludes by [%s], and might show what it is to hide, since documents could store [%s] before it was mapped: run _update_by_query on the index itself, with no query"
+            .formatted(name, source));
   }
 
   static Query parse(String json, Context context, Function<JsonNode, Query> parser) {

@@ -11,12 +11,17 @@ import quillstone.api.input.Options;
 import quillstone.api.query.QueryParser;
 import quillstone.http.ApiException;
 import quillstone.model.schema.DateFormat;
+import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.model.search.Value;
 
-/** A search's {@code collapse}. */
-record Grouping(Mapping.Field field, List<InnerHits> innerHits) {
+/**
+ * A search's {@code collapse}.
+ *
+ * @param hidden whether the mapping's {@code _source.excludes} hides values of the field
+ */
+record Grouping(Mapping.Field field, boolean hidden, List<InnerHits> innerHits) {
   private static final int MAX_INNER_HITS = 4;
 
   /** Null if the body has none. The page shows so many groups. */
@@ -50,7 +55,17 @@ record Grouping(Mapping.Field field, List<InnerHits> innerHits) {
     if (inner.stream().map(InnerHits::name).distinct().count() < inner.size()) {
       throw ApiException.badRequest("each of the [inner_hits] needs a [name] of its own");
     }
-    return new Grouping(field, inner);
+    return new Grouping(field, hides(mapping, field), inner);
+  }
+
+  private static boolean hides(Mapping mapping, Mapping.Field field) {
+    List<String> hidden = mapping.rules().hidden();
+    return !hidden.isEmpty()
+        && mapping.fieldsByPath(field::equals).keySet().stream()
+            .anyMatch(
+                path ->
+                    hidden.stream()
+                        .anyMatch(it -> Glob.matches(it, path) || Glob.matches(it + ".*", path)));
   }
 
   /** In any other order, a later page would show a group again by its later hits. */
@@ -95,7 +110,7 @@ record Grouping(Mapping.Field field, List<InnerHits> innerHits) {
 
   /** Writes the {@code fields} of a hit that has no others. */
   void writeValue(JsonGenerator json, Value group) throws IOException {
-    if (group instanceof Value.Missing) {
+    if (hidden || group instanceof Value.Missing) {
       return;
     }
     json.writeObjectFieldStart("fields");

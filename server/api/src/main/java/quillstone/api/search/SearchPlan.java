@@ -163,7 +163,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
   private static void requireComparable(
       SearchRequest whole, Mapping all, SearchRequest own, Index index) {
     requireComparable(whole.sorting(), own.sorting(), index);
-    if (own.grouping() instanceof Grouping(_, List<InnerHits> inner)) {
+    if (own.grouping() instanceof Grouping(_, _, List<InnerHits> inner)) {
       for (int i = 0; i < inner.size(); i++) {
         requireComparable(whole.innerHits(i).sorting(), inner.get(i).sorting(), index);
       }

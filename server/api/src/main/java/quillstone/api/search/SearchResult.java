@@ -228,8 +228,9 @@ record SearchResult(
     }
     return (json, hit) -> {
       Value group = Collapse.groupOf(hit);
-      if (plan.requestOf(hit.shard()).fields() == null) {
-        grouping.writeValue(json, group);
+      SearchRequest own = plan.requestOf(hit.shard());
+      if (own.fields() == null && own.grouping() != null) {
+        own.grouping().writeValue(json, group);
       }
       if (!inner.isEmpty()) {
         json.writeObjectFieldStart("inner_hits");

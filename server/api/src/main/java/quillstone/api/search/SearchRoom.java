@@ -49,7 +49,8 @@ final class SearchRoom {
   }
 
   void expect(SearchRequest parsed) {
-    gathers = parsed.grouping() instanceof Grouping(_, List<InnerHits> inner) && !inner.isEmpty();
+    gathers =
+        parsed.grouping() instanceof Grouping(_, _, List<InnerHits> inner) && !inner.isEmpty();
   }
 
   /** Holds the result in place of what it was made of. */

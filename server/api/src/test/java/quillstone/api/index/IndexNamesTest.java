@@ -120,6 +120,8 @@ class IndexNamesTest {
           }
         };
     return new IndexNames(
-        catalog, new SoleCollection(catalog, unused, (_, _, _) -> new CompletableFuture<>()));
+        catalog,
+        new SoleCollection(catalog, unused, (_, _, _) -> new CompletableFuture<>()),
+        index -> index);
   }
 }

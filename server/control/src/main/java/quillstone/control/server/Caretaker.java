@@ -30,6 +30,8 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.LateFields;
+import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Readings;
 
 /** The commands that the leader gives of its own accord: creation, registration and repair. */
@@ -245,10 +247,12 @@ public final class Caretaker {
       int shards = first.shardCount();
       int version = FeatureVersion.of(attendance.alive().stream());
       LOG.info("Creating the cluster: {} shards on {} data nodes", shards, dataNodes.size());
+      Mapping mapping =
+          founding.restoring() ? first.mapping() : LateFields.ofEmpty(first.mapping());
       propose.accept(
           new Command.Found(
               loop.random().nextLong(1, Long.MAX_VALUE),
-              first.with(Readings.atFeatureVersion(version, first.mapping())),
+              first.with(Readings.atFeatureVersion(version, mapping)),
               founding.restoring(),
               attendance.alive(),
               Layout.place(shards, dataNodes, founding.copysetsPerNode())));

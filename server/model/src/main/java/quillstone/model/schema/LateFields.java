@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.FieldRules.Dynamic;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.wire.Added;
 
 /**
  * Where a collection's documents may have values that its mapping would index, and its index lacks.
@@ -14,18 +15,41 @@ import quillstone.model.schema.Mapping.Field;
  * and shrinks only once every document has been indexed since.
  *
  * <p>A mapping stores one only if that differs from what its fields imply. So those of earlier
- * releases have one too, and an ordinary dynamic index stores none.
+ * releases have one too.
  *
  * @param names the fields that were added after documents could store them, in order
  * @param onceUnmapped the objects, with the empty path for the root, that no longer just store
  *     their unknown fields, and did
+ * @param inherited whether an earlier release, which kept no record, may have let documents just
+ *     store any unknown field. Only those documents can tell whether an added field is late.
+ * @param checked the added fields that they have then been found not to store unindexed
  */
-public record LateFields(List<String> names, List<String> onceUnmapped) {
-  public static final LateFields NONE = new LateFields(List.of(), List.of());
+public record LateFields(
+    List<String> names,
+    List<String> onceUnmapped,
+    @Added(1) boolean inherited,
+    @Added(2) List<String> checked) {
+  public static final LateFields NONE = new LateFields(List.of(), List.of(), false, List.of());
 
   public LateFields {
     names = List.copyOf(names);
     onceUnmapped = List.copyOf(onceUnmapped);
+    checked = inherited ? List.copyOf(checked) : List.of();
+  }
+
+  /** The mapping of a collection that begins with no documents, and is given no backup's. */
+  public static Mapping ofEmpty(Mapping mapping) {
+    LateFields given = of(mapping);
+    return new LateFields(given.names, given.onceUnmapped, false, List.of()).storedIn(mapping);
+  }
+
+  /** Whether a document may have a value at this path, which the mapping lacks. */
+  public static boolean mayBeStored(String path, Mapping mapping) {
+    LateFields late = of(mapping);
+    return late.inherited
+        || late.wasUnmapped(path)
+        || mapping.rules().at(path) == Dynamic.FALSE
+        || mapping.disables(path);
   }
 
   public static LateFields of(Mapping mapping) {
@@ -44,8 +68,7 @@ public record LateFields(List<String> names, List<String> onceUnmapped) {
       if (field != null
           && (paths.contains(field.path())
               || couldBeStored(field, before)
-              || earlier.onceUnmapped.stream()
-                  .anyMatch(object -> object.isEmpty() || PathSet.isIn(field.path(), object)))) {
+              || earlier.wasUnmapped(field.path()))) {
         names.add(name);
       }
     }
@@ -53,7 +76,10 @@ public record LateFields(List<String> names, List<String> onceUnmapped) {
         after.rules().objects().keySet().stream()
             .filter(object -> onlyStores(before, object) && !onlyStores(after, object));
     return new LateFields(
-            names, Stream.concat(earlier.onceUnmapped.stream(), changed).distinct().toList())
+            names,
+            Stream.concat(earlier.onceUnmapped.stream(), changed).distinct().toList(),
+            earlier.inherited,
+            earlier.checked)
         .storedIn(after);
   }
 
@@ -66,8 +92,24 @@ public record LateFields(List<String> names, List<String> onceUnmapped) {
     List<String> indexed = since.spec().mapping().added();
     return new LateFields(
             now.names.stream().filter(name -> !indexed.contains(name)).toList(),
-            since.equals(latest) ? List.of() : now.onceUnmapped)
+            since.equals(latest) ? List.of() : now.onceUnmapped,
+            now.inherited && !since.equals(latest),
+            union(now.checked, indexed))
         .storedIn(latest.spec().mapping());
+  }
+
+  /** The mapping, once its documents have told whether an {@linkplain #unchecked} field is late. */
+  public static Mapping checked(Mapping mapping, String name, boolean late) {
+    LateFields now = of(mapping);
+    if (!now.inherited || now.checked.contains(name)) {
+      return mapping;
+    }
+    List<String> names =
+        mapping.added().stream()
+            .filter(it -> now.names.contains(it) || (late && it.equals(name)))
+            .toList();
+    return new LateFields(names, now.onceUnmapped, true, union(now.checked, List.of(name)))
+        .storedIn(mapping);
   }
 
   /** The mapping with this record in place of its own. */
@@ -77,16 +119,35 @@ public record LateFields(List<String> names, List<String> onceUnmapped) {
 
   /** A late field whose values belong in the named one: itself, or one that copies to it. */
   public @Nullable String feeding(String name, Mapping mapping) {
+    return names.stream().filter(late -> feeds(late, name, mapping)).findFirst().orElse(null);
+  }
+
+  /** The fields whose values belong in the named one, and that may yet prove to be late. */
+  public List<String> unchecked(String name, Mapping mapping) {
+    return mapping.added().stream()
+        .filter(
+            it ->
+                inherited
+                    && feeds(it, name, mapping)
+                    && !checked.contains(it)
+                    && !names.contains(it))
+        .toList();
+  }
+
+  private static boolean feeds(String source, String name, Mapping mapping) {
     Field target = mapping.field(name);
-    for (String late : names) {
-      Field field = mapping.declared(late);
-      if (target != null
-          && field != null
-          && (late.equals(name) || field.copyTo().contains(target.path()))) {
-        return late;
-      }
-    }
-    return null;
+    Field field = mapping.declared(source);
+    return target != null
+        && field != null
+        && (source.equals(name) || field.copyTo().contains(target.path()));
+  }
+
+  private boolean wasUnmapped(String path) {
+    return onceUnmapped.stream().anyMatch(object -> object.isEmpty() || PathSet.isIn(path, object));
+  }
+
+  private static List<String> union(List<String> some, List<String> others) {
+    return Stream.concat(some.stream(), others.stream()).distinct().toList();
   }
 
   /** How many of the added fields came before the first late one. */
@@ -112,7 +173,7 @@ public record LateFields(List<String> names, List<String> onceUnmapped) {
         names.add(name);
       }
     }
-    return new LateFields(names, List.of());
+    return new LateFields(names, List.of(), mapping.rules().heedsUnknown(), List.of());
   }
 
   /** A null adds no field, and is indexed as a {@code null_value}. */
