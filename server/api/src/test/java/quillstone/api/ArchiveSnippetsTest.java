@@ -49,8 +49,8 @@ class ArchiveSnippetsTest {
       index.call("PUT /archive/_doc/1", "{'court': 'tax', 'party': {'name': 'Roe'}}");
 
       for (String field : List.of("party.name", "party.name.raw", "any")) {
-        String search = "{'collapse': {'field': '%s', 'inner_hits': {'name': 'all'}}}";
-        assertThat(index.call("POST /archive/_search", search.formatted(field)).body())
+        String search = "{'collapse': {'field': '" + field + "', 'inner_hits': {'name': 'all'}}}";
+        assertThat(index.call("POST /archive/_search", search).body())
             .contains("tax")
             .doesNotContain("Roe");
       }
