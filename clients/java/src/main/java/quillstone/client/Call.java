@@ -147,9 +147,15 @@ final class Call {
   private int awaited(long nowNanos) {
     int awaited = 0;
     for (Attempt attempt : out) {
-      awaited += isRead() && router.untilStoppedNanos(attempt.coordinator, nowNanos) <= 0 ? 0 : 1;
+      awaited += isRead() && untilWrittenOffNanos(attempt, nowNanos) <= 0 ? 0 : 1;
     }
     return awaited;
+  }
+
+  private long untilWrittenOffNanos(Attempt attempt, long nowNanos) {
+    return refusalStands
+        ? router.untilHopelessNanos(attempt.coordinator, nowNanos)
+        : router.untilStoppedNanos(attempt.coordinator, nowNanos);
   }
 
   /** Finds out whether the silent coordinators that it waits for are stopped. */
@@ -180,11 +186,18 @@ final class Call {
     if (hasAlternative() || (throttle != null && isRead() && !result.isDone())) {
       waitNanos = Math.min(waitNanos, Math.min(router.hedgeDelayNanos(), patienceLeft(nowNanos)));
       for (Attempt attempt : out) {
-        long untilNanos = router.untilStoppedNanos(attempt.coordinator, nowNanos);
+        long untilNanos = untilWrittenOffNanos(attempt, nowNanos);
         waitNanos = untilNanos > 0 ? Math.min(waitNanos, untilNanos) : waitNanos;
       }
     }
     watchUntil(nowNanos + waitNanos, nowNanos);
+  }
+
+  private void rearmTimer(long nowNanos) {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    armTimer(nowNanos);
   }
 
   /** The timer goes off sooner if all its attempts are stranded. */
@@ -272,11 +285,17 @@ final class Call {
     boolean overloaded = throttle != null && throttle.isOn(nowNanos);
     int target =
         mayTryAgain(nowNanos) && !overloaded ? router.pickHedge(tried, nowNanos) : Router.NONE;
-    if (target == Router.NONE) {
+    // Beside a hedge too, whose refusal would come too late to begin the wait for a probe.
+    if (target == Router.NONE || liesAtAStall(nowNanos)) {
       probe(nowNanos);
-    } else {
+    }
+    if (target != Router.NONE) {
       attempt(target, nowNanos);
     }
+  }
+
+  private boolean liesAtAStall(long nowNanos) {
+    return out.stream().anyMatch(each -> router.untilStalledNanos(each.coordinator, nowNanos) <= 0);
   }
 
   private void tryRoomier(long nowNanos) {
@@ -362,7 +381,8 @@ final class Call {
 
     @Override
     public long elapsedNanos() {
-      return elapsedNanos;
+      // It is asked once there is a connection, which may have taken a while.
+      return elapsedNanos == 0 ? 0 : elapsedNanos + nowNanos() - startNanos;
     }
 
     @Override
@@ -423,6 +443,7 @@ final class Call {
         end(response, nowNanos);
       } else if (hasAlternative()) {
         probe(nowNanos);
+        rearmTimer(nowNanos);
       }
     }
 
@@ -437,6 +458,7 @@ final class Call {
     private void tellRouter(Response response, long nowNanos) {
       if (isProbe) {
         router.heardFrom(coordinator, startNanos);
+        router.noteRoundTrip(nowNanos - startNanos);
         return;
       }
       router.answered(coordinator, startNanos, nowNanos);

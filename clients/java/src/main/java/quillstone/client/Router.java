@@ -43,6 +43,9 @@ final class Router {
   /** What is left of one refusal after a second. */
   private static final double NO_LONGER_REFUSING = 0.6;
 
+  /** With each answer, so that a way that has grown longer is noticed within a few thousand. */
+  private static final double QUICKEST_DRIFT = 1.001;
+
   private static final class Coordinator {
     /** When each unanswered attempt was sent, oldest first. */
     final ArrayDeque<Long> sentNanos = new ArrayDeque<>();
@@ -82,6 +85,10 @@ final class Router {
   private final HedgeBudget forSlowReads = new HedgeBudget(0.02);
   private final HedgeBudget forSilence = new HedgeBudget(0.05);
   private double medianNanos = MAX_DELAY_NANOS / 8.0;
+
+  /** About the least time that an answer has lately taken, which bounds a round trip. */
+  private double quickestNanos = MAX_DELAY_NANOS;
+
   private long answers;
 
   Router(int coordinatorCount, boolean hedging, RandomGenerator random) {
@@ -216,8 +223,21 @@ final class Router {
    * was probed. It is at most 0 if it does, and {@link Long#MAX_VALUE} if no probe is out.
    */
   long untilStoppedNanos(int index, long nowNanos) {
+    return untilProbeIsOverdue(index, Math.max(PROBE_NANOS, (long) (2 * medianNanos)), nowNanos);
+  }
+
+  /**
+   * The same for a read that another coordinator has refused. To give up adds no load, and that
+   * read is near its deadline, so a probe gets only the time for a new connection and an answer.
+   */
+  long untilHopelessNanos(int index, long nowNanos) {
+    long allowedNanos = Math.max(MIN_DELAY_NANOS, (long) (3 * quickestNanos));
+    return Math.min(
+        untilStoppedNanos(index, nowNanos), untilProbeIsOverdue(index, allowedNanos, nowNanos));
+  }
+
+  private long untilProbeIsOverdue(int index, long allowedNanos, long nowNanos) {
     Coordinator coordinator = coordinators[index];
-    long allowedNanos = Math.max(PROBE_NANOS, (long) (2 * medianNanos));
     return coordinator.probed
         ? allowedNanos - (nowNanos - coordinator.probedAtNanos)
         : Long.MAX_VALUE;
@@ -233,6 +253,7 @@ final class Router {
 
   void answered(int index, long sentNanos, long nowNanos) {
     heardFrom(index, sentNanos);
+    noteRoundTrip(nowNanos - sentNanos);
     coordinators[index].quietSinceNanos = nowNanos;
   }
 
@@ -243,6 +264,10 @@ final class Router {
     coordinator.lastAnswer = ++answers;
     coordinator.failed = false;
     coordinator.probed = false;
+  }
+
+  void noteRoundTrip(long nanos) {
+    quickestNanos = Math.max(1, Math.min((double) nanos, quickestNanos * QUICKEST_DRIFT));
   }
 
   void refusedRead(int index, long nowNanos) {

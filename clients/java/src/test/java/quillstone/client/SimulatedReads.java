@@ -1,5 +1,6 @@
 package quillstone.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -27,6 +28,9 @@ final class SimulatedReads {
   private static final Response ANSWER = new Response(200, new byte[0]);
   private static final Response REFUSAL = new Response(Call.TOO_MANY_REQUESTS, new byte[0]);
 
+  private static final Response UNCOVERED =
+      new Response(503, "{\"coverage\":{}}".getBytes(UTF_8));
+
   /** What befalls a coordinator for 400 ms in every 2 s. */
   enum Fault {
     NONE,
@@ -49,6 +53,7 @@ final class SimulatedReads {
   private final double gapNanos;
   private final long medianNanos;
   private final Fault fault;
+  private boolean keepsDeadline;
   private int started;
   private int attempts;
   private int answered;
@@ -71,6 +76,16 @@ final class SimulatedReads {
   static Outcome withFull(int coordinators) {
     var reads = new SimulatedReads(12, 65, 55, Fault.NONE);
     reads.coordinators.subList(0, coordinators).forEach(each -> each.full = true);
+    return reads.run();
+  }
+
+  /**
+   * Ten coordinators of a cluster near its limit, under pauses. They answer by the deadline, less
+   * the time that a hedge has spent: with a refusal if far too little is left.
+   */
+  static Outcome nearTheLimit(int medianMillis) {
+    var reads = new SimulatedReads(10, 125, medianMillis, Fault.PAUSE);
+    reads.keepsDeadline = true;
     return reads.run();
   }
 
@@ -132,16 +147,24 @@ final class SimulatedReads {
           return;
         }
         long nanos = (long) (medianNanos * Math.exp(0.25 * random.nextGaussian()));
-        after(nanos, () -> answerOnceAwake(exchange));
+        long leftNanos = DEADLINE_NANOS - exchange.elapsedNanos() - 5 * MILLIS;
+        long cutoffNanos = (leftNanos < 25 * MILLIS ? DEADLINE_NANOS : leftNanos) * 4 / 5;
+        if (!keepsDeadline || nanos <= cutoffNanos) {
+          after(nanos, () -> answerOnceAwake(exchange, ANSWER));
+        } else if (random.nextBoolean()) {
+          after(10 * MILLIS, () -> answerOnceAwake(exchange, REFUSAL));
+        } else {
+          after(cutoffNanos, () -> answerOnceAwake(exchange, UNCOVERED));
+        }
       } else if (fault == Fault.ANSWERS_ONLY_PROBES) {
         after(MILLIS, () -> exchange.answered(ANSWER));
       } else {
-        after(MILLIS, () -> answerOnceAwake(exchange));
+        after(MILLIS, () -> answerOnceAwake(exchange, ANSWER));
       }
     }
 
-    private void answerOnceAwake(Exchange exchange) {
-      after(wakesNanos - clock.nanoTime(), () -> exchange.answered(ANSWER));
+    private void answerOnceAwake(Exchange exchange, Response response) {
+      after(wakesNanos - clock.nanoTime(), () -> exchange.answered(response));
     }
 
     @Override

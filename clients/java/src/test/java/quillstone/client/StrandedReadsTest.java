@@ -27,6 +27,15 @@ class StrandedReadsTest {
     assertThat(outcome.repeats()).isLessThan(SEARCHES * 2 / 100);
   }
 
+  @ParameterizedTest(name = "median {0} ms")
+  @CsvSource({"50", "70", "87"})
+  void aRefusedHedgeDoesNotWaitPastTheDeadlineForAPausedCoordinator(int medianMillis) {
+    Outcome outcome = SimulatedReads.nearTheLimit(medianMillis);
+
+    assertThat(outcome.late()).isLessThan(SEARCHES / 10_000);
+    assertThat(outcome.repeats()).isLessThan(SEARCHES * 2 / 100);
+  }
+
   @Test
   void aFastClusterIsHedgedOnlyForPauses() {
     assertThat(SimulatedReads.run(3, 1_000, 5, Fault.NONE)).isEqualTo(new Outcome(0, 0, 0));
