@@ -28,8 +28,7 @@ final class SimulatedReads {
   private static final Response ANSWER = new Response(200, new byte[0]);
   private static final Response REFUSAL = new Response(Call.TOO_MANY_REQUESTS, new byte[0]);
 
-  private static final Response UNCOVERED =
-      new Response(503, "{\"coverage\":{}}".getBytes(UTF_8));
+  private static final Response UNCOVERED = new Response(503, "{\"coverage\":{}}".getBytes(UTF_8));
 
   /** What befalls a coordinator for 400 ms in every 2 s. */
   enum Fault {
