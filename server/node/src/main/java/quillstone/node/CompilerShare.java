@@ -18,9 +18,14 @@ final class CompilerShare {
   /** A shorter wait is one method's, and no backlog. */
   private static final long LONG_WAIT_NANOS = MILLISECONDS.toNanos(500);
 
+  private final HeadStart headStart;
   private long ranNanos;
   private long waitedNanos;
   private int niceness;
+
+  CompilerShare(HeadStart headStart) {
+    this.headStart = headStart;
+  }
 
   /**
    * Called once a second with the thread's totals of running and of waiting for a core. Returns
@@ -31,6 +36,10 @@ final class CompilerShare {
     long waited = totalWaitedNanos - waitedNanos;
     ranNanos = totalRanNanos;
     waitedNanos = totalWaitedNanos;
+    if (headStart.spend(ran)) {
+      niceness = ThreadTiers.LEAST_NICENESS;
+      return niceness;
+    }
     boolean starved = waited > LONG_WAIT_NANOS && waited > 2 * ran;
     int raise = niceness > STEP ? 2 * STEP : STEP;
     niceness =

@@ -13,6 +13,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -27,10 +28,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has Linux run the threads in the order of their {@link ThreadTiers}, and each compiler as its
- * {@link CompilerShare} asks. It goes by the threads' names, since Java's priorities do nothing.
+ * Has Linux run the threads in the order of their {@link ThreadTiers} and on their {@link
+ * CoreShares}, and each compiler as its {@link CompilerShare} asks. It goes by the threads' names,
+ * since Java's priorities do nothing.
  */
-@SuppressWarnings("restricted") // Only to call getpriority, setpriority and sched_setattr.
+@SuppressWarnings("restricted") // Only for Linux's calls on priorities and affinities.
 final class Priorities {
   private static final Logger log = LoggerFactory.getLogger(Priorities.class);
   private static final Path THREADS = Path.of("/proc/self/task");
@@ -52,6 +54,14 @@ final class Priorities {
   private static final int ATTRIBUTES_BYTES = 48;
   private static final long KEEP_POLICY = 8;
 
+  /** A bit for each of 8,192 cores, the most that Linux supports. */
+  private static final int CORE_SET_BYTES = 1024;
+
+  private static final FunctionDescriptor AFFINITY =
+      FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+
+  private final MethodHandle getCores = function("sched_getaffinity", AFFINITY);
+  private final MethodHandle setCores = function("sched_setaffinity", AFFINITY);
   private final MethodHandle syscall =
       function(
           "syscall",
@@ -62,22 +72,32 @@ final class Priorities {
   private final MethodHandle set =
       function("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
   private final Map<Path, CompilerShare> compilers = new HashMap<>();
+  private final CoreShares shares;
+  private final HeadStart headStart;
   private Set<Path> known = Set.of();
   private volatile DoubleSupplier erasureHaste = () -> 0;
 
   /** That for which the known threads were ranked. */
   private double haste;
 
+  /** The cores that were divided among them. An operator may change those at any time. */
+  private BitSet allowed = new BitSet();
+
   /** The least that this process may add to its niceness, or 1 if it can undo no lowering. */
   private final int leastNiceness =
       CompletableFuture.supplyAsync(this::probe, Thread.ofPlatform().daemon()::start).join();
+
+  Priorities(CoreShares shares) {
+    this.shares = shares;
+    this.headStart = new HeadStart(shares.cores());
+  }
 
   /** Looks at the threads once a second. There are none on other systems. */
   static Optional<Priorities> keep() {
     if (!Files.isDirectory(THREADS)) {
       return Optional.empty();
     }
-    var priorities = new Priorities();
+    var priorities = new Priorities(CoreShares.ofThisNode());
     var _ =
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("priorities").daemon().factory())
@@ -93,11 +113,13 @@ final class Priorities {
   void sweep() {
     // A thread that could not be raised again must never be lower than a late erasure needs it.
     double wanted = leastNiceness > 0 ? 1 : erasureHaste.getAsDouble();
-    if (wanted != haste) {
-      haste = wanted;
-      known = Set.copyOf(compilers.keySet());
-    }
     try (var threads = Files.newDirectoryStream(THREADS)) {
+      BitSet cores = coresOfProcess();
+      if (wanted != haste || !cores.equals(allowed)) {
+        haste = wanted;
+        allowed = cores;
+        known = Set.copyOf(compilers.keySet());
+      }
       var seen = new HashSet<Path>();
       for (Path thread : threads) {
         if (known.contains(thread) || rank(thread)) {
@@ -123,12 +145,31 @@ final class Priorities {
       return false; // It has ended.
     }
     if (name.startsWith("C2 Compiler")) {
-      compilers.put(thread, new CompilerShare());
+      compilers.put(thread, new CompilerShare(headStart));
     }
     // A new thread starts with its parent's, so even the usual one must be set.
     setNiceness(thread, ThreadTiers.nicenessOf(name, haste));
     setTurn(idOf(thread), (int) get.invokeExact(BY_ID, idOf(thread)), SHORT_TURN_NANOS);
+    confine(idOf(thread), shares.of(name, allowed));
     return true;
+  }
+
+  /** None if Linux does not tell. */
+  private BitSet coresOfProcess() throws Throwable {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment bits = arena.allocate(CORE_SET_BYTES, Long.BYTES);
+      var _ =
+          (int) getCores.invokeExact((int) ProcessHandle.current().pid(), bits.byteSize(), bits);
+      return BitSet.valueOf(bits.toArray(JAVA_LONG));
+    }
+  }
+
+  /** Linux refuses an empty set. */
+  private void confine(int id, BitSet cores) throws Throwable {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment bits = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
+      var _ = (int) setCores.invokeExact(id, bits.byteSize(), bits);
+    }
   }
 
   private void adjust(Path compiler, CompilerShare share) throws Throwable {

@@ -29,6 +29,8 @@ final class ThreadTiers {
       List.of(
           // The whole node waits for a collection, while compilers and other programs go on.
           new Tier("GC Thread|VM Thread", LEAST_NICENESS),
+          // What waits for the quick compiler is interpreted, at twenty times the cost.
+          new Tier("C1 Compiler", -5),
           // A burst of writes fills the machine, and one thread at a time indexes them all.
           new Tier("index-(put|takedown)", LEAST_NICENESS),
           new Tier("log-write|index-read|writes-|replica-", -5),

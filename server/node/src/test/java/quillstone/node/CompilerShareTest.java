@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CompilerShareTest {
-  private final CompilerShare share = new CompilerShare();
+  private CompilerShare share = new CompilerShare(new HeadStart(1));
   private long ranNanos;
   private long waitedNanos;
   private int niceness;
@@ -46,6 +46,16 @@ class CompilerShareTest {
     assertThat(secondBeside(1)).isLessThan(100);
     assertThat(secondBeside(1)).isLessThan(250);
     assertThat(secondBeside(1)).isGreaterThan(333);
+  }
+
+  @Test
+  void withCoresToSpareItComesFirstUntilTheUsualWorkIsDone() {
+    share = new CompilerShare(new HeadStart(4));
+    pass(0, 0);
+
+    assertThat(millisASecondBeside(1)).isGreaterThan(800);
+    IntStream.range(0, 10).forEach(_ -> millisASecondBeside(1));
+    assertThat(millisASecondBeside(1)).isBetween(300.0, 400.0);
   }
 
   private double millisASecondBeside(int busyThreads) {
